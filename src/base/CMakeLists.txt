@@ -1,0 +1,2 @@
+gimbal_layer(base fmt::fmt absl::statusor absl::strings absl::flat_hash_map absl::flat_hash_set
+             absl::btree absl::inlined_vector absl::function_ref Threads::Threads)

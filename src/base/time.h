@@ -1,0 +1,28 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+namespace gimbal {
+
+using namespace std::chrono_literals;
+
+using Duration = std::chrono::nanoseconds;
+
+// A reading of one process's monotonic clock; it means nothing to another process.
+using Instant = std::chrono::time_point<struct MonotonicTag, Duration>;
+
+// Milliseconds since 1970. Used for expiry and for display, never to order events.
+using WallMs = int64_t;
+
+// Protocol code learns the time only from here, so that a simulator can supply it.
+class Clock {
+ public:
+  virtual ~Clock() = default;
+
+  // Keeps counting while the process or the machine is suspended: promises depend on that.
+  virtual Instant Now() const = 0;
+  virtual WallMs WallNow() const = 0;
+};
+
+}  // namespace gimbal

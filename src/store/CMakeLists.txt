@@ -1,0 +1,1 @@
+gimbal_layer(store gimbal_base xxhash)

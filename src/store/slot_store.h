@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "store/record.h"
+
+namespace gimbal {
+
+// A place in one SlotStore's log. Zero is the beginning.
+enum class LogCursor : uint64_t {};
+
+// The records of one slot: a log of segments, and an index over them. Made by Store, and touched
+// only by its shard's thread. Views that it returns last until it or its Store next changes.
+// Storing never fails; callers admit new data against MemoryPool::Room().
+class SlotStore {
+ public:
+  // Finds kept tombstones too.
+  std::optional<Record> Find(const Key& key) const;
+
+  // Start fetching what Find(key) will touch: first the index, then (later) the record.
+  void PrefetchIndex(const Key& key) const;
+  void PrefetchRecord(const Key& key) const;
+
+  // Keeps whichever version is higher, so records may arrive twice or in any order. A winning
+  // tombstone removes the key, and itself stays only while tombstones are kept. Copies the bytes.
+  void Merge(const Record& record);
+
+  // Merge() for each record of a run, but much faster. Stops and returns false if it is malformed.
+  bool MergeRun(std::string_view run);
+
+  // Forgets the key whatever its version, leaving no tombstone.
+  void Erase(const Key& key);
+
+  // Off at first. Once switched off, tombstones are no longer found or exported, and their memory
+  // goes back in the background.
+  void KeepTombstones(bool keep);
+
+  // A hint that about this many records are coming, so that the index need not grow in steps.
+  void Expect(size_t records);
+
+  // Appends to `out` the current records (kept tombstones too) that lie at or after `cursor` and
+  // are newer than `newer_than`, looking at about `bytes_max` of the log, and moves the cursor on.
+  // Returns true at the end of the log. Nothing is pinned: new and cleaned records only ever go to
+  // the end, so a sweep that ends has seen every record that is current at that moment.
+  // Any cursor value is safe to pass.
+  bool Export(LogCursor& cursor, size_t bytes_max, Version newer_than, std::string& out) const;
+
+  // Visits about `count` live records of users in the order of the top 32 bits of HashOf(), from
+  // `hash_from`. Returns where to go on, or nothing at the end. Every copy of a slot has the same
+  // order, so a scan may continue at another server.
+  std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
+                               absl::FunctionRef<void(const Record&)> visit) const;
+
+  // Whether VisitExpired() may find anything; cheap.
+  bool MayHaveExpired(WallMs now) const;
+
+  // Visits some records that expired by `now`, in one short slice; repeated calls go round them
+  // all. Changes nothing visible: expiry is a deletion that the owner logs. `visit` must not
+  // change the store.
+  void VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> visit);
+
+  // Of users' keys, without tombstones.
+  size_t RecordCount() const;
+  size_t KeyValueBytes() const;
+  // Segments and index.
+  size_t MemoryBytes() const;
+
+  // Of users' live records, versions included, whatever their order. Reads them all.
+  uint64_t Digest() const;
+};
+
+}  // namespace gimbal

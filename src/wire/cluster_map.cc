@@ -1,0 +1,89 @@
+#include "wire/cluster_map.h"
+
+#include <iterator>
+
+namespace gimbal {
+namespace {
+
+bool StartsEarlier(const Tablet* a, const Tablet* b) { return a->slots.first < b->slots.first; }
+
+// The tablets that result from laying `changed` over `old`, in slot order.
+std::vector<const Tablet*> Overlay(std::span<const Tablet> old, std::span<const Tablet> changed) {
+  std::vector<const Tablet*> result;
+  for (const Tablet& tablet : changed) result.push_back(&tablet);
+  std::ranges::sort(result, StartsEarlier);
+
+  size_t next = 0;
+  for (const Tablet& tablet : old) {
+    while (next < changed.size() && result[next]->slots.last < tablet.slots.first) ++next;
+    const bool replaced = next < changed.size() && result[next]->slots.Overlaps(tablet.slots);
+    if (!replaced) result.push_back(&tablet);
+  }
+  std::ranges::inplace_merge(result, result.begin() + std::ssize(changed), StartsEarlier);
+  return result;
+}
+
+bool CoverEverySlotOnce(const std::vector<const Tablet*>& tablets) {
+  size_t next = 0;
+  for (const Tablet* tablet : tablets) {
+    if (tablet->slots.first != next) return false;
+    next += tablet->slots.Size();
+  }
+  return next == kSlotCount;
+}
+
+}  // namespace
+
+const ServerInfo* ClusterMap::FindServer(ServerId id) const {
+  const auto found = servers_.find(id);
+  return found == servers_.end() ? nullptr : &found->second;
+}
+
+bool ClusterMap::IsLive(ServerId id) const {
+  const ServerInfo* server = FindServer(id);
+  return server != nullptr && server->state != ServerState::kDown;
+}
+
+const Tablet* ClusterMap::FindTablet(Slot slot) const {
+  const auto found = Overlapping({slot, slot});
+  return found.empty() ? nullptr : &found.front();
+}
+
+std::span<const Tablet> ClusterMap::Overlapping(SlotRange slots) const {
+  const auto begin = std::ranges::partition_point(
+      tablets_, [&](const Tablet& tablet) { return tablet.slots.last < slots.first; });
+  auto end = begin;
+  while (end != tablets_.end() && end->slots.first <= slots.last) ++end;
+  return {begin, end};
+}
+
+bool ClusterMap::Apply(const MapUpdate& update) {
+  const bool snapshot = update.from == 0;
+  if (update.to <= version_ || (!snapshot && update.from != version_)) return false;
+  if (version_ != 0 && update.cluster != cluster_) return false;
+
+  if (!update.tablets.empty()) {
+    const auto laid = Overlay(snapshot ? std::span<const Tablet>() : tablets_, update.tablets);
+    if (!CoverEverySlotOnce(laid)) return false;
+    std::vector<Tablet> tablets;
+    tablets.reserve(laid.size());
+    for (const Tablet* tablet : laid) tablets.push_back(*tablet);
+    tablets_ = std::move(tablets);
+  }
+  if (snapshot) servers_.clear();
+  for (const ServerInfo& server : update.servers) servers_[server.id] = server;
+  for (const ServerId id : update.servers_removed) servers_.erase(id);
+  cluster_ = update.cluster;
+  version_ = update.to;
+  balancer_on_ = update.balancer_on;
+  return true;
+}
+
+MapUpdate ClusterMap::Snapshot() const {
+  MapUpdate snapshot{.cluster = cluster_, .to = version_, .tablets = tablets_};
+  snapshot.balancer_on = balancer_on_;
+  for (const auto& [id, server] : servers_) snapshot.servers.push_back(server);
+  return snapshot;
+}
+
+}  // namespace gimbal

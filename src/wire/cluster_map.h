@@ -1,0 +1,142 @@
+#pragma once
+
+// What the coordinator has decided and etcd has recorded. Shards derive all their work from it:
+// there are no orders to lose, and nothing that a deposed coordinator can say is untrue.
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/fields.h"
+#include "base/ids.h"
+#include "base/slot.h"
+
+namespace gimbal {
+
+inline constexpr size_t kCopies = 3;
+
+using Nodes = absl::InlinedVector<NodeId, 4>;
+
+inline bool Includes(const Nodes& nodes, NodeId node) {
+  return std::find(nodes.begin(), nodes.end(), node) != nodes.end();
+}
+
+enum class ServerState : uint8_t { kUp, kDown, kDraining };
+
+struct ServerInfo {
+  ServerId id{};
+  std::string name;
+  std::string host;
+  std::string zone;
+  uint16_t port = 0;
+  uint16_t shards = 1;
+  uint64_t memory_budget = 0;
+  ServerState state = ServerState::kUp;
+  GIMBAL_FIELDS(id, name, host, zone, port, shards, memory_budget, state)
+
+  bool Valid() const { return id != ServerId{} && shards > 0; }
+  uint16_t ClientPort(uint16_t shard) const { return port + shard; }
+  uint16_t PeerPort(uint16_t shard) const { return port + shards + shard; }
+  uint16_t HttpPort() const { return port + 2 * shards; }
+};
+
+// Who held some slots in an earlier epoch.
+struct Membership {
+  SlotRange slots;
+  Epoch epoch{};
+  Nodes members;
+  GIMBAL_FIELDS(slots, epoch, members)
+
+  bool Valid() const { return !members.empty(); }
+};
+
+enum class MoveId : uint64_t {};
+
+struct Tablet {
+  SlotRange slots;
+  Epoch epoch{};
+  // Owner first. At least kCopies, each on a different server.
+  Nodes members;
+
+  // Until the epoch is known to have started it is a proposal, which its owner carries out.
+  bool started = false;
+  // For a proposal: every earlier epoch of these slots, back to the last one known to have
+  // started, newest first. Empty once started, and for the very first epoch.
+  std::vector<Membership> history;
+
+  // The latest epoch whose members all reported complete copies. Older copies may be freed.
+  Epoch settled{};
+  // Members not known to be complete.
+  Nodes filling;
+  // The lineage: members removed since `settled`, which keep their copies.
+  Nodes donors;
+
+  // The move that this epoch belongs to; none for a repair, which outranks moves.
+  MoveId move{};
+  // For --copy-first: the members to propose once this epoch has settled.
+  Nodes next_members;
+  // Bulk bytes a second for each filling member; 0 leaves it to the pacer.
+  uint64_t rate_max = 0;
+  // An operator has allowed the owner to go on without logs and intervals that it cannot reach.
+  // Carried from epoch to epoch until one settles.
+  bool accept_loss = false;
+
+  GIMBAL_FIELDS(slots, epoch, members, started, history, settled, filling, donors, move,
+                next_members, rate_max, accept_loss)
+
+  bool Valid() const { return members.size() >= kCopies; }
+  NodeId Owner() const { return members.front(); }
+  bool IsSettled() const { return settled == epoch; }
+};
+
+// Counts the changes to the map, from 0 for an empty one, across coordinators.
+using MapVersion = uint64_t;
+
+// The difference between two maps. From version 0 it is a snapshot, which replaces any older map.
+struct MapUpdate {
+  // Drawn when the map is first written, so that another cluster's map is never taken for ours.
+  uint64_t cluster = 0;
+  MapVersion from = 0;
+  MapVersion to = 0;
+  std::vector<ServerInfo> servers;
+  std::vector<ServerId> servers_removed;
+  // They replace the tablets that they overlap, and cover those entirely.
+  std::vector<Tablet> tablets;
+  bool balancer_on = false;
+  GIMBAL_FIELDS(cluster, from, to, servers, servers_removed, tablets, balancer_on)
+};
+
+class ClusterMap {
+ public:
+  uint64_t cluster() const { return cluster_; }
+  MapVersion version() const { return version_; }
+  bool balancer_on() const { return balancer_on_; }
+  const std::map<ServerId, ServerInfo>& servers() const { return servers_; }
+  // In slot order. Empty before `gimbal init`; afterwards they cover every slot.
+  const std::vector<Tablet>& tablets() const { return tablets_; }
+
+  const ServerInfo* FindServer(ServerId id) const;
+  // Known, and not down.
+  bool IsLive(ServerId id) const;
+  const Tablet* FindTablet(Slot slot) const;
+  std::span<const Tablet> Overlapping(SlotRange slots) const;
+
+  // Returns false, and changes nothing, if the update does not follow from this map.
+  bool Apply(const MapUpdate& update);
+  MapUpdate Snapshot() const;
+
+ private:
+  uint64_t cluster_ = 0;
+  MapVersion version_ = 0;
+  bool balancer_on_ = false;
+  std::map<ServerId, ServerInfo> servers_;
+  std::vector<Tablet> tablets_;
+};
+
+}  // namespace gimbal

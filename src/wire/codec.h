@@ -1,0 +1,84 @@
+#pragma once
+
+// The binary encoding of everything that travels between processes: fixed-width little-endian
+// numbers, length-prefixed strings and lists, and structs as their GIMBAL_FIELDS in order. Decoded
+// string_views point into the input. A struct with a Valid() method is checked as it is decoded.
+
+#include <bit>
+#include <chrono>
+#include <cstdint>
+#include <cstring>
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <type_traits>
+
+#include "base/time.h"
+
+namespace gimbal {
+
+static_assert(std::endian::native == std::endian::little);
+
+namespace codec {
+
+template <typename T>
+concept Plain = std::is_arithmetic_v<T> || std::is_enum_v<T> || std::is_same_v<T, Duration> ||
+    std::is_same_v<T, Instant>;
+
+template <typename T>
+concept Text = std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>;
+
+template <typename T>
+concept Struct = requires(T value) { value.Fields(); };
+
+}  // namespace codec
+
+template <typename T>
+void Encode(const T& value, std::string& out) {
+  if constexpr (codec::Plain<T>) {
+    out.append(reinterpret_cast<const char*>(&value), sizeof value);
+  } else if constexpr (codec::Struct<T>) {
+    std::apply([&](const auto&... field) { (Encode(field, out), ...); }, value.Fields());
+  } else {
+    Encode(static_cast<uint32_t>(value.size()), out);
+    if constexpr (codec::Text<T>) {
+      out.append(value);
+    } else {
+      for (const auto& element : value) Encode(element, out);
+    }
+  }
+}
+
+// Takes one value off the front of `in`. Safe on any bytes; memory stays in proportion to them.
+template <typename T>
+[[nodiscard]] bool Decode(std::string_view& in, T& value) {
+  if constexpr (std::is_same_v<T, bool>) {
+    uint8_t byte = 0;
+    if (!Decode(in, byte)) return false;
+    value = byte != 0;
+  } else if constexpr (codec::Plain<T>) {
+    if (in.size() < sizeof value) return false;
+    std::memcpy(static_cast<void*>(&value), in.data(), sizeof value);
+    in.remove_prefix(sizeof value);
+  } else if constexpr (codec::Struct<T>) {
+    if (!std::apply([&](auto&... field) { return (Decode(in, field) && ...); }, value.Fields())) {
+      return false;
+    }
+    if constexpr (requires { value.Valid(); }) return value.Valid();
+  } else {
+    uint32_t size = 0;
+    if (!Decode(in, size) || size > in.size()) return false;
+    if constexpr (codec::Text<T>) {
+      value = in.substr(0, size);
+      in.remove_prefix(size);
+    } else {
+      value.clear();
+      for (uint32_t i = 0; i < size; ++i) {
+        if (!Decode(in, value.emplace_back())) return false;
+      }
+    }
+  }
+  return true;
+}
+
+}  // namespace gimbal

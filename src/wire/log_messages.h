@@ -1,0 +1,125 @@
+#pragma once
+
+// What the members of a tablet say to each other: replication, promises and handover.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/fields.h"
+#include "base/ids.h"
+#include "base/slot.h"
+#include "base/time.h"
+#include "store/record.h"
+#include "wire/cluster_map.h"
+
+namespace gimbal {
+
+// Names one epoch of one tablet.
+struct TabletRef {
+  SlotRange slots;
+  Epoch epoch{};
+  GIMBAL_FIELDS(slots, epoch)
+
+  auto operator<=>(const TabletRef&) const = default;
+};
+
+// One write: records of one slot that take effect together, and carry the entry's version.
+template <typename Bytes>
+struct BasicEntry {
+  Slot slot = 0;
+  Version version{};
+  Bytes records;
+  GIMBAL_FIELDS(slot, version, records)
+
+  bool Valid() const { return slot < kSlotCount && IsValidRun(records); }
+};
+using Entry = BasicEntry<std::string>;
+using EntryView = BasicEntry<std::string_view>;
+
+// Owner to backup: consecutive entries, possibly none, and the commit point.
+struct Append {
+  TabletRef tablet;
+  Version commit{};
+  absl::InlinedVector<EntryView, 4> entries;
+  GIMBAL_FIELDS(tablet, commit, entries)
+};
+
+// Backup to owner: it is installed, and has every entry up to `through`.
+struct Ack {
+  TabletRef tablet;
+  Version through{};
+  // MemoryPool::Room() at the backup, so that the owner refuses writes that would not fit there.
+  uint64_t room = 0;
+  // A read is waiting, so the commit point should not be left for the next Append to carry.
+  bool wants_commit = false;
+  GIMBAL_FIELDS(tablet, through, room, wants_commit)
+};
+
+// Tests a link, and asks for a promise for each of the tablets.
+struct Ping {
+  Instant sent_at;
+  MapVersion map_version = 0;
+  std::vector<TabletRef> tablets;
+  GIMBAL_FIELDS(sent_at, map_version, tablets)
+};
+
+struct Pong {
+  Instant ping_sent_at;
+  MapVersion map_version = 0;
+  uint64_t room = 0;
+  std::vector<TabletRef> promised;
+  GIMBAL_FIELDS(ping_sent_at, map_version, room, promised)
+};
+
+// Owner of a proposal to the earlier members: serve no epoch before this one in these slots.
+struct Seal {
+  TabletRef proposal;
+  GIMBAL_FIELDS(proposal)
+};
+
+// A time for which a former member may still be answering reads.
+struct OpenPromise {
+  NodeId holder;
+  Duration remaining{};
+  GIMBAL_FIELDS(holder, remaining)
+};
+
+// A member's log, for slots that have the same story.
+struct LogTail {
+  SlotRange slots;
+  // The epoch in which the member was last installed; 0 if it never was.
+  Epoch installed{};
+  Version commit{};
+  // In order within each slot.
+  std::vector<Entry> pending;
+  // Promises that it gave in that epoch, and those that the epoch was itself still waiting out.
+  std::vector<OpenPromise> promises;
+  GIMBAL_FIELDS(slots, installed, commit, pending, promises)
+};
+
+struct Sealed {
+  TabletRef proposal;
+  // They cover the proposal's slots, in order.
+  std::vector<LogTail> tails;
+  GIMBAL_FIELDS(proposal, tails)
+};
+
+// Owner of a proposal to its backups: the chosen log. Answered by an Ack.
+struct Install {
+  TabletRef tablet;
+  std::vector<LogTail> tails;
+  GIMBAL_FIELDS(tablet, tails)
+};
+
+// New owner to earlier members, once its epoch has started: the fate of entries that they hold
+// replies for. Those listed committed, as did those of `commit`'s epoch up to `commit`.
+struct Outcome {
+  SlotRange slots;
+  Version commit{};
+  std::vector<Version> inherited;
+  GIMBAL_FIELDS(slots, commit, inherited)
+};
+
+}  // namespace gimbal

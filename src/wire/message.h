@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+
+#include "base/ids.h"
+#include "wire/cluster_map.h"
+#include "wire/log_messages.h"
+#include "wire/pull_messages.h"
+#include "wire/report_messages.h"
+
+namespace gimbal {
+
+// The position in this list is the tag on the wire: add only at the end.
+using Message = std::variant<Append, Ack, Ping, Pong, Seal, Sealed, Install, Outcome, KeyPull,
+                             KeyReply, SlotPull, SlotChunk, Report, LoadReport, MapWanted, MapUpdate>;
+
+inline constexpr size_t kMessageBytesMax = 64 * 1024 * 1024;
+
+void EncodeMessage(const Message& message, std::string& out);
+
+// The message's views point into `bytes`. Nothing if they are malformed.
+std::optional<Message> DecodeMessage(std::string_view bytes);
+
+// Bulk data has its own connections, so that nothing urgent queues behind it.
+enum class Lane : uint8_t { kUrgent, kBulk };
+
+inline Lane LaneOf(const Message& message) {
+  return std::holds_alternative<SlotPull>(message) || std::holds_alternative<SlotChunk>(message)
+             ? Lane::kBulk
+             : Lane::kUrgent;
+}
+
+// Where protocol code puts its messages. They may be lost, delayed, repeated or reordered, but
+// never reach another incarnation than the one named. Send() copies what it needs and never calls
+// back; a node may send to itself.
+class Outbox {
+ public:
+  virtual ~Outbox() = default;
+  virtual void Send(NodeId to, const Message& message) = 0;
+};
+
+}  // namespace gimbal

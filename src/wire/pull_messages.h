@@ -1,0 +1,91 @@
+#pragma once
+
+// What a filling member and its donors say to each other.
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "base/fields.h"
+#include "base/ids.h"
+#include "base/slot.h"
+#include "store/record.h"
+#include "store/slot_store.h"
+
+namespace gimbal {
+
+struct KeyAsk {
+  Slot slot = 0;
+  KeySpace space = KeySpace::kUser;
+  std::string_view key;
+  // The filler knows every write to the key after this; the donor's copy must reach it.
+  Version since{};
+  GIMBAL_FIELDS(slot, space, key, since)
+
+  bool Valid() const { return slot < kSlotCount; }
+};
+
+// A priority pull: keys that requests are waiting for.
+struct KeyPull {
+  uint64_t id = 0;
+  std::vector<KeyAsk> asks;
+  GIMBAL_FIELDS(id, asks)
+};
+
+struct KeyAnswer {
+  // One record, or empty if the donor has none.
+  std::string_view record;
+  // With no record: nothing was written to the key after this. 0 means absent; the `since` that
+  // was asked means that the donor cannot help.
+  Version since{};
+  GIMBAL_FIELDS(record, since)
+};
+
+struct KeyReply {
+  uint64_t id = 0;
+  // In the order asked. A reply that would be too large stops early, and the rest is asked again.
+  std::vector<KeyAnswer> answers;
+  GIMBAL_FIELDS(id, answers)
+};
+
+// A place in a donor's sweep of a slot. A donor can hold several copies of one slot.
+struct PullCursor {
+  uint64_t copy = 0;  // 0 to begin.
+  LogCursor position{};
+  GIMBAL_FIELDS(copy, position)
+
+  bool operator==(const PullCursor&) const = default;
+};
+
+// A bulk pull: asks for up to `chunks` SlotChunks.
+struct SlotPull {
+  uint64_t id = 0;
+  Slot slot = 0;
+  Version since{};
+  // The filler's own older copy has everything up to here, so it may be left out; usually 0.
+  Version known_through{};
+  PullCursor cursor;
+  uint32_t chunks = 1;
+  GIMBAL_FIELDS(id, slot, since, known_through, cursor, chunks)
+
+  bool Valid() const { return slot < kSlotCount && chunks > 0; }
+};
+
+struct SlotChunk {
+  enum class Status : uint8_t { kMore, kEnd, kRefused };
+
+  uint64_t id = 0;
+  // Counts this pull's chunks from 0, so that a lost one is noticed.
+  uint32_t index = 0;
+  Status status = Status::kMore;
+  PullCursor next;
+  // kEnd: the sweep covered every write after this. kRefused: how far the donor's best copy
+  // reaches, which matters only when an operator accepts a loss.
+  Version version{};
+  // How many records the donor's copy has, to size the filler's index.
+  uint64_t record_count = 0;
+  std::string_view records;
+  GIMBAL_FIELDS(id, index, status, next, version, record_count, records)
+};
+
+}  // namespace gimbal

@@ -1,0 +1,90 @@
+#pragma once
+
+// What shards tell the coordinators. All that comes back is MapUpdate.
+
+#include <cstdint>
+#include <vector>
+
+#include "base/fields.h"
+#include "wire/cluster_map.h"
+#include "wire/log_messages.h"
+
+namespace gimbal {
+
+// What a member has pulled for a tablet in its current epoch.
+struct FillCounts {
+  uint64_t bytes = 0;  // Live key and value bytes of the slots that it completed.
+  uint64_t records = 0;
+  uint64_t priority_pulls = 0;
+  uint64_t priority_keys = 0;
+  GIMBAL_FIELDS(bytes, records, priority_pulls, priority_keys)
+};
+
+// From a member that is installed and unsealed.
+struct ReplicaStatus {
+  TabletRef tablet;
+  // From the owner: every member is installed, and the inherited entries have committed.
+  bool started = false;
+  // From the owner: from sending the seals until it started.
+  Duration handover{};
+  // From the owner: half of the epoch's sequence numbers are used, so it should be renewed.
+  bool worn = false;
+  uint32_t slots_incomplete = 0;
+  // Of those, how many no live donor can complete.
+  uint32_t slots_lost = 0;
+  FillCounts filled;
+  GIMBAL_FIELDS(tablet, started, handover, worn, slots_incomplete, slots_lost, filled)
+};
+
+// Every shard to every coordinator: each kReportInterval, and at once when there is news (a peer
+// fell silent, an epoch started, a copy became complete, freeing ended). Each is the whole truth,
+// so any may be lost.
+struct Report {
+  // Rises, so that an overtaken report can be told.
+  uint64_t sequence = 0;
+  ServerInfo server;
+  uint64_t cluster = 0;
+  MapVersion map_version = 0;
+  // Servers that have not answered its pings for kSuspicion. It pings the members of its tablets
+  // and proposals, and goes on pinging a silent server until that answers or the map has it down.
+  std::vector<ServerId> silent;
+  // Only those that the map does not show as settled, and worn ones.
+  std::vector<ReplicaStatus> replicas;
+  // Of the whole server.
+  uint64_t memory_used = 0;
+  // Of this shard: every copy held, donors' too.
+  uint64_t records = 0;
+  // As of `map_version`, memory that it may free has not all gone back yet.
+  bool freeing = false;
+  GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
+                freeing)
+};
+
+struct SlotLoad {
+  Slot slot = 0;
+  uint32_t reads = 0;
+  uint32_t writes = 0;
+  uint32_t records = 0;
+  uint64_t key_value_bytes = 0;
+  uint64_t memory_bytes = 0;
+  GIMBAL_FIELDS(slot, reads, writes, records, key_value_bytes, memory_bytes)
+
+  bool Valid() const { return slot < kSlotCount; }
+};
+
+// Owner to every coordinator, for some of its slots; it gets round them all each kLoadInterval.
+// Requests are counted over `period`. Sizes are of what has arrived, and so fall short while the
+// owner is filling.
+struct LoadReport {
+  Duration period{};
+  std::vector<SlotLoad> slots;
+  GIMBAL_FIELDS(period, slots)
+};
+
+// To a peer whose map is newer, from a shard that the coordinator has not reached.
+struct MapWanted {
+  MapVersion have = 0;
+  GIMBAL_FIELDS(have)
+};
+
+}  // namespace gimbal

@@ -1,0 +1,23 @@
+#pragma once
+
+// The times that processes must agree on.
+
+#include "base/time.h"
+
+namespace gimbal {
+
+inline constexpr Duration kPingInterval = 50ms;
+inline constexpr Duration kSuspicion = 200ms;
+
+// Twice the suspicion, so that the survivors' reads do not lapse before a failover.
+inline constexpr Duration kPromise = 400ms;
+// The giver of a promise allows this much longer, which covers clocks whose rates differ by 2%.
+inline constexpr Duration kPromiseMargin = 20ms;
+
+inline constexpr Duration kReportInterval = 100ms;
+inline constexpr Duration kLoadInterval = 1s;
+
+// A request is answered within 2 s, the timeout of some stock clients.
+inline constexpr Duration kHoldMax = 1800ms;
+
+}  // namespace gimbal
