@@ -23,7 +23,7 @@ namespace codec {
 
 template <typename T>
 concept Plain = std::is_arithmetic_v<T> || std::is_enum_v<T> || std::is_same_v<T, Duration> ||
-    std::is_same_v<T, Instant>;
+                std::is_same_v<T, Instant>;
 
 template <typename T>
 concept Text = std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>;
