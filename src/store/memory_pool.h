@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 
 namespace gimbal {
@@ -22,6 +23,15 @@ class MemoryPool {
 
   // Freed, and on its way back to the kernel.
   size_t Returning() const;
+
+  // Whether another chunk of bulk data can be stored without a page fault. Bulk work waits for it.
+  bool Warm() const;
+
+ private:
+  friend class SlotStore;
+
+  size_t budget_;
+  std::atomic<size_t> used_ = 0;
 };
 
 }  // namespace gimbal

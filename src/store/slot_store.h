@@ -4,10 +4,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "store/memory_pool.h"
 #include "store/record.h"
 
 namespace gimbal {
@@ -20,6 +22,9 @@ enum class LogCursor : uint64_t {};
 // Storing never fails; callers admit new data against MemoryPool::Room().
 class SlotStore {
  public:
+  SlotStore(MemoryPool& pool, size_t& total) : pool_(pool), total_(&total) {}
+  ~SlotStore();
+
   // Finds kept tombstones too.
   std::optional<Record> Find(const Key& key) const;
 
@@ -73,6 +78,23 @@ class SlotStore {
 
   // Of users' live records, versions included, whatever their order. Reads them all.
   uint64_t Digest() const;
+
+ private:
+  friend class Store;
+
+  Record At(uint64_t place) const;
+  void Count(const Record& record, int sign);
+
+  MemoryPool& pool_;
+  size_t* total_;
+  std::map<uint64_t, std::string> log_;
+  std::multimap<uint64_t, uint64_t> index_;
+  uint64_t end_ = 0;
+  size_t records_ = 0;
+  size_t key_value_bytes_ = 0;
+  size_t memory_bytes_ = 0;
+  size_t expiring_ = 0;
+  bool keep_tombstones_ = false;
 };
 
 }  // namespace gimbal

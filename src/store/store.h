@@ -31,6 +31,10 @@ class Store {
 
   // Sum of RecordCount() over the slots that are not discarded; cheap.
   size_t RecordCount() const;
+
+ private:
+  MemoryPool& pool_;
+  size_t records_ = 0;
 };
 
 }  // namespace gimbal
