@@ -1,0 +1,1 @@
+gimbal_layer(client gimbal_base)

@@ -1,0 +1,83 @@
+#include "client/resp_reader.h"
+
+#include <charconv>
+
+namespace gimbal {
+namespace {
+
+using Status = RespRead::Status;
+using Type = RespValue::Type;
+
+// No real reply nests this deeply; a hostile one must not overflow the stack.
+constexpr int kDepthMax = 16;
+// Redis's own limit on a string. Also keeps the arithmetic on lengths from overflowing.
+constexpr int64_t kLengthMax = int64_t{512} << 20;
+// "+\r\n": an array cannot be complete, and is not allocated, until this much per element is here.
+constexpr size_t kReplyBytesMin = 3;
+
+Status Read(std::string_view& input, RespValue& value, int depth);
+
+Status ReadString(std::string_view& input, size_t length, RespValue& value) {
+  if (input.size() < length + 2) return Status::kIncomplete;
+  if (input[length] != '\r' || input[length + 1] != '\n') return Status::kMalformed;
+  value.type = Type::kString;
+  value.text = input.substr(0, length);
+  input.remove_prefix(length + 2);
+  return Status::kComplete;
+}
+
+Status ReadArray(std::string_view& input, size_t length, RespValue& value, int depth) {
+  if (depth == kDepthMax) return Status::kMalformed;
+  if (input.size() < length * kReplyBytesMin) return Status::kIncomplete;
+  value.type = Type::kArray;
+  value.elements.resize(length);
+  for (RespValue& element : value.elements) {
+    const Status status = Read(input, element, depth + 1);
+    if (status != Status::kComplete) return status;
+  }
+  return Status::kComplete;
+}
+
+Status Read(std::string_view& input, RespValue& value, int depth) {
+  const size_t end = input.find('\n');
+  if (end == std::string_view::npos) return Status::kIncomplete;
+  if (end < 2 || input[end - 1] != '\r') return Status::kMalformed;
+  const char tag = input[0];
+  const std::string_view line = input.substr(1, end - 2);
+  input.remove_prefix(end + 1);
+
+  value.text = {};
+  value.integer = 0;
+  value.elements.clear();
+  if (tag == '+' || tag == '-') {
+    value.type = tag == '+' ? Type::kStatus : Type::kError;
+    value.text = line;
+    return Status::kComplete;
+  }
+
+  int64_t number = 0;
+  const auto [stop, error] = std::from_chars(line.begin(), line.end(), number);
+  if (error != std::errc{} || stop != line.end()) return Status::kMalformed;
+  if (tag == ':') {
+    value.type = Type::kInteger;
+    value.integer = number;
+    return Status::kComplete;
+  }
+  if ((tag != '$' && tag != '*') || number < -1 || number > kLengthMax) return Status::kMalformed;
+  if (number == -1) {
+    value.type = Type::kNil;
+    return Status::kComplete;
+  }
+  const auto length = static_cast<size_t>(number);
+  return tag == '$' ? ReadString(input, length, value) : ReadArray(input, length, value, depth);
+}
+
+}  // namespace
+
+RespRead ReadResp(std::string_view input, RespValue& value) {
+  std::string_view rest = input;
+  const Status status = Read(rest, value, 0);
+  return {status, status == Status::kComplete ? input.size() - rest.size() : 0};
+}
+
+}  // namespace gimbal

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <initializer_list>
+#include <string>
+#include <string_view>
+
+namespace gimbal {
+
+// A command is a header that counts its arguments, then the arguments.
+void AppendCommandHeader(size_t argument_count, std::string& out);
+void AppendArgument(std::string_view argument, std::string& out);
+void AppendArgument(uint64_t argument, std::string& out);
+
+void AppendCommand(std::initializer_list<std::string_view> arguments, std::string& out);
+
+}  // namespace gimbal
