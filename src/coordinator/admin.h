@@ -1,0 +1,162 @@
+#pragma once
+
+// What an operator can ask of the active coordinator, and what comes back.
+
+#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/fields.h"
+#include "base/slot.h"
+#include "base/time.h"
+#include "wire/cluster_map.h"
+#include "wire/report_messages.h"
+
+namespace gimbal {
+
+// Requests a second.
+struct Traffic {
+  double reads = 0;
+  double writes = 0;
+};
+
+struct ServerStatus {
+  // The name's current incarnation.
+  ServerInfo info;
+  // Every copy held.
+  uint64_t records = 0;
+  uint64_t memory_used = 0;
+  Traffic traffic;
+  uint32_t slots_owned = 0;
+  // Tablets of which it is a member or a donor. A drain is over when this is 0.
+  uint32_t copies = 0;
+};
+
+enum class TabletState : uint8_t { kOk, kMoving, kRepairing, kUnavailable };
+
+// Servers are given by name.
+struct TabletStatus {
+  SlotRange slots;
+  Epoch epoch{};
+  std::string owner;
+  std::vector<std::string> backups;
+  std::vector<std::string> filling;
+  std::vector<std::string> donors;
+  TabletState state = TabletState::kOk;
+  bool started = false;
+  Traffic traffic;
+  uint64_t records = 0;
+  uint64_t key_value_bytes = 0;
+};
+
+struct ClusterStatus {
+  // Every tablet has three complete copies on live servers. False before init.
+  bool healthy = false;
+  std::string coordinator;
+  MapVersion map_version = 0;
+  bool balancer_on = false;
+  // By name.
+  std::vector<ServerStatus> servers;
+  std::vector<TabletStatus> tablets;
+};
+
+struct MoveRequest {
+  SlotRange slots;
+  // A server's name.
+  std::string to;
+  bool new_backups = false;
+  bool copy_first = false;
+  // Bulk bytes a second for the whole move; 0 leaves it to the pacer.
+  uint64_t rate_max = 0;
+  GIMBAL_FIELDS(slots, to, new_backups, copy_first, rate_max)
+};
+
+enum class MoveState : uint8_t { kRunning, kDone, kOvertaken };
+
+struct MoveStatus {
+  MoveId id{};
+  MoveRequest request;
+  MoveState state = MoveState::kRunning;
+  // For kOvertaken, what happened. For kDone it is empty, unless a later move took over.
+  std::string why;
+  // The target owns the whole range, and serves it.
+  bool handed_over = false;
+  // Summed over the members that filled.
+  FillCounts filled;
+  // What `filled.bytes` is expected to reach.
+  uint64_t bytes_total = 0;
+  // The longest of the tablets' pauses.
+  Duration handover{};
+  Duration elapsed{};
+  GIMBAL_FIELDS(id, request, state, why, handed_over, filled, bytes_total, handover, elapsed)
+};
+
+// One step that the balancer would take.
+struct PlannedMove {
+  SlotRange slots;
+  // Names, owner first.
+  std::vector<std::string> from;
+  std::vector<std::string> to;
+  uint64_t bytes = 0;
+  std::string reason;
+};
+
+// A decision or an observation, for logs and the dashboard.
+struct Event {
+  // Rises by one, within one coordinator process.
+  uint64_t sequence = 0;
+  WallMs at = 0;
+  // "election", "server", "init", "repair", "move", "drain", "balancer" or "loss".
+  std::string kind;
+  std::string text;
+};
+
+// The words that operators see.
+std::string_view NameOf(ServerState state);
+std::string_view NameOf(TabletState state);
+std::string_view NameOf(MoveState state);
+
+// A refusal changes nothing, and its message is meant for the operator. Only kUnavailable is worth
+// repeating, here or at another coordinator: the request came too early, or the coordinator was
+// deposed before it knew whether the change was recorded.
+class Admin {
+ public:
+  // Called once, perhaps before the call returns: with a refusal, or when the change is recorded.
+  using Done = std::function<void(absl::Status)>;
+  template <typename T>
+  using Reply = std::function<void(absl::StatusOr<T>)>;
+
+  virtual ~Admin() = default;
+
+  virtual ClusterStatus Status() const = 0;
+
+  // Lays the tablets out over every live server; they serve once Status() is healthy. kUnavailable
+  // while there are fewer than `servers`. Succeeds, and changes nothing, if there are tablets.
+  virtual void Init(size_t servers, Done done) = 0;
+
+  virtual void StartMove(const MoveRequest& request, Reply<MoveId> reply) = 0;
+  // A move outlives its coordinator: ask the next one. kNotFound once it is long over.
+  virtual absl::StatusOr<MoveStatus> MoveProgress(MoveId id) const = 0;
+  // Operators' moves, running and recent.
+  virtual std::vector<MoveStatus> Moves() const = 0;
+
+  // Follow it by ServerStatus::copies.
+  virtual void Drain(const std::string& server, Done done) = 0;
+  virtual void CancelDrain(const std::string& server, Done done) = 0;
+
+  // One round of the balancer's steps, whether it is on or off. Empty when there is nothing to
+  // gain.
+  virtual void Rebalance(bool dry_run, Reply<std::vector<PlannedMove>> reply) = 0;
+  virtual void SetBalancer(bool on, Done done) = 0;
+
+  // Lets the unavailable tablets among `slots` go on with whatever has survived. Gives their
+  // ranges.
+  virtual void AcceptLoss(SlotRange slots, Reply<std::vector<SlotRange>> reply) = 0;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "coordinator/admin.h"
+#include "coordinator/meta_store.h"
+#include "wire/message.h"
+
+namespace gimbal {
+
+struct CoordinatorConfig {
+  std::string name;
+  // Where its admin interface is, as HOST:PORT, for standbys to pass on.
+  std::string address;
+  // Must differ from one start to the next.
+  uint64_t seed = 0;
+  // Starts every key in the MetaStore.
+  std::string key_prefix = "gimbal/";
+  // How many tablets each shard owns after init; fewer in a large cluster.
+  size_t tablets_per_shard = 4;
+};
+
+// Who is in charge, as far as this coordinator knows.
+struct Leader {
+  // Both are empty if it knows of none.
+  std::string name;
+  std::string address;
+  bool is_self = false;
+};
+
+// One coordinator process, active or standing by. Not thread-safe. After any calls, callbacks from
+// the MetaStore and admin calls included, the driver calls EndTurn(); it also does so by
+// NextDeadline(). It sends only to shards from which it has had a message.
+class Coordinator {
+ public:
+  Coordinator(CoordinatorConfig config, const Clock& clock, Outbox& outbox, MetaStore& store);
+  ~Coordinator();
+
+  void OnMessage(NodeId from, const Message& message);
+  void EndTurn();
+  Instant NextDeadline() const;
+
+  Leader leader() const;
+  // kUnavailable on a standby; kFailedPrecondition if the store has lost what the servers have
+  // seen. The pointer is good until the next call on this object or callback from the store.
+  absl::StatusOr<Admin*> admin();
+  // The latest map that it knows to be recorded. A standby's may be old.
+  const ClusterMap& map() const;
+  // The recent events after that sequence number, oldest first.
+  std::vector<Event> EventsAfter(uint64_t sequence) const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace gimbal
