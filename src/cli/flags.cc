@@ -1,0 +1,49 @@
+#include "cli/flags.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <regex>
+
+namespace gimbal {
+namespace {
+
+uint64_t ParseSize(const std::string& flag, const std::string& text) {
+  static const std::regex kSize(R"((\d{1,15}(?:\.\d{1,9})?)(?:([kmgt])i?)?b?)", std::regex::icase);
+  std::smatch parts;
+  if (std::regex_match(text, parts, kSize)) {
+    const size_t power =
+        parts[2].matched
+            ? std::string_view(" KMGT").find(static_cast<char>(std::toupper(*parts[2].first)))
+            : 0;
+    const double bytes = std::stod(parts[1]) * std::pow(1024.0, power);
+    if (bytes >= 1 && bytes < 0x1p60) return static_cast<uint64_t>(bytes);
+  }
+  throw CLI::ValidationError(flag, fmt::format("'{}' is not a size such as 500M or 4G", text));
+}
+
+}  // namespace
+
+CLI::Option* AddSizeFlag(CLI::App& app, const std::string& name, uint64_t& bytes,
+                         const std::string& help) {
+  const auto parse = [name, &bytes](const std::string& text) { bytes = ParseSize(name, text); };
+  return app.add_option_function<std::string>(name, parse, help)->type_name("SIZE");
+}
+
+CLI::Option* AddEndpointsFlag(CLI::App& app, const std::string& name,
+                              std::vector<Endpoint>& endpoints, const std::string& help) {
+  const auto parse = [name, &endpoints](const std::string& text) {
+    auto parsed = Endpoint::ParseList(text);
+    if (!parsed.ok()) throw CLI::ValidationError(name, std::string(parsed.status().message()));
+    endpoints = *std::move(parsed);
+  };
+  return app.add_option_function<std::string>(name, parse, help)->type_name("HOST:PORT[,...]");
+}
+
+void AddAtFlag(CLI::App& app, std::vector<Endpoint>& coordinators) {
+  coordinators = {{"127.0.0.1", 7400}};
+  AddEndpointsFlag(app, "--at", coordinators, "Any of the coordinators [127.0.0.1:7400]")
+      ->envname("GIMBAL_AT");
+}
+
+}  // namespace gimbal

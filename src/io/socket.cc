@@ -1,0 +1,98 @@
+#include "io/socket.h"
+
+#include <fmt/format.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/resource.h>
+
+#include <cerrno>
+#include <system_error>
+
+namespace gimbal {
+namespace {
+
+// Thousands of clients reconnect at once after a failover. The kernel caps it at somaxconn.
+constexpr int kListenBacklog = 65535;
+constexpr int kKeepAliveSeconds = 10;
+
+absl::Status LastError(std::string_view doing) {
+  return absl::UnavailableError(
+      fmt::format("cannot {}: {}", doing, std::generic_category().message(errno)));
+}
+
+void SetOption(int fd, int level, int name, int value) {
+  setsockopt(fd, level, name, &value, sizeof value);
+}
+
+// Accepted sockets inherit the options of their listener.
+Descriptor Open(const Address& address) {
+  Descriptor descriptor(
+      socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (descriptor.valid()) {
+    SetOption(descriptor.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+    // On outgoing sockets too, or one that drew a stopped server's port would block its restart.
+    SetOption(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  }
+  return descriptor;
+}
+
+std::optional<size_t> NothingMoved() {
+  return errno == EAGAIN || errno == EINTR ? std::optional<size_t>(0) : std::nullopt;
+}
+
+}  // namespace
+
+absl::StatusOr<Socket> Socket::Listen(const Endpoint& endpoint) {
+  const auto address = Address::Resolve(endpoint);
+  if (!address.ok()) return address.status();
+  Descriptor descriptor = Open(*address);
+  if (!descriptor.valid() || bind(descriptor.get(), address->get(), address->size) != 0 ||
+      listen(descriptor.get(), kListenBacklog) != 0) {
+    return LastError("listen on " + endpoint.ToString());
+  }
+  return Socket(std::move(descriptor));
+}
+
+absl::StatusOr<Socket> Socket::Connect(const Address& address) {
+  Descriptor descriptor = Open(address);
+  if (!descriptor.valid() ||
+      (connect(descriptor.get(), address.get(), address.size) != 0 && errno != EINPROGRESS)) {
+    return LastError("connect");
+  }
+  return Socket(std::move(descriptor));
+}
+
+std::optional<size_t> Socket::Receive(std::span<char> into) {
+  const ssize_t count = recv(fd(), into.data(), into.size(), 0);
+  if (count == 0) return std::nullopt;
+  return count > 0 ? static_cast<size_t>(count) : NothingMoved();
+}
+
+std::optional<size_t> Socket::Send(std::string_view bytes) {
+  const ssize_t count = send(fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  return count >= 0 ? static_cast<size_t>(count) : NothingMoved();
+}
+
+void Socket::GiveUpAfter(Duration silence) {
+  SetOption(fd(), IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(silence / 1ms));
+  SetOption(fd(), SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetOption(fd(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveSeconds);
+  SetOption(fd(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveSeconds);
+}
+
+uint16_t Socket::LocalPort() const {
+  // The port lies at the same place in both families.
+  sockaddr_in6 address{};
+  socklen_t size = sizeof address;
+  getsockname(fd(), reinterpret_cast<sockaddr*>(&address), &size);
+  return ntohs(address.sin6_port);
+}
+
+size_t RaiseDescriptorLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit raised{limit.rlim_max, limit.rlim_max};
+  return setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised.rlim_cur : limit.rlim_cur;
+}
+
+}  // namespace gimbal

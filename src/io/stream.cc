@@ -1,0 +1,99 @@
+#include "io/stream.h"
+
+#include <algorithm>
+
+namespace gimbal {
+
+Stream::Stream(EventLoop& loop, Socket socket, Watcher& watcher, Priority priority,
+               size_t spare_bytes)
+    : loop_(loop), socket_(std::move(socket)), spare_bytes_(spare_bytes) {
+  loop_.Watch(socket_.fd(), watcher, {.read = true}, priority);
+}
+
+Stream::~Stream() { loop_.Forget(socket_.fd()); }
+
+bool Stream::Read(Consumer consume, size_t bytes_max) {
+  const std::span<char> scratch = loop_.Scratch();
+  bytes_max = std::min(bytes_max, scratch.size());
+  if (!Unconsumed().empty()) {
+    const auto count = socket_.Receive(MakeRoom(bytes_max));
+    if (count.value_or(0) == 0) return count.has_value();
+    kept_end_ += *count;
+    Reoffer(consume);
+    return true;
+  }
+  const auto count = socket_.Receive(scratch.first(bytes_max));
+  if (count.value_or(0) == 0) return count.has_value();
+  std::string_view input(scratch.data(), *count);
+  input.remove_prefix(consume(input));
+  if (!input.empty()) {
+    std::ranges::copy(input, MakeRoom(input.size()).begin());
+    kept_end_ += input.size();
+  }
+  return true;
+}
+
+void Stream::Reoffer(Consumer consume) {
+  if (Unconsumed().empty()) return;
+  kept_begin_ += consume(Unconsumed());
+  if (kept_begin_ < kept_end_) return;
+  kept_begin_ = kept_end_ = 0;
+  if (kept_capacity_ > spare_bytes_) {
+    kept_.reset();
+    kept_capacity_ = 0;
+  }
+}
+
+std::span<char> Stream::MakeRoom(size_t bytes) {
+  if (kept_end_ + bytes > kept_capacity_) {
+    const std::string_view kept = Unconsumed();
+    if (kept.size() + bytes > kept_capacity_) {
+      kept_capacity_ = 2 * kept.size() + bytes;
+      auto larger = std::make_unique_for_overwrite<char[]>(kept_capacity_);
+      std::ranges::copy(kept, larger.get());
+      kept_ = std::move(larger);
+    } else {
+      std::ranges::copy(kept, kept_.get());
+    }
+    kept_begin_ = 0;
+    kept_end_ = kept.size();
+  }
+  return {kept_.get() + kept_end_, bytes};
+}
+
+void Stream::SetReading(bool reading) {
+  reading_ = reading;
+  UpdateInterest();
+}
+
+bool Stream::Flush() {
+  if (Blocked()) {
+    const auto count = socket_.Send(std::string_view(sending_).substr(sent_));
+    if (!count) return false;
+    sent_ += *count;
+    if (sent_ < sending_.size()) return true;
+    sent_ = 0;
+    Recycle(sending_);
+  }
+  if (!output_.empty()) {
+    const auto count = socket_.Send(output_);
+    if (!count) return false;
+    if (*count == output_.size()) {
+      Recycle(output_);
+    } else {
+      sending_.swap(output_);
+      sent_ = *count;
+    }
+  }
+  UpdateInterest();
+  return true;
+}
+
+void Stream::Recycle(std::string& buffer) const {
+  buffer.clear();
+  if (buffer.capacity() > spare_bytes_) buffer.shrink_to_fit();
+}
+
+void Stream::UpdateInterest() { loop_.Want(socket_.fd(), {.read = reading_, .write = Blocked()}); }
+
+}  // namespace gimbal

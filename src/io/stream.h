@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "io/event_loop.h"
+#include "io/socket.h"
+
+namespace gimbal {
+
+// A connection on an event loop, with its buffers. An idle one holds almost no memory: input is
+// read into the loop's scratch buffer, and only what was left unconsumed is kept.
+//
+// Its watcher calls Read() when it is readable or has failed, and Flush() when it is writable.
+// Once either has returned false the connection is over, and the stream should be destroyed.
+class Stream {
+ public:
+  // Is shown the input so far, and returns how many bytes it has finished with. It must not destroy
+  // the stream.
+  using Consumer = absl::FunctionRef<size_t(std::string_view)>;
+
+  // A stream keeps buffers of up to this size for reuse, and frees larger ones once they are empty.
+  static constexpr size_t kSpareBytesDefault = 4096;
+
+  Stream(EventLoop& loop, Socket socket, Watcher& watcher, Priority priority = Priority::kOrdinary,
+         size_t spare_bytes = kSpareBytesDefault);
+  Stream(const Stream&) = delete;
+  ~Stream();
+
+  // Reads once, at most `bytes_max`.
+  [[nodiscard]] bool Read(Consumer consume, size_t bytes_max = SIZE_MAX);
+  // Offers what was left unconsumed again, without reading.
+  void Reoffer(Consumer consume);
+  std::string_view Unconsumed() const {
+    return {kept_.get() + kept_begin_, kept_end_ - kept_begin_};
+  }
+  void SetReading(bool reading);
+
+  // Append here, then Flush().
+  std::string& Output() { return output_; }
+  // Sends what the socket takes, and has the watcher told when it can take the rest.
+  [[nodiscard]] bool Flush();
+  size_t Unsent() const { return output_.size() + sending_.size() - sent_; }
+  // The last Flush() left some unsent, so another is useless until the socket is writable.
+  bool Blocked() const { return !sending_.empty(); }
+
+  Socket& socket() { return socket_; }
+
+ private:
+  std::span<char> MakeRoom(size_t bytes);
+  void Recycle(std::string& buffer) const;
+  void UpdateInterest();
+
+  EventLoop& loop_;
+  Socket socket_;
+  const size_t spare_bytes_;
+  bool reading_ = true;
+
+  std::unique_ptr<char[]> kept_;
+  size_t kept_capacity_ = 0;
+  size_t kept_begin_ = 0;
+  size_t kept_end_ = 0;
+
+  std::string output_;
+  // Output that the socket took only up to `sent_`; set aside so that it is never shifted.
+  std::string sending_;
+  size_t sent_ = 0;
+};
+
+}  // namespace gimbal
