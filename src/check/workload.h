@@ -52,7 +52,7 @@ class Workload {
   // Always has a request, until the read-back starts; then nothing while none is due.
   std::optional<Request> Next(Instant now);
 
-  // `reply` is one whole RESP2 or RESP3 reply, as received.
+  // `reply` is one whole RESP2 reply, as received.
   Operation OnReply(const Request& request, Endpoint from, std::string_view reply, Instant now);
   // The connection broke after the request may have left, or the client gave up waiting.
   Operation OnNoReply(const Request& request, Endpoint from, Instant now);

@@ -1,0 +1,1 @@
+gimbal_layer(check gimbal_base gimbal_client absl::hash)

@@ -1,0 +1,52 @@
+#include "check/operation.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+namespace gimbal::check {
+namespace {
+
+std::string DescribeRequest(const Operation& op) {
+  std::string text(NameOf(op.verb));
+  if (op.IsPut()) text += fmt::format(" v{}", op.value);
+  if (op.condition == Condition::kIfAbsent) text += " NX";
+  if (op.condition == Condition::kIfPresent) text += " XX";
+  if (op.condition == Condition::kIfVersion) text += fmt::format(" IFVERSION {}", op.if_version);
+  if (op.ttl_ms != 0) text += fmt::format(" PX {}", op.ttl_ms);
+  if (op.once != 0) text += fmt::format(" ONCE {}", op.once);
+  if (op.read_back) text += " (read-back)";
+  return text;
+}
+
+std::string DescribeResult(const Operation& op) {
+  std::string text(NameOf(op.outcome));
+  if (op.outcome == Outcome::kOk && (op.IsRead() || op.verb == Verb::kIncr)) {
+    text = op.value == kAbsent ? "nil" : fmt::format("v{}", op.value);
+  }
+  if (op.version != 0) text += fmt::format(", version {}", op.version);
+  return text;
+}
+
+}  // namespace
+
+std::string_view NameOf(Verb verb) {
+  static constexpr std::array kNames = {"GET",  "GETV", "MGET", "SET", "SETV",
+                                        "MSET", "DEL",  "DELV", "INCR"};
+  return kNames.at(static_cast<size_t>(verb));
+}
+
+std::string_view NameOf(Outcome outcome) {
+  static constexpr std::array<std::string_view, kOutcomeCount> kNames = {
+      "ok",       "no_effect", "moved",    "tryagain", "clusterdown", "refused",
+      "not_sent", "uncertain", "no_reply", "torn",     "malformed"};
+  return kNames.at(static_cast<size_t>(outcome));
+}
+
+std::string Describe(const Operation& op, Instant origin) {
+  const auto seconds = [&](Instant t) { return std::chrono::duration<double>(t - origin).count(); };
+  return fmt::format("{:.6f} to {:.6f} s at {}: {} -> {}", seconds(op.invoked),
+                     seconds(op.completed), op.endpoint, DescribeRequest(op), DescribeResult(op));
+}
+
+}  // namespace gimbal::check

@@ -1,0 +1,101 @@
+#include "check/timeline.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "absl/container/flat_hash_map.h"
+
+namespace gimbal::check {
+namespace {
+
+// Replaces every value that nobody read, since nothing tells those apart.
+constexpr ValueId kUnread = ~ValueId{0};
+
+struct ValueUse {
+  uint32_t writers = 0;
+  uint32_t entry = Timeline::kNoWriter;
+  Instant first_read = Instant::max();
+};
+
+bool SameEffect(const Operation& a, const Operation& b) {
+  return a.IsPut() == b.IsPut() && a.IsDelete() == b.IsDelete() && a.value == b.value &&
+         a.condition == b.condition && a.if_version == b.if_version && a.ttl_ms + b.ttl_ms == 0;
+}
+
+}  // namespace
+
+Timeline::Timeline(std::span<const Operation> history) {
+  absl::flat_hash_map<ValueId, ValueUse> values;
+  bool counter = false;  // INCR both makes and shows values, so none can be traced to its write.
+  for (const Operation& op : history) {
+    counter |= op.verb == Verb::kIncr;
+    if (op.IsPut() && (op.outcome == Outcome::kOk || op.Unknown())) ++values[op.value].writers;
+    if (op.IsRead() && op.Answered() && op.value != kAbsent) {
+      Instant& first_read = values[op.value].first_read;
+      first_read = std::min(first_read, op.completed);
+    }
+  }
+
+  entries_.reserve(history.size());
+  for (Operation op : history) {
+    if (op.Refused() || (op.IsRead() && op.Unknown())) continue;
+    if (op.IsPut() && op.outcome != Outcome::kNoEffect && !counter) {
+      const ValueUse& use = values[op.value];
+      if (use.first_read == Instant::max()) {
+        op.value = kUnread;
+      } else if (op.Unknown() && use.writers == 1 && use.first_read >= op.invoked) {
+        // Somebody read it, so it did take effect, before that read ended.
+        op.completed = use.first_read;
+        entries_.push_back({op});
+        continue;
+      }
+    }
+    op.Unknown() ? AddUnknown(op) : entries_.push_back({op});
+  }
+  std::ranges::sort(entries_, {}, [](const Entry& entry) { return entry.op.completed; });
+  for (Alike& alike : unknowns_) std::ranges::sort(alike, {}, &Operation::invoked);
+  AssignLanes();
+  if (counter) return;
+
+  for (uint32_t i = 0; i < entries_.size(); ++i) {
+    const Operation& op = entries_[i].op;
+    if (op.IsPut() && op.outcome != Outcome::kNoEffect) values[op.value].entry = i;
+  }
+  for (Entry& entry : entries_) {
+    if (!entry.op.IsRead() || entry.op.value == kAbsent) continue;
+    if (const ValueUse& use = values[entry.op.value]; use.writers == 1) entry.writer = use.entry;
+  }
+}
+
+void Timeline::AddUnknown(const Operation& op) {
+  const auto alike =
+      std::ranges::find_if(unknowns_, [&](const Alike& a) { return SameEffect(a.front(), op); });
+  (alike == unknowns_.end() ? unknowns_.emplace_back() : *alike).push_back(op);
+}
+
+void Timeline::AssignLanes() {
+  std::vector<uint32_t> by_invocation(entries_.size());
+  std::iota(by_invocation.begin(), by_invocation.end(), 0);
+  std::ranges::sort(by_invocation, {}, [&](uint32_t i) { return entries_[i].op.invoked; });
+
+  auto next = by_invocation.begin();
+  std::vector<uint32_t> open;
+  uint64_t free_lanes = ~uint64_t{0};
+  open_starts_.push_back(0);
+  for (const Entry& ending : entries_) {
+    for (; next != by_invocation.end() && entries_[*next].op.invoked <= ending.op.completed;
+         ++next) {
+      fits_ = free_lanes != 0;
+      if (!fits_) return;
+      entries_[*next].lane = free_lanes & -free_lanes;
+      free_lanes &= free_lanes - 1;
+      open.insert(std::ranges::lower_bound(open, *next), *next);
+    }
+    open_.insert(open_.end(), open.begin(), open.end());
+    open_starts_.push_back(open_.size());
+    open.erase(open.begin());
+    free_lanes |= ending.lane;
+  }
+}
+
+}  // namespace gimbal::check

@@ -1,0 +1,51 @@
+#pragma once
+
+// One key's history, arranged for the search in linearizability.cc.
+
+#include <span>
+#include <vector>
+
+#include "check/operation.h"
+
+namespace gimbal::check {
+
+class Timeline {
+ public:
+  static constexpr uint32_t kNoWriter = ~uint32_t{0};
+
+  // An operation that is known to have run.
+  struct Entry {
+    Operation op;
+    uint32_t writer = kNoWriter;  // Of a read: the only entry that wrote its value.
+    uint64_t lane = 0;            // One bit, which no concurrent entry shares.
+  };
+
+  // Writes of unknown outcome that nothing tells apart, by the time they were sent. The search
+  // only counts how many of them it has used.
+  using Alike = std::vector<Operation>;
+
+  explicit Timeline(std::span<const Operation> history);
+
+  // False if more entries were concurrent than there are lanes.
+  bool Fits() const { return fits_; }
+  // In order of completion.
+  const std::vector<Entry>& entries() const { return entries_; }
+  const std::vector<Alike>& unknowns() const { return unknowns_; }
+
+  // The entries in progress as entry `index` completes, in order; the first is itself.
+  std::span<const uint32_t> OpenAt(uint32_t index) const {
+    return {open_.data() + open_starts_[index], open_.data() + open_starts_[index + 1]};
+  }
+
+ private:
+  void AddUnknown(const Operation& op);
+  void AssignLanes();
+
+  std::vector<Entry> entries_;
+  std::vector<Alike> unknowns_;
+  std::vector<uint32_t> open_;
+  std::vector<size_t> open_starts_;
+  bool fits_ = true;
+};
+
+}  // namespace gimbal::check
