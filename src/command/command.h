@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -22,6 +23,8 @@ struct ClientState {
   // Close once the replies so far are sent.
   bool quit = false;
   std::string name;
+  std::string library_name;
+  std::string library_version;
 };
 
 struct NodeFacts {
@@ -47,6 +50,7 @@ class NodeView {
 
 // A row of the command table.
 struct Command;
+class MapReplies;
 
 // What a shard must know to route a request.
 struct Route {
@@ -61,6 +65,7 @@ struct Route {
 class Commands {
  public:
   explicit Commands(NodeView& node);
+  ~Commands();
 
   // Finds the command and checks its arity and its keys: their size, and that they share a slot.
   static Route Resolve(Args args, Reply& reply);
@@ -70,6 +75,10 @@ class Commands {
 
   // For a route without. Appends exactly one reply to `out`.
   void RunOnNode(const Command& command, Args args, ClientState& client, std::string& out);
+
+ private:
+  NodeView& node_;
+  std::unique_ptr<MapReplies> map_replies_;
 };
 
 }  // namespace gimbal

@@ -2,7 +2,9 @@
 
 #include <cstddef>
 #include <span>
+#include <string>
 #include <string_view>
+#include <vector>
 
 namespace gimbal {
 
@@ -11,6 +13,10 @@ using Args = std::span<const std::string_view>;
 
 // A whole request, and so a log entry, is at most about this large.
 inline constexpr size_t kRequestBytesMax = 8 * 1024 * 1024;
+// Each argument costs more to remember than to send, and a lookup that others wait behind.
+inline constexpr size_t kArgsMax = 64 * 1024;
+// Inline commands are for people, and have to be searched for their end.
+inline constexpr size_t kInlineBytesMax = 64 * 1024;
 
 // Reads RESP arrays and inline commands from one connection.
 class RequestParser {
@@ -24,8 +30,22 @@ class RequestParser {
   Status Parse(std::string_view& input);
 
   // Last until the next call, and while the input does.
-  Args args() const;
-  std::string_view error() const;
+  Args args() const { return args_; }
+  std::string_view error() const { return error_; }
+
+ private:
+  Status ParseArray(std::string_view& input);
+  Status ParseBulks(std::string_view input);
+  Status ParseInline(std::string_view& input);
+  Status Fail(std::string_view why);
+
+  std::vector<std::string_view> args_;
+  // How much of an unfinished request has been checked, and how many of its arguments are to come.
+  size_t scanned_ = 0;
+  size_t bulks_left_ = 0;
+  // An inline command's words, without their quotes and escapes.
+  std::string words_;
+  std::string error_;
 };
 
 }  // namespace gimbal

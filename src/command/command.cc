@@ -1,0 +1,101 @@
+#include "command/command.h"
+
+#include <fmt/format.h>
+
+#include "command/arguments.h"
+#include "command/node/map_replies.h"
+#include "command/table.h"
+#include "command/unsupported.h"
+
+namespace gimbal {
+namespace {
+
+// Clients match on the start of these texts.
+void ReplyUnknownCommand(Args args, Reply& reply) {
+  constexpr size_t kQuotedBytesMax = 128;
+  std::string quoted;
+  for (const std::string_view argument : args.subspan(1)) {
+    if (quoted.size() >= kQuotedBytesMax) break;
+    quoted += fmt::format("'{}' ", Excerpt(argument, kQuotedBytesMax - quoted.size()));
+  }
+  const std::string_view feature = MissingFeatureOf(args[0]);
+  reply.Error(fmt::format("ERR unknown command '{}', {}", Excerpt(args[0]),
+                          feature.empty() ? "with args beginning with: " + quoted
+                                          : fmt::format("unsupported: Gimbal has no {}", feature)));
+}
+
+const Command* Identify(Args args, Reply& reply) {
+  const Command* command = FindCommand(args[0]);
+  if (command == nullptr) {
+    ReplyUnknownCommand(args, reply);
+    return nullptr;
+  }
+  if (command->on_slot == nullptr && args.size() > 1 && !SubcommandsOf(*command).empty()) {
+    const Command& parent = *command;
+    command = FindSubcommand(parent, args[1]);
+    if (command == nullptr) {
+      reply.Error(fmt::format("ERR unknown subcommand '{}', unsupported in Gimbal's '{}'",
+                              Excerpt(args[1]), parent.name));
+      return nullptr;
+    }
+  }
+  if (!command->Accepts(args.size())) {
+    ReplyWrongArity(command->name, reply);
+    return nullptr;
+  }
+  return command;
+}
+
+std::optional<Slot> SlotOfKeys(KeyPositions keys, Args args, Reply& reply) {
+  const size_t last = keys.LastOf(args);
+  std::optional<Slot> slot;
+  for (size_t i = keys.first; i <= last; i += keys.step) {
+    if (args[i].size() > kKeyBytesMax) {
+      reply.Error("ERR key is too large: the limit is 64 KiB");
+      return std::nullopt;
+    }
+    const Slot next = SlotOfKey(args[i]);
+    if (slot && *slot != next) {
+      reply.Error(kCrossSlot);
+      return std::nullopt;
+    }
+    slot = next;
+  }
+  return slot;
+}
+
+}  // namespace
+
+Commands::Commands(NodeView& node)
+    : node_(node), map_replies_(std::make_unique<MapReplies>(node)) {}
+
+Commands::~Commands() = default;
+
+Route Commands::Resolve(Args args, Reply& reply) {
+  const Command* command = Identify(args, reply);
+  if (command == nullptr) return {};
+  Route route{.command = command, .writes = command->access == Access::kWrite};
+  if (command->keys.first != 0) {
+    route.slot = SlotOfKeys(command->keys, args, reply);
+    if (!route.slot) return {};
+  }
+  for (const std::string_view argument : args) {
+    if (argument.size() > kValueBytesMax) {
+      reply.Error(kValueTooLarge);
+      return {};
+    }
+  }
+  return route;
+}
+
+void Commands::RunOnSlot(const Command& command, Args args, Transaction& transaction,
+                         Reply& reply) {
+  command.on_slot(args, transaction, reply);
+}
+
+void Commands::RunOnNode(const Command& command, Args args, ClientState& client, std::string& out) {
+  NodeCall call{args, node_, client, *map_replies_, Reply(out, client.protocol)};
+  command.on_node(call);
+}
+
+}  // namespace gimbal

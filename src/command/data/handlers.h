@@ -1,0 +1,28 @@
+#pragma once
+
+// The commands that run on one slot; table.cc says what each does.
+
+#include "command/table.h"
+
+namespace gimbal::handlers {
+
+// strings.cc
+SlotHandler Get, GetDel, GetEx, GetSet, MGet, Strlen, Append;
+SlotHandler Set, SetEx, PSetEx, MSet, MSetNx;
+
+// counters.cc
+SlotHandler Incr, Decr, IncrBy, DecrBy, IncrByFloat;
+
+// keys.cc
+SlotHandler Del, Exists, Type;
+
+// expiry.cc
+SlotHandler Expire, PExpire, ExpireAt, PExpireAt, Persist, Ttl, PTtl, ExpireTime, PExpireTime;
+
+// hashes.cc
+SlotHandler HSet, HMSet, HSetNx, HDel, HIncrBy, HGet, HMGet, HGetAll, HExists, HLen, HKeys, HVals;
+
+// versions.cc
+SlotHandler GetV, SetV, DelV;
+
+}  // namespace gimbal::handlers

@@ -1,0 +1,154 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "command/arguments.h"
+#include "command/node/handlers.h"
+
+namespace gimbal::handlers {
+namespace {
+
+// Labels stay in memory for as long as the connection does.
+constexpr size_t kLabelBytesMax = 1024;
+
+// Returns false, and writes the error, if `text` could not stand in a line of CLIENT INFO.
+bool SetLabel(std::string_view what, std::string_view text, std::string& label, Reply& reply) {
+  if (text.size() > kLabelBytesMax) {
+    reply.Error(fmt::format("ERR {} cannot be longer than {} bytes.", what, kLabelBytesMax));
+    return false;
+  }
+  if (!std::ranges::all_of(text, [](char c) { return c >= '!' && c <= '~'; })) {
+    reply.Error(fmt::format("ERR {} cannot contain spaces, newlines or special characters.", what));
+    return false;
+  }
+  label = text;
+  return true;
+}
+
+bool SetName(std::string_view name, NodeCall& call) {
+  return SetLabel("Client names", name, call.client.name, call.reply);
+}
+
+// Returns false, and writes the error, if the user may not come in.
+bool Authenticate(std::string_view user, std::string_view /*password*/, NodeCall& call) {
+  if (user == "default") return true;
+  call.reply.Error("WRONGPASS invalid username-password pair or user is disabled.");
+  return false;
+}
+
+bool ApplyHelloOptions(NodeCall& call) {
+  const Args args = call.args;
+  for (size_t i = 2; i < args.size();) {
+    if (IsWord(args[i], "auth") && i + 2 < args.size()) {
+      if (!Authenticate(args[i + 1], args[i + 2], call)) return false;
+      i += 3;
+    } else if (IsWord(args[i], "setname") && i + 1 < args.size()) {
+      if (!SetName(args[i + 1], call)) return false;
+      i += 2;
+    } else {
+      call.reply.Error(fmt::format("ERR Syntax error in HELLO option '{}'", Excerpt(args[i])));
+      return false;
+    }
+  }
+  return true;
+}
+
+void ReplyGreeting(const ClientState& client, Reply reply) {
+  reply.Map(7);
+  for (const std::string_view word :
+       {std::string_view("server"), {"redis"}, {"version"}, kRedisVersion}) {
+    reply.Bulk(word);
+  }
+  reply.Bulk("proto");
+  reply.Integer(static_cast<int64_t>(client.protocol));
+  reply.Bulk("id");
+  reply.Integer(static_cast<int64_t>(client.id));
+  for (const char* word : {"mode", "cluster", "role", "master", "modules"}) reply.Bulk(word);
+  reply.Array(0);
+}
+
+}  // namespace
+
+void Ok(NodeCall& call) { call.reply.Ok(); }
+
+void Ping(NodeCall& call) {
+  if (call.args.size() > 2) return ReplyWrongArity("ping", call.reply);
+  call.args.size() == 2 ? Echo(call) : call.reply.Simple("PONG");
+}
+
+void Echo(NodeCall& call) { call.reply.Bulk(call.args[1]); }
+
+void Quit(NodeCall& call) {
+  call.client.quit = true;
+  call.reply.Ok();
+}
+
+void Select(NodeCall& call) {
+  const std::optional<int64_t> database = IntegerArgument(call.args[1], call.reply);
+  if (!database) return;
+  *database == 0 ? call.reply.Ok() : call.reply.Error("ERR SELECT is not allowed in cluster mode");
+}
+
+void Hello(NodeCall& call) {
+  if (call.args.size() > 1) {
+    const std::optional<int64_t> version = ParseInteger(call.args[1]);
+    if (!version) return call.reply.Error("ERR Protocol version is not an integer or out of range");
+    if (*version != 2 && *version != 3)
+      return call.reply.Error("NOPROTO unsupported protocol version");
+    if (!ApplyHelloOptions(call)) return;
+    call.client.protocol = static_cast<Protocol>(*version);
+  }
+  std::string greeting;
+  ReplyGreeting(call.client, Reply(greeting, call.client.protocol));
+  call.reply.Raw(greeting);
+}
+
+void Auth(NodeCall& call) {
+  if (call.args.size() > 3) return call.reply.Error(kSyntaxError);
+  if (call.args.size() == 2) {
+    return call.reply.Error(
+        "ERR AUTH <password> called without any password configured for the default user. Are you "
+        "sure your configuration is correct?");
+  }
+  if (Authenticate(call.args[1], call.args[2], call)) call.reply.Ok();
+}
+
+void ReadOnly(NodeCall& call) {
+  call.client.read_only = true;
+  call.reply.Ok();
+}
+
+void ReadWrite(NodeCall& call) {
+  call.client.read_only = false;
+  call.reply.Ok();
+}
+
+void ClientId(NodeCall& call) { call.reply.Integer(static_cast<int64_t>(call.client.id)); }
+
+void ClientGetName(NodeCall& call) {
+  call.client.name.empty() ? call.reply.Nil() : call.reply.Bulk(call.client.name);
+}
+
+void ClientSetName(NodeCall& call) {
+  if (SetName(call.args[2], call)) call.reply.Ok();
+}
+
+void ClientSetInfo(NodeCall& call) {
+  const std::string_view attribute = call.args[2];
+  const bool is_name = IsWord(attribute, "lib-name");
+  if (!is_name && !IsWord(attribute, "lib-ver")) {
+    return call.reply.Error(fmt::format("ERR Unrecognized option '{}'", Excerpt(attribute)));
+  }
+  std::string& label = is_name ? call.client.library_name : call.client.library_version;
+  if (SetLabel(attribute, call.args[3], label, call.reply)) call.reply.Ok();
+}
+
+void ClientInfo(NodeCall& call) {
+  const ClientState& client = call.client;
+  call.reply.Text(fmt::format("id={} name={} flags={} db=0 resp={} lib-name={} lib-ver={}\n",
+                              client.id, client.name, client.read_only ? 'r' : 'N',
+                              static_cast<int>(client.protocol), client.library_name,
+                              client.library_version));
+}
+
+}  // namespace gimbal::handlers

@@ -1,0 +1,201 @@
+#include "command/node/map_replies.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <vector>
+
+namespace gimbal {
+namespace {
+
+// A shard, and where clients reach it.
+struct Endpoint {
+  NodeId id;
+  const ServerInfo* server = nullptr;
+
+  uint16_t Port() const { return server->ClientPort(id.shard); }
+};
+
+using Endpoints = absl::InlinedVector<Endpoint, 4>;
+
+Endpoints LiveMembers(const Tablet& tablet, const ClusterMap& map) {
+  Endpoints members;
+  for (const NodeId member : tablet.members) {
+    if (map.IsLive(member.server)) members.push_back({member, map.FindServer(member.server)});
+  }
+  return members;
+}
+
+// Some clients refuse a map with a gap, and none does anything useful with a dead address. So the
+// primary is the first live member, which is about to be made owner if it is not yet; with none,
+// it is this shard, which will say what is wrong.
+Endpoints ShownMembers(const Tablet& tablet, const NodeView& node) {
+  Endpoints members = LiveMembers(tablet, node.Map());
+  if (members.empty()) members.push_back({node.Self(), &node.Server()});
+  return members;
+}
+
+struct Primary {
+  Endpoint endpoint;
+  std::vector<SlotRange> ranges;
+};
+
+// This shard and every live one, each with its slots.
+std::map<NodeId, Primary> Primaries(const NodeView& node) {
+  std::map<NodeId, Primary> primaries{{node.Self(), {{node.Self(), &node.Server()}}}};
+  for (const auto& [id, server] : node.Map().servers()) {
+    if (server.state == ServerState::kDown) continue;
+    for (uint16_t shard = 0; shard < server.shards; ++shard) {
+      primaries[{id, shard}].endpoint = {{id, shard}, &server};
+    }
+  }
+  for (const Tablet& tablet : node.Map().tablets()) {
+    std::vector<SlotRange>& ranges = primaries[ShownMembers(tablet, node).front().id].ranges;
+    if (!ranges.empty() && ranges.back().last + 1 == tablet.slots.first) {
+      ranges.back().last = tablet.slots.last;
+    } else {
+      ranges.push_back(tablet.slots);
+    }
+  }
+  return primaries;
+}
+
+size_t CountWithSlots(const std::map<NodeId, Primary>& primaries) {
+  return std::ranges::count_if(primaries,
+                               [](const auto& entry) { return !entry.second.ranges.empty(); });
+}
+
+void WriteRange(SlotRange range, Reply& reply) {
+  reply.Integer(range.first);
+  reply.Integer(range.last);
+}
+
+void WriteAddress(const Endpoint& endpoint, Reply& reply) {
+  reply.Bulk(endpoint.server->host);
+  reply.Integer(endpoint.Port());
+}
+
+void WriteSlots(const NodeView& node, Reply& reply) {
+  reply.Array(node.Map().tablets().size());
+  for (const Tablet& tablet : node.Map().tablets()) {
+    const Endpoints members = ShownMembers(tablet, node);
+    reply.Array(2 + members.size());
+    WriteRange(tablet.slots, reply);
+    for (const Endpoint& member : members) {
+      reply.Array(4);
+      WriteAddress(member, reply);
+      reply.Bulk(ClientNodeId(member.id));
+      reply.Map(0);
+    }
+  }
+}
+
+void WriteShardNode(const Endpoint& member, bool primary, Reply& reply) {
+  const auto field = [&](std::string_view name, std::string_view value) {
+    reply.Bulk(name);
+    reply.Bulk(value);
+  };
+  reply.Map(7);
+  field("id", ClientNodeId(member.id));
+  reply.Bulk("port");
+  reply.Integer(member.Port());
+  field("ip", member.server->host);
+  field("endpoint", member.server->host);
+  field("role", primary ? "master" : "replica");
+  reply.Bulk("replication-offset");
+  reply.Integer(0);
+  field("health", "online");
+}
+
+void WriteShards(const NodeView& node, Reply& reply) {
+  reply.Array(node.Map().tablets().size());
+  for (const Tablet& tablet : node.Map().tablets()) {
+    const Endpoints members = ShownMembers(tablet, node);
+    reply.Map(2);
+    reply.Bulk("slots");
+    reply.Array(2);
+    WriteRange(tablet.slots, reply);
+    reply.Bulk("nodes");
+    reply.Array(members.size());
+    for (const Endpoint& member : members) WriteShardNode(member, &member == members.data(), reply);
+  }
+}
+
+// This format gives a replica one primary for all its slots, so it cannot show backups.
+void WriteNodes(const NodeView& node, Reply& reply) {
+  std::string text;
+  const auto out = std::back_inserter(text);
+  for (const auto& [id, primary] : Primaries(node)) {
+    const ServerInfo& server = *primary.endpoint.server;
+    fmt::format_to(out, "{} {}:{}@{} {}master - 0 0 {} connected", ClientNodeId(id), server.host,
+                   primary.endpoint.Port(), server.PeerPort(id.shard),
+                   id == node.Self() ? "myself," : "", node.Map().version());
+    for (const SlotRange range : primary.ranges) {
+      fmt::format_to(out, " {}", range.first);
+      if (range.last != range.first) fmt::format_to(out, "-{}", range.last);
+    }
+    text.push_back('\n');
+  }
+  reply.Text(text);
+}
+
+// The state stays "ok" while some slots fail: clients will not connect otherwise, even to the rest.
+void WriteInfo(const NodeView& node, Reply& reply) {
+  const ClusterMap& map = node.Map();
+  size_t ok = 0;
+  size_t failed = 0;
+  for (const Tablet& tablet : map.tablets()) {
+    (map.IsLive(tablet.Owner().server) ? ok : failed) += tablet.slots.Size();
+  }
+  const std::map<NodeId, Primary> primaries = Primaries(node);
+  reply.Text(
+      fmt::format("cluster_state:{0}\r\ncluster_slots_assigned:{1}\r\ncluster_slots_ok:{2}\r\n"
+                  "cluster_slots_pfail:0\r\ncluster_slots_fail:{3}\r\ncluster_known_nodes:{4}\r\n"
+                  "cluster_size:{5}\r\ncluster_current_epoch:{6}\r\ncluster_my_epoch:{6}\r\n",
+                  map.tablets().empty() ? "fail" : "ok", ok + failed, ok, failed, primaries.size(),
+                  CountWithSlots(primaries), map.version()));
+}
+
+void WriteGimbalMap(const NodeView& node, Reply& reply) {
+  const ClusterMap& map = node.Map();
+  reply.Array(2);
+  reply.Integer(static_cast<int64_t>(map.version()));
+  reply.Array(map.tablets().size());
+  for (const Tablet& tablet : map.tablets()) {
+    const Endpoints members = LiveMembers(tablet, map);
+    reply.Array(4);
+    WriteRange(tablet.slots, reply);
+    reply.Integer(static_cast<int64_t>(tablet.epoch));
+    reply.Array(members.size());
+    for (const Endpoint& member : members) {
+      reply.Array(3);
+      WriteAddress(member, reply);
+      reply.Integer(Includes(tablet.filling, member.id) ? 1 : 0);
+    }
+  }
+}
+
+// In the order of MapReplies::Kind.
+constexpr std::array kWriters{WriteSlots, WriteShards, WriteNodes, WriteInfo, WriteGimbalMap};
+static_assert(kWriters.size() == static_cast<size_t>(MapReplies::Kind::kCount));
+
+}  // namespace
+
+// The shard comes first, since tools show only the first few digits.
+std::string ClientNodeId(NodeId node) {
+  return fmt::format("{:04x}{:016x}{:020}", node.shard, static_cast<uint64_t>(node.server), 0);
+}
+
+void MapReplies::Write(Kind kind, Reply& reply) {
+  const ClusterMap& map = node_.Map();
+  const auto index = static_cast<size_t>(kind);
+  Cached& cached = cache_[index][reply.protocol() == Protocol::kResp3 ? 1 : 0];
+  if (cached.resp.empty() || cached.cluster != map.cluster() || cached.version != map.version()) {
+    cached = {map.cluster(), map.version()};
+    Reply fresh(cached.resp, reply.protocol());
+    kWriters[index](node_, fresh);
+  }
+  reply.Raw(cached.resp);
+}
+
+}  // namespace gimbal

@@ -1,0 +1,64 @@
+#include "command/reply.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace gimbal {
+
+void Reply::Header(char type, int64_t number) {
+  char line[24];
+  line[0] = type;
+  char* end = std::to_chars(line + 1, line + sizeof(line) - 2, number).ptr;
+  *end++ = '\r';
+  *end++ = '\n';
+  out_.append(line, end - line);
+}
+
+void Reply::Simple(std::string_view text) { out_.append("+").append(text).append("\r\n"); }
+
+void Reply::Error(std::string_view text) {
+  const auto start = static_cast<ptrdiff_t>(out_.size());
+  out_.append("-").append(text);
+  // Errors quote what the client sent, which must not end the line early.
+  std::replace_if(
+      out_.begin() + start, out_.end(), [](char c) { return c == '\r' || c == '\n'; }, ' ');
+  out_.append("\r\n");
+}
+
+void Reply::Integer(int64_t value) { Header(':', value); }
+
+void Reply::Bulk(std::string_view bytes) {
+  Header('$', std::ssize(bytes));
+  out_.append(bytes);
+  out_.push_back('\r');
+  out_.push_back('\n');
+}
+
+void Reply::Text(std::string_view text) {
+  if (!Resp3()) return Bulk(text);
+  constexpr std::string_view kFormat = "txt:";
+  Header('=', std::ssize(kFormat) + std::ssize(text));
+  out_.append(kFormat).append(text).append("\r\n");
+}
+
+void Reply::Nil() { Raw(Resp3() ? "_\r\n" : "$-1\r\n"); }
+
+void Reply::NilArray() { Raw(Resp3() ? "_\r\n" : "*-1\r\n"); }
+
+void Reply::Array(size_t elements) { Header('*', static_cast<int64_t>(elements)); }
+
+void Reply::Set(size_t elements) { Header(Resp3() ? '~' : '*', static_cast<int64_t>(elements)); }
+
+void Reply::Map(size_t pairs) {
+  if (!Resp3()) return Array(2 * pairs);
+  Header('%', static_cast<int64_t>(pairs));
+}
+
+bool Reply::RefuseIfTooLarge() {
+  if (Written().size() <= kReplyBytesMax) return false;
+  out_.resize(start_);
+  Error("ERR the reply would exceed 64 MiB");
+  return true;
+}
+
+}  // namespace gimbal

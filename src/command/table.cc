@@ -1,0 +1,197 @@
+#include "command/table.h"
+
+#include "command/data/handlers.h"
+#include "command/node/handlers.h"
+
+namespace gimbal {
+namespace {
+
+namespace h = handlers;
+
+constexpr KeyPositions kOneKey{1, 1, 1};
+constexpr KeyPositions kAllKeys{1, -1, 1};
+constexpr KeyPositions kKeysAndValues{1, -1, 2};
+
+// `usage` is the name, then a space and the arguments if there are any.
+constexpr Command Row(std::string_view usage, int arity, std::string_view summary,
+                      std::string_view difference) {
+  const size_t space = std::min(usage.find(' '), usage.size());
+  return {.name = usage.substr(0, space),
+          .syntax = usage.substr(space),
+          .arity = arity,
+          .summary = summary,
+          .difference = difference};
+}
+
+template <Access access>
+constexpr Command OnSlot(std::string_view usage, int arity, KeyPositions keys, SlotHandler* handler,
+                         std::string_view summary, std::string_view difference) {
+  Command command = Row(usage, arity, summary, difference);
+  command.access = access;
+  command.keys = keys;
+  command.on_slot = handler;
+  return command;
+}
+
+constexpr Command Read(std::string_view usage, int arity, KeyPositions keys, SlotHandler* handler,
+                       std::string_view summary, std::string_view difference = {}) {
+  return OnSlot<Access::kRead>(usage, arity, keys, handler, summary, difference);
+}
+
+constexpr Command Write(std::string_view usage, int arity, KeyPositions keys, SlotHandler* handler,
+                        std::string_view summary, std::string_view difference = {}) {
+  return OnSlot<Access::kWrite>(usage, arity, keys, handler, summary, difference);
+}
+
+constexpr Command Node(std::string_view usage, int arity, NodeHandler* handler,
+                       std::string_view summary, std::string_view difference = {}) {
+  Command command = Row(usage, arity, summary, difference);
+  command.on_node = handler;
+  return command;
+}
+
+constexpr Command Family(std::string_view name, std::string_view summary) {
+  return Row(name, -2, summary, {});
+}
+
+constexpr std::string_view kOwn = "Gimbal's own.";
+
+constexpr Command kStrings[] = {
+    Read("get key", 2, kOneKey, h::Get, "Returns the value."),
+    Read("mget key...", -2, kAllKeys, h::MGet, "Returns several values as of one moment."),
+    Read("strlen key", 2, kOneKey, h::Strlen, "Returns the value's length."),
+    Write("set key value [NX|XX|IFEQ old] [GET] [EX s|PX ms|EXAT s|PXAT ms|KEEPTTL]", -3, kOneKey,
+          h::Set, "Sets the value.", "Has IFEQ, from Redis 8.4, but not IFNE, IFDEQ or IFDNE."),
+    Write("setex key seconds value", 4, kOneKey, h::SetEx, "Sets a value that expires."),
+    Write("psetex key ms value", 4, kOneKey, h::PSetEx, "Sets a value that expires."),
+    Write("setnx key value", 3, kOneKey, h::MSetNx, "Sets the value if the key is absent."),
+    Write("mset key value...", -3, kKeysAndValues, h::MSet, "Sets several values atomically."),
+    Write("msetnx key value...", -3, kKeysAndValues, h::MSetNx,
+          "Sets several values if all the keys are absent."),
+    Write("getset key value", 3, kOneKey, h::GetSet, "Sets the value and returns the old one."),
+    Write("getdel key", 2, kOneKey, h::GetDel, "Returns the value and deletes the key."),
+    Write("getex key [EX s|PX ms|EXAT s|PXAT ms|PERSIST]", -2, kOneKey, h::GetEx,
+          "Returns the value and changes its expiry."),
+    Write("append key value", 3, kOneKey, h::Append, "Adds to the end of the value.",
+          "Rewrites the whole value."),
+    Write("incr key", 2, kOneKey, h::Incr, "Adds one."),
+    Write("decr key", 2, kOneKey, h::Decr, "Subtracts one."),
+    Write("incrby key n", 3, kOneKey, h::IncrBy, "Adds an integer."),
+    Write("decrby key n", 3, kOneKey, h::DecrBy, "Subtracts an integer."),
+    Write("incrbyfloat key x", 3, kOneKey, h::IncrByFloat, "Adds a floating-point number."),
+};
+
+constexpr Command kVersions[] = {
+    Read("getv key", 2, kOneKey, h::GetV, "Returns the value and its version, or nil.", kOwn),
+    Write("setv key value [IFVERSION n|NX] [PX ms] [ONCE client seq]", -3, kOneKey, h::SetV,
+          "Sets the value and returns its version.", kOwn),
+    Write("delv key [IFVERSION n] [ONCE client seq]", -2, kOneKey, h::DelV,
+          "Deletes the key and returns the deletion's version, or 0 if it was absent.", kOwn),
+};
+
+constexpr Command kHashes[] = {
+    Read("hget key field", 3, kOneKey, h::HGet, "Returns a field's value."),
+    Read("hmget key field...", -3, kOneKey, h::HMGet, "Returns several fields' values."),
+    Read("hgetall key", 2, kOneKey, h::HGetAll, "Returns every field and value."),
+    Read("hexists key field", 3, kOneKey, h::HExists, "Says whether a field exists."),
+    Read("hlen key", 2, kOneKey, h::HLen, "Counts the fields."),
+    Read("hkeys key", 2, kOneKey, h::HKeys, "Returns every field's name."),
+    Read("hvals key", 2, kOneKey, h::HVals, "Returns every field's value."),
+    Write("hset key field value...", -4, kOneKey, h::HSet, "Sets fields and counts the new ones.",
+          "A hash is one record of at most 1 MiB, and every change rewrites it."),
+    Write("hmset key field value...", -4, kOneKey, h::HMSet, "Sets fields."),
+    Write("hsetnx key field value", 4, kOneKey, h::HSetNx, "Sets a field if it is absent."),
+    Write("hdel key field...", -3, kOneKey, h::HDel, "Deletes fields, and the key with the last."),
+    Write("hincrby key field n", 4, kOneKey, h::HIncrBy, "Adds an integer to a field."),
+};
+
+constexpr Command kKeys[] = {
+    Read("exists key...", -2, kAllKeys, h::Exists, "Counts the keys that exist."),
+    Read("type key", 2, kOneKey, h::Type, "Returns string, hash or none."),
+    Write("del key...", -2, kAllKeys, h::Del, "Deletes keys and counts them."),
+    Write("unlink key...", -2, kAllKeys, h::Del, "The same as DEL."),
+    Write("expire key seconds [NX|XX|GT|LT]", -3, kOneKey, h::Expire, "Sets the time to live."),
+    Write("pexpire key ms [NX|XX|GT|LT]", -3, kOneKey, h::PExpire, "Sets the time to live."),
+    Write("expireat key seconds [NX|XX|GT|LT]", -3, kOneKey, h::ExpireAt,
+          "Sets the Unix time of expiry."),
+    Write("pexpireat key ms [NX|XX|GT|LT]", -3, kOneKey, h::PExpireAt,
+          "Sets the Unix time of expiry."),
+    Write("persist key", 2, kOneKey, h::Persist, "Removes the expiry."),
+    Read("ttl key", 2, kOneKey, h::Ttl, "Returns the seconds left to live."),
+    Read("pttl key", 2, kOneKey, h::PTtl, "Returns the milliseconds left to live."),
+    Read("expiretime key", 2, kOneKey, h::ExpireTime, "Returns the Unix time of expiry."),
+    Read("pexpiretime key", 2, kOneKey, h::PExpireTime, "The same in milliseconds."),
+};
+
+constexpr Command kConnection[] = {
+    Node("hello [2|3 [AUTH user password] [SETNAME name]]", -1, h::Hello,
+         "Chooses the protocol and describes the server."),
+    Node("auth [user] password", -2, h::Auth, "Authenticates.", "The only user is `default`."),
+    Node("ping [message]", -1, h::Ping, "Returns PONG, or the message."),
+    Node("echo message", 2, h::Echo, "Returns the message."),
+    Node("select 0", 2, h::Select, "Accepts the only database."),
+    Node("quit", -1, h::Quit, "Closes the connection."),
+    Family("client", "Describes this connection."),
+    Node("client|id", 2, h::ClientId, "Returns the connection's number."),
+    Node("client|getname", 2, h::ClientGetName, "Returns the connection's name."),
+    Node("client|setname name", 3, h::ClientSetName, "Names the connection."),
+    Node("client|setinfo LIB-NAME|LIB-VER text", 4, h::ClientSetInfo, "Names the client library."),
+    Node("client|info", 2, h::ClientInfo, "Describes the connection.", "Has fewer fields."),
+};
+
+constexpr Command kCluster[] = {
+    Node("readonly", 1, h::ReadOnly, "Lets backups answer this connection's reads.",
+         "Those reads are linearizable, never stale."),
+    Node("readwrite", 1, h::ReadWrite, "Undoes READONLY."),
+    Node("asking", 1, h::Ok, "Does nothing.", "Gimbal never sends ASK: ownership moves first."),
+    Family("cluster", "Describes the cluster."),
+    Node("cluster|slots", 2, h::ClusterSlots, "Lists each tablet with its owner and backups.",
+         "A node is the primary of some ranges and a replica of others."),
+    Node("cluster|shards", 2, h::ClusterShards, "The same in Redis 7's form.",
+         "One entry for each tablet."),
+    Node("cluster|nodes", 2, h::ClusterNodes, "Lists the live nodes and the slots they own.",
+         "Every node is a master; this form cannot show backups."),
+    Node("cluster|info", 2, h::ClusterInfo, "Summarises the cluster.",
+         "The state stays `ok` while some slots are unavailable."),
+    Node("cluster|myid", 2, h::ClusterMyId, "Returns this node's id.", "It changes at each start."),
+    Node("cluster|keyslot key", 3, h::ClusterKeySlot, "Returns the key's slot."),
+    Family("gimbal", "Serves Gimbal's own client and tests."),
+    Node("gimbal|map", 2, h::GimbalMap,
+         "Returns [version, [[first, last, epoch, [[host, port, filling]...]]...]], with live "
+         "members only and the owner first.",
+         kOwn),
+    Node("gimbal|digest first last", 4, h::GimbalDigest,
+         "Returns a digest of each slot's records, or nil without a complete copy. Reads them all "
+         "at once, so other requests wait.",
+         kOwn),
+};
+
+constexpr Command kServer[] = {
+    Node("info [section...]", -1, h::Info, "Describes this node.",
+         "Has fewer fields. Memory is the whole server's; keys that expire are not counted apart."),
+    Node("dbsize", 1, h::DbSize, "Counts the keys in the slots that this node owns.",
+         "During a move, counts only those that have arrived."),
+    Family("config", "Shows settings."),
+    Node("config|get pattern...", -3, h::ConfigGet, "Returns settings.",
+         "Only the few that tools ask for."),
+    Node("command", -1, h::CommandInfo, "Describes every command.",
+         "No tips or key specifications, and only the read and write flags."),
+    Node("command|info [name...]", -2, h::CommandInfo, "Describes commands."),
+    Node("command|count", 2, h::CommandCount, "Counts the commands."),
+    Node("command|list", 2, h::CommandList, "Names the commands.",
+         "No FILTERBY, and no subcommands."),
+    Node("command|docs [name...]", -2, h::CommandDocs, "Summarises commands.", "No arguments."),
+    Node("command|getkeys command [argument...]", -3, h::CommandGetKeys,
+         "Picks the keys out of a request."),
+};
+
+constexpr CommandGroup kGroups[] = {
+    {"string", kStrings},        {"version", kVersions}, {"hash", kHashes},   {"generic", kKeys},
+    {"connection", kConnection}, {"cluster", kCluster},  {"server", kServer},
+};
+
+}  // namespace
+
+std::span<const CommandGroup> CommandTable() { return kGroups; }
+
+}  // namespace gimbal
