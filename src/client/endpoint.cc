@@ -1,0 +1,127 @@
+#include "client/endpoint.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <charconv>
+#include <memory>
+#include <random>
+#include <utility>
+
+namespace gimbal {
+namespace {
+
+// A paused server holds on to what it was sent; this bounds what that costs the client.
+constexpr size_t kPipelineDepthMax = 16 * 1024;
+constexpr size_t kIdleProbesMax = 64;
+constexpr Duration kReconnectPause = 50ms;
+// A host that vanished sends no reset; the kernel gives its connections up after this long.
+constexpr int kUnacknowledgedMsMax = 10'000;
+constexpr int kKeepAliveSeconds = 10;
+constexpr std::string_view kAsking = "*1\r\n$6\r\nASKING\r\n";
+
+void SetOption(int socket, int level, int option, int value) {
+  setsockopt(socket, level, option, &value, sizeof value);
+}
+
+int ConnectTo(const addrinfo& address) {
+  const int descriptor = socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return -1;
+  SetOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+  SetOption(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedMsMax);
+  SetOption(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveSeconds);
+  SetOption(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveSeconds);
+  SetOption(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+  if (connect(descriptor, address.ai_addr, address.ai_addrlen) == 0 || errno == EINPROGRESS) {
+    return descriptor;
+  }
+  close(descriptor);
+  return -1;
+}
+
+}  // namespace
+
+Endpoint::Endpoint(Reactor& reactor, const EndpointSettings& settings, std::string_view host,
+                   uint16_t port)
+    : settings_(settings), host_(host), port_(port) {
+  const size_t wanted = std::max<size_t>(settings.connections, 1);
+  const size_t for_writes = settings.writes_apart ? (wanted + 3) / 4 : 0;
+  const size_t for_reads = std::max<size_t>(wanted - for_writes, 1);
+  for (size_t i = 0; i < for_reads + for_writes; ++i) {
+    lanes_[i >= for_reads].pipelines.emplace_back(reactor, *this);
+  }
+}
+
+void Endpoint::OpenAll() {
+  for (Lane& lane : lanes_) {
+    for (Pipeline& pipeline : lane.pipelines) pipeline.Open();
+  }
+}
+
+bool Endpoint::Send(ClientRequest& request, bool asking, uint64_t batch, Instant now) {
+  if (now < down_until_) return false;
+  Pipeline& pipeline = lanes_[settings_.writes_apart && request.IsWrite()].Pick(batch);
+  if (pipeline.depth() >= kPipelineDepthMax) return false;
+  if (asking) pipeline.SendAside(kAsking);
+  pipeline.Send(request, now);
+  if (!request.IsWrite() && reads_owed_++ == 0) silent_since_ = now;
+  return true;
+}
+
+Pipeline& Endpoint::Lane::Pick(uint64_t for_batch) {
+  if (std::exchange(batch, for_batch) != for_batch) {
+    for (size_t probe = 0; probe < std::min(pipelines.size(), kIdleProbesMax); ++probe) {
+      current = (current + 1) % pipelines.size();
+      if (pipelines[current].depth() == 0) break;
+    }
+  }
+  return pipelines[current];
+}
+
+int Endpoint::Connect() const {
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (getaddrinfo(host_.c_str(), std::to_string(port_).c_str(), &hints, &found) != 0) return -1;
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
+  // A name with both kinds of address, such as "localhost", is more often served on IPv4.
+  for (const addrinfo* address = found; address != nullptr; address = address->ai_next) {
+    if (address->ai_family == AF_INET) return ConnectTo(*address);
+  }
+  return ConnectTo(*found);
+}
+
+void Endpoint::NoteSettled(const ClientRequest& request, Instant now) {
+  if (request.IsWrite()) return;
+  --reads_owed_;
+  silent_since_ = now;
+}
+
+void Endpoint::NoteBroken(Instant now) { down_until_ = now + kReconnectPause; }
+
+Endpoints::Endpoints(Reactor& reactor, EndpointSettings settings)
+    : reactor_(reactor), settings_(std::move(settings)), turn_(std::random_device()()) {}
+
+Endpoint* Endpoints::Find(std::string_view host, int64_t port) {
+  if (host.empty() || port <= 0 || port > UINT16_MAX) return nullptr;
+  Endpoint*& endpoint = by_address_[{port, std::string(host)}];
+  if (endpoint == nullptr) {
+    endpoint = &all_.emplace_back(reactor_, settings_, host, static_cast<uint16_t>(port));
+    // Later, every shard gets requests from a move or a hedge, when a handshake would hurt most.
+    endpoint->OpenAll();
+  }
+  return endpoint;
+}
+
+Endpoint* Endpoints::Find(std::string_view host_and_port) {
+  const size_t colon = host_and_port.rfind(':');
+  if (colon == std::string_view::npos) return nullptr;
+  int64_t port = 0;
+  std::from_chars(host_and_port.begin() + colon + 1, host_and_port.end(), port);
+  return Find(host_and_port.substr(0, colon), port);
+}
+
+}  // namespace gimbal

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/pipeline.h"
+
+namespace gimbal {
+
+struct EndpointSettings {
+  std::vector<std::string> greeting;  // Commands that start every connection.
+  size_t connections = 1;
+  // Replies come in order, and a write waits for its backups: no read should queue behind one.
+  bool writes_apart = false;
+};
+
+// What a client knows of one shard: its address, the connections to it, and whether it answers.
+class Endpoint {
+ public:
+  Endpoint(Reactor& reactor, const EndpointSettings& settings, std::string_view host,
+           uint16_t port);
+
+  void OpenAll();
+  // Requests of one batch share a connection; others take an idle one if there is any. Returns
+  // false if the endpoint has just failed or is far behind.
+  bool Send(ClientRequest& request, bool asking, uint64_t batch, Instant now);
+
+  // Whether it has just failed, or has owed replies to reads for this long without giving any.
+  bool Unresponsive(Instant now, Duration patience) const {
+    return now < down_until_ || (reads_owed_ > 0 && now - silent_since_ > patience);
+  }
+
+  // For its pipelines. Connect() returns a socket that is connecting, or -1.
+  int Connect() const;
+  const std::vector<std::string>& greeting() const { return settings_.greeting; }
+  void NoteSettled(const ClientRequest& request, Instant now);
+  void NoteBroken(Instant now);
+
+ private:
+  struct Lane {
+    std::deque<Pipeline> pipelines;
+    size_t current = 0;
+    uint64_t batch = 0;
+
+    Pipeline& Pick(uint64_t for_batch);
+  };
+
+  const EndpointSettings& settings_;
+  std::string host_;
+  uint16_t port_;
+  std::array<Lane, 2> lanes_;  // The second is for writes, if they go apart.
+  size_t reads_owed_ = 0;
+  Instant silent_since_;
+  Instant down_until_;
+};
+
+// Every shard that a client has heard of. They are never forgotten, so pointers to them last.
+class Endpoints {
+ public:
+  Endpoints(Reactor& reactor, EndpointSettings settings);
+
+  // Null if the address cannot be one.
+  Endpoint* Find(std::string_view host, int64_t port);
+  Endpoint* Find(std::string_view host_and_port);
+
+  // Each in turn; null if there are none.
+  Endpoint* Next() { return all_.empty() ? nullptr : &all_[turn_++ % all_.size()]; }
+  size_t size() const { return all_.size(); }
+
+ private:
+  Reactor& reactor_;
+  EndpointSettings settings_;
+  std::deque<Endpoint> all_;
+  std::map<std::pair<int64_t, std::string>, Endpoint*> by_address_;
+  size_t turn_;  // Starts at random, so that clients do not all ask the same shard for the map.
+};
+
+}  // namespace gimbal

@@ -1,0 +1,118 @@
+#pragma once
+
+// Gimbal's client library. It depends on nothing but the C++20 standard library and Linux.
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace gimbal {
+
+enum class ClientPolicy : uint8_t {
+  // Reads from whichever member will answer soonest, and applies each write once.
+  kGimbal,
+  // Behaves as stock Redis Cluster clients do, and so works with any such server.
+  kStock,
+};
+
+struct ClientOptions {
+  // "host:port" of some servers; the rest are learnt from them. Others are ignored.
+  std::vector<std::string> seeds;
+  std::string password;
+  ClientPolicy policy = ClientPolicy::kGimbal;
+  // For a request with all its retries. At most 50 s, as servers remember a write for 60.
+  std::chrono::nanoseconds timeout = std::chrono::seconds(3);
+  // To each shard. Requests are pipelined, so one is usually best.
+  size_t connections = 1;
+  // Further requests are turned away, so that an outage cannot exhaust the caller's memory.
+  size_t requests_max = 100'000;
+  // How many reads may be sent a second time because they are late, as a share of all reads.
+  double hedge_share = 0.05;
+  bool spread_hot_keys = true;
+};
+
+enum class Outcome : uint8_t {
+  kOk,
+  kNotFound,   // Of a read or a deletion.
+  kConflict,   // A write's condition did not hold; `version` is the key's, or 0.
+  kRefused,    // Not applied; `error` says why.
+  kTimedOut,   // Not applied.
+  kUncertain,  // A write that may have been applied, or may yet be.
+};
+
+// Its views last until the callback returns.
+struct ClientResult {
+  Outcome outcome = Outcome::kTimedOut;
+  std::string_view value;
+  uint64_t version = 0;  // From GetVersioned, and from writes unless the policy is kStock.
+  std::string_view error;
+  // Only with kStock: the write was sent twice, and the other copy may yet be applied.
+  bool may_repeat = false;
+};
+
+// With any of these set, a write needs a Gimbal server, whatever the policy.
+struct WriteOptions {
+  std::optional<uint64_t> if_version;
+  bool if_absent = false;                           // Only for Set.
+  std::optional<std::chrono::milliseconds> expiry;  // Only for Set.
+};
+
+struct ClientCounters {
+  uint64_t redirects = 0;  // MOVED and ASK.
+  uint64_t retries = 0;    // After TRYAGAIN, UNCERTAIN, CLUSTERDOWN or a broken connection.
+  uint64_t hedges = 0;     // Sent to another server while the first had not answered.
+  uint64_t map_loads = 0;
+};
+
+// An asynchronous, pipelined client for one thread. Calls only queue requests; Poll() sends them
+// and runs their callbacks, each exactly once. A callback may queue more, but must not call Poll()
+// or destroy the client. Requests in flight together may take effect in any order.
+//
+// A call returns false, and its callback never runs, if `requests_max` would be exceeded.
+// Destroying the client drops the callbacks of unfinished requests.
+class Client {
+ public:
+  using Callback = std::function<void(const ClientResult&)>;
+  using MultiCallback = std::function<void(std::span<const ClientResult>)>;
+
+  explicit Client(ClientOptions options);
+  ~Client();
+
+  [[nodiscard]] bool Get(std::string_view key, Callback done);
+  [[nodiscard]] bool GetVersioned(std::string_view key, Callback done);
+  [[nodiscard]] bool Set(std::string_view key, std::string_view value, Callback done,
+                         const WriteOptions& options = {});
+  [[nodiscard]] bool Delete(std::string_view key, Callback done, const WriteOptions& options = {});
+
+  // Reads keys from any servers, and gives their results in order: when all are in, or else when
+  // `budget` has passed, with the rest kTimedOut. Each read is linearizable by itself; together
+  // they are not a snapshot. Also returns false if there are no keys.
+  [[nodiscard]] bool MultiGet(std::span<const std::string_view> keys,
+                              std::chrono::nanoseconds budget, MultiCallback done);
+
+  // Does what is ready; if nothing is, it first waits up to `wait` for something.
+  void Poll(std::chrono::nanoseconds wait = {});
+
+  // For use inside another event loop: call Poll() after queueing requests, when this descriptor
+  // is readable, and when NextTimeout() has passed.
+  int descriptor() const;
+  std::chrono::nanoseconds NextTimeout() const;
+
+  // Whether the cluster's map has been loaded. Requests queued before then wait for it.
+  bool ready() const;
+  size_t unfinished() const;
+  const ClientCounters& counters() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,117 @@
+#include "client/pipeline.h"
+
+#include <sys/epoll.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <utility>
+
+#include "client/endpoint.h"
+
+namespace gimbal {
+
+Pipeline::~Pipeline() {
+  if (socket_ >= 0) close(socket_);
+}
+
+void Pipeline::Open() {
+  if (std::exchange(opened_, true)) return;
+  for (const std::string& command : endpoint_.greeting()) SendAside(command);
+  FlushSoon();
+}
+
+void Pipeline::Send(ClientRequest& request, Instant now) {
+  Open();
+  output_ += request.encoded;
+  awaited_.push_back({&request, now});
+  FlushSoon();
+}
+
+void Pipeline::SendAside(std::string_view encoded) {
+  Open();
+  output_ += encoded;
+  awaited_.push_back({nullptr, Instant{}});
+}
+
+void Pipeline::FlushSoon() {
+  if (!std::exchange(flush_due_, true)) reactor_.FlushSoon(*this);
+}
+
+void Pipeline::Flush() {
+  flush_due_ = false;
+  if (!opened_) return;
+  if (socket_ < 0) {
+    socket_ = endpoint_.Connect();
+    if (socket_ < 0 || !reactor_.Watch(socket_, *this)) return Fail();
+  }
+  if (!Write()) Fail();
+}
+
+void Pipeline::OnReady(uint32_t epoll_events) {
+  const bool closing = epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR);
+  if ((closing || (epoll_events & EPOLLIN)) && !Read(closing)) return Fail();
+  if (!output_.empty()) FlushSoon();
+}
+
+bool Pipeline::Write() {
+  if (output_.empty()) return true;
+  const ssize_t size = send(socket_, output_.data(), output_.size(), MSG_NOSIGNAL);
+  if (size < 0) return errno == EAGAIN;
+  wrote_ = true;
+  output_.erase(0, static_cast<size_t>(size));
+  return true;
+}
+
+bool Pipeline::Read(bool until_closed) {
+  const std::span<char> buffer = reactor_.read_buffer();
+  while (true) {
+    const ssize_t size = recv(socket_, buffer.data(), buffer.size(), 0);
+    if (size <= 0) return size < 0 && errno == EAGAIN;
+    std::string_view input(buffer.data(), static_cast<size_t>(size));
+    if (partial_reply_.empty()) {
+      if (!Deliver(input)) return false;
+      partial_reply_ = input;
+    } else {
+      input = partial_reply_.append(input);
+      if (!Deliver(input)) return false;
+      partial_reply_.erase(0, partial_reply_.size() - input.size());
+    }
+    // A short read emptied the socket, which saves the call that would only say so.
+    if (static_cast<size_t>(size) < buffer.size() && !until_closed) return true;
+  }
+}
+
+bool Pipeline::Deliver(std::string_view& input) {
+  const Instant now = Reactor::Now();
+  while (!input.empty()) {
+    const RespRead read = ReadResp(input, reply_);
+    if (read.status == RespRead::Status::kIncomplete) break;
+    if (read.status == RespRead::Status::kMalformed || awaited_.empty()) return false;
+    input.remove_prefix(read.size);
+    const auto [request, sent] = awaited_.front();
+    awaited_.pop_front();
+    if (request == nullptr) continue;
+    endpoint_.NoteSettled(*request, now);
+    request->owner.OnReply(*request, endpoint_, reply_, now - sent);
+  }
+  return true;
+}
+
+void Pipeline::Fail() {
+  if (socket_ >= 0) close(socket_);
+  socket_ = -1;
+  opened_ = false;
+  output_.clear();
+  partial_reply_.clear();
+  const bool sent = std::exchange(wrote_, false);
+  const Instant now = Reactor::Now();
+  endpoint_.NoteBroken(now);
+  for (const Attempt& attempt : std::exchange(awaited_, {})) {
+    if (attempt.request == nullptr) continue;
+    endpoint_.NoteSettled(*attempt.request, now);
+    attempt.request->owner.OnBroken(*attempt.request, endpoint_, sent);
+  }
+}
+
+}  // namespace gimbal

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <string_view>
+
+#include "client/reactor.h"
+#include "client/request.h"
+
+namespace gimbal {
+
+// One connection, with its requests in the order in which their replies will come. It connects
+// when it first has something to send, and again after a failure. It never calls a request's owner
+// from inside Send(), only from the reactor.
+class Pipeline final : Reactor::Socket {
+ public:
+  Pipeline(Reactor& reactor, Endpoint& endpoint) : reactor_(reactor), endpoint_(endpoint) {}
+  Pipeline(const Pipeline&) = delete;
+  ~Pipeline();
+
+  // Connects ahead of need.
+  void Open();
+  void Send(ClientRequest& request, Instant now);
+  // A command whose reply is of no interest.
+  void SendAside(std::string_view encoded);
+
+  size_t depth() const { return awaited_.size(); }
+
+ private:
+  struct Attempt {
+    ClientRequest* request;  // Null for an aside.
+    Instant sent;
+  };
+
+  void OnReady(uint32_t epoll_events) override;
+  void Flush() override;
+
+  void FlushSoon();
+  bool Write();
+  bool Read(bool until_closed);
+  bool Deliver(std::string_view& input);
+  void Fail();
+
+  Reactor& reactor_;
+  Endpoint& endpoint_;
+  int socket_ = -1;
+  bool opened_ = false;
+  bool wrote_ = false;
+  bool flush_due_ = false;
+  std::string output_;
+  std::string partial_reply_;
+  RespValue reply_;
+  std::deque<Attempt> awaited_;
+};
+
+}  // namespace gimbal

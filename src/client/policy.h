@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "client/endpoint.h"
+#include "client/request.h"
+#include "client/slot_routes.h"
+
+namespace gimbal {
+
+// The decisions in which Gimbal's client differs from a stock one. The router carries them out.
+class RoutingPolicy {
+ public:
+  virtual ~RoutingPolicy() = default;
+
+  virtual void Configure(EndpointSettings& settings) const = 0;
+  // Encodes a new request.
+  virtual void Prepare(const Operation& operation, ClientRequest& request) = 0;
+  virtual bool LoadMap(const RespValue& reply, Endpoints& endpoints, SlotRoutes& routes) const = 0;
+  // How soon to load the map again though nothing went wrong.
+  virtual Duration MapLifetime(const SlotRoutes& routes) = 0;
+
+  // Whom to ask now, if anyone, beside those that the request already awaits.
+  virtual Endpoint* Choose(const ClientRequest& request, std::span<RouteMember> route,
+                           Instant now) = 0;
+  // Whom to ask after `from` answered that the slot belongs to `owner`.
+  virtual Endpoint* Follow(const ClientRequest& request, Endpoint& from, Endpoint& owner,
+                           SlotRoutes& routes, Instant now) = 0;
+  // How long to await a reply before choosing again.
+  virtual Duration Patience(const ClientRequest& request) const = 0;
+  // How long to wait after a failed attempt; `hint` is the server's, or zero.
+  virtual Duration Backoff(const ClientRequest& request, Duration hint) = 0;
+  virtual void OnReadAnswered(Duration /*round_trip*/) {}
+
+  // Whether the servers recognise a write that is sent again, and give it a version.
+  virtual bool names_writes() const = 0;
+};
+
+std::unique_ptr<RoutingPolicy> MakeStockPolicy();
+std::unique_ptr<RoutingPolicy> MakeGimbalPolicy(const ClientOptions& options);
+
+// `first`, doubled `times` times, up to `most`.
+inline Duration Doubled(Duration first, int times, Duration most) {
+  return std::min(first * (1 << std::min(times, 20)), most);
+}
+
+inline Endpoint* OwnerUnlessAwaited(const ClientRequest& request, std::span<RouteMember> route) {
+  return route.empty() || request.Awaits(route[0].endpoint) ? nullptr : route[0].endpoint;
+}
+
+}  // namespace gimbal

@@ -1,0 +1,90 @@
+#include "client/reactor.h"
+
+#include <poll.h>
+#include <sys/epoll.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace gimbal {
+namespace {
+
+constexpr size_t kReadBufferBytes = 64 * 1024;
+// Keeps a turn short, so that the caller is soon back to its own work.
+constexpr int kEventsPerTurn = 64;
+constexpr Duration kSleepMax = 1h;
+
+}  // namespace
+
+Reactor::Alarm::Alarm(Reactor& reactor, std::function<void()> ring)
+    : queue_(reactor.alarms_),
+      ring_(std::move(ring)),
+      idle_node_(queue_.extract(queue_.emplace(Instant{}, this))) {}
+
+void Reactor::Alarm::Set(Instant when) {
+  Cancel();
+  idle_node_.key() = when;
+  position_ = queue_.insert(queue_.end(), std::exchange(idle_node_, {}));
+}
+
+void Reactor::Alarm::SetNoLaterThan(Instant when) {
+  if (idle_node_ || when < position_->first) Set(when);
+}
+
+void Reactor::Alarm::Cancel() {
+  if (!idle_node_) idle_node_ = queue_.extract(position_);
+}
+
+Reactor::Reactor() : epoll_(epoll_create1(EPOLL_CLOEXEC)), read_buffer_(kReadBufferBytes) {}
+
+Reactor::~Reactor() { close(epoll_); }
+
+Instant Reactor::Now() { return Instant{std::chrono::steady_clock::now().time_since_epoch()}; }
+
+void Reactor::Poll(Duration wait) {
+  FlushAll();
+  if (wait > 0ns) Sleep(std::min(wait, NextTimeout()));
+  // Taken before the sockets are read, so that a reply which has arrived is never called late.
+  const Instant now = Now();
+  epoll_event events[kEventsPerTurn];
+  const int count = epoll_wait(epoll_, events, kEventsPerTurn, 0);
+  for (int i = 0; i < count; ++i) {
+    static_cast<Socket*>(events[i].data.ptr)->OnReady(events[i].events);
+  }
+  RingAlarms(now);
+  FlushAll();
+}
+
+Duration Reactor::NextTimeout() const {
+  if (alarms_.empty()) return kSleepMax;
+  return std::clamp(alarms_.begin()->first - Now(), 0ns, kSleepMax);
+}
+
+bool Reactor::Watch(int descriptor, Socket& socket) {
+  epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data = {.ptr = &socket}};
+  return epoll_ctl(epoll_, EPOLL_CTL_ADD, descriptor, &event) == 0;
+}
+
+void Reactor::FlushAll() {
+  // By index: a socket that fails queues its requests on others.
+  for (size_t i = 0; i < unflushed_.size(); ++i) unflushed_[i]->Flush();
+  unflushed_.clear();
+}
+
+// epoll_wait itself only counts whole milliseconds.
+void Reactor::Sleep(Duration wait) {
+  pollfd readable{.fd = epoll_, .events = POLLIN};
+  const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
+  ppoll(&readable, 1, &timeout, nullptr);
+}
+
+void Reactor::RingAlarms(Instant now) {
+  while (!alarms_.empty() && alarms_.begin()->first <= now) {
+    Alarm& alarm = *alarms_.begin()->second;
+    alarm.Cancel();
+    alarm.ring_();
+  }
+}
+
+}  // namespace gimbal

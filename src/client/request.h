@@ -1,0 +1,83 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/slot.h"
+#include "client/reactor.h"
+#include "client/resp_reader.h"
+#include "gimbal/client.h"
+
+namespace gimbal {
+
+class Endpoint;
+
+enum class Verb : uint8_t { kGet, kGetVersioned, kSet, kDelete, kLoadMap };
+
+// What a caller asks for.
+struct Operation {
+  Verb verb;
+  std::string_view key;
+  std::string_view value;
+  WriteOptions options;
+  std::optional<Duration> timeout;  // Instead of the client's.
+};
+
+// Names a write to the servers, so that they apply it once however often it is sent.
+struct WriteName {
+  uint64_t client;
+  uint64_t sequence;
+};
+
+void EncodeOperation(const Operation& operation, std::optional<WriteName> name, std::string& out);
+
+// An operation on its way, through however many attempts.
+struct ClientRequest {
+  class Owner {
+   public:
+    virtual void OnAlarm(ClientRequest& request) = 0;
+    virtual void OnReply(ClientRequest& request, Endpoint& from, const RespValue& reply,
+                         Duration round_trip) = 0;
+    // `sent`: the server may have received it.
+    virtual void OnBroken(ClientRequest& request, Endpoint& from, bool sent) = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  ClientRequest(Reactor& reactor, Owner& owner)
+      : owner(owner), alarm(reactor, [this] { this->owner.OnAlarm(*this); }) {}
+
+  bool IsRead() const { return verb == Verb::kGet || verb == Verb::kGetVersioned; }
+  bool IsWrite() const { return verb == Verb::kSet || verb == Verb::kDelete; }
+  bool Awaits(const Endpoint* endpoint) const { return std::ranges::count(awaited, endpoint) > 0; }
+
+  // What the reply means, given that it is neither a redirect nor a reason to retry.
+  ClientResult Interpret(const RespValue& reply) const;
+
+  Owner& owner;
+  Reactor::Alarm alarm;
+  std::string encoded;
+  Client::Callback done;
+  // Those that were asked and have not answered. The request is kept until they all have.
+  std::vector<Endpoint*> awaited;
+
+  Verb verb = Verb::kGet;
+  Slot slot = 0;
+  bool hot = false;
+  Instant deadline;
+
+  struct Progress {
+    bool finished = false;
+    bool maybe_applied = false;
+    int redirects = 0;
+    int retries = 0;
+    int times_late = 0;
+    Endpoint* failed_at = nullptr;
+  } progress;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,225 @@
+#include "client/router.h"
+
+#include <charconv>
+#include <utility>
+
+#include "client/resp_writer.h"
+
+namespace gimbal {
+namespace {
+
+// Servers remember a named write for 60 s; a repeat must not outlive that.
+constexpr Duration kTimeoutMax = 50s;
+// Servers that keep pointing at each other are between maps, and asking faster will not help.
+constexpr int kPromptRedirectsMax = 5;
+// An outage makes every request doubt the map; this keeps them from flooding the survivors.
+constexpr Duration kMapIntervalInTrouble = 20ms;
+// A map that is slower than this shows in the servers' silence, and is asked for elsewhere.
+constexpr Duration kMapSourcePatience = 5ms;
+constexpr Duration kMapPoll = 1ms;
+// A request's buffer is kept for the next one, unless it is this large.
+constexpr size_t kKeptBytesMax = 16 * 1024;
+
+EndpointSettings SettingsFor(const ClientOptions& options, const RoutingPolicy& policy) {
+  EndpointSettings settings{.connections = options.connections};
+  if (!options.password.empty()) {
+    AppendCommand({"AUTH", options.password}, settings.greeting.emplace_back());
+  }
+  policy.Configure(settings);
+  return settings;
+}
+
+// "TRYAGAIN <ms> <why>" from Gimbal; Redis gives no number.
+Duration HintIn(std::string_view error) {
+  uint16_t milliseconds = 0;
+  const std::string_view rest = error.substr(error.find(' ') + 1);
+  std::from_chars(rest.begin(), rest.end(), milliseconds);
+  return milliseconds * 1ms;
+}
+
+}  // namespace
+
+Router::Router(Reactor& reactor, ClientOptions options)
+    : reactor_(reactor),
+      options_(std::move(options)),
+      policy_(options_.policy == ClientPolicy::kStock ? MakeStockPolicy()
+                                                      : MakeGimbalPolicy(options_)),
+      endpoints_(reactor, SettingsFor(options_, *policy_)),
+      map_alarm_(reactor, [this] { LoadMap(); }) {
+  for (const std::string& seed : options_.seeds) endpoints_.Find(seed);
+  LoadMap();
+}
+
+bool Router::Submit(const Operation& operation, Client::Callback done) {
+  if (room() == 0) return false;
+  ++unfinished_;
+  const Instant now = Reactor::Now();
+  ClientRequest& request = Start(operation, now);
+  request.done = std::move(done);
+  Dispatch(request, now);
+  return true;
+}
+
+ClientRequest& Router::Start(const Operation& operation, Instant now) {
+  ClientRequest& request = requests_.Acquire(reactor_, static_cast<ClientRequest::Owner&>(*this));
+  request.verb = operation.verb;
+  request.slot = SlotOfKey(operation.key);
+  request.deadline = now + std::min(operation.timeout.value_or(options_.timeout), kTimeoutMax);
+  request.progress = {};
+  request.encoded.clear();
+  policy_->Prepare(operation, request);
+  return request;
+}
+
+void Router::Dispatch(ClientRequest& request, Instant now) {
+  if (request.verb == Verb::kLoadMap) {
+    SendTo(request, ChooseMapSource(request, now), false, now);
+  } else if (!ready()) {
+    request.alarm.Set(std::min(now + kMapPoll, request.deadline));
+  } else {
+    SendTo(request, policy_->Choose(request, routes_.Of(request.slot), now), false, now);
+  }
+}
+
+// Whatever happens, it leaves the request's alarm set.
+void Router::SendTo(ClientRequest& request, Endpoint* endpoint, bool asking, Instant now) {
+  if (endpoint != nullptr && !request.Awaits(endpoint) &&
+      endpoint->Send(request, asking, batch_, now)) {
+    counters_.hedges += !request.awaited.empty();
+    request.awaited.push_back(endpoint);
+  }
+  if (request.awaited.empty()) return Retry(request, endpoint, 0ns);
+  request.alarm.Set(std::min(now + policy_->Patience(request), request.deadline));
+}
+
+void Router::OnAlarm(ClientRequest& request) {
+  const Instant now = Reactor::Now();
+  if (now >= request.deadline) {
+    return Finish(request, {.outcome = Outcome::kTimedOut, .error = last_trouble_});
+  }
+  if (!request.awaited.empty()) {
+    ++request.progress.times_late;
+    if (policy_->Patience(request) >= kMapIntervalInTrouble) LoadMapWithin(kMapIntervalInTrouble);
+  }
+  StartBatch();
+  Dispatch(request, now);
+}
+
+void Router::OnReply(ClientRequest& request, Endpoint& from, const RespValue& reply,
+                     Duration round_trip) {
+  if (request.IsRead()) policy_->OnReadAnswered(round_trip);
+  if (!StillWanted(request, from)) return;
+  if (reply.type == RespValue::Type::kError && HandleError(request, from, reply.text)) return;
+  if (request.verb != Verb::kLoadMap) return Finish(request, request.Interpret(reply));
+  if (policy_->LoadMap(reply, endpoints_, routes_)) {
+    return Finish(request, {.outcome = Outcome::kOk});
+  }
+  last_trouble_ = reply.text.empty() ? "the server has no current map" : reply.text;
+  Retry(request, &from, 0ns);
+}
+
+void Router::OnBroken(ClientRequest& request, Endpoint& from, bool sent) {
+  if (!StillWanted(request, from)) return;
+  last_trouble_ = sent ? "a connection broke" : "a server could not be reached";
+  request.progress.maybe_applied |= sent;
+  Retry(request, &from, 0ns);
+}
+
+// False if the error is the request's outcome.
+bool Router::HandleError(ClientRequest& request, Endpoint& from, std::string_view error) {
+  const std::string_view code = error.substr(0, error.find(' '));
+  if (code == "MOVED" || code == "ASK") {
+    Redirect(request, from, error);
+    return true;
+  }
+  // Redis says CLUSTERDOWN during a failover, and LOADING while a replica starts.
+  if (code != "TRYAGAIN" && code != "UNCERTAIN" && code != "CLUSTERDOWN" && code != "LOADING") {
+    return false;
+  }
+  last_trouble_ = error;
+  request.progress.maybe_applied |= code == "UNCERTAIN";
+  Retry(request, &from, HintIn(error));
+  return true;
+}
+
+// "MOVED <slot> <host>:<port>", or the same with ASK.
+void Router::Redirect(ClientRequest& request, Endpoint& from, std::string_view error) {
+  ++counters_.redirects;
+  Endpoint* target = endpoints_.Find(error.substr(error.rfind(' ') + 1));
+  if (target == nullptr || ++request.progress.redirects > kPromptRedirectsMax) {
+    request.progress.redirects = 0;
+    last_trouble_ = error;
+    return Retry(request, &from, 0ns);
+  }
+  const Instant now = Reactor::Now();
+  const bool asking = error.starts_with("ASK");
+  if (!asking) {
+    target = policy_->Follow(request, from, *target, routes_, now);
+    LoadMapWithin(0ns);
+  }
+  StartBatch();
+  SendTo(request, target, asking, now);
+}
+
+void Router::Retry(ClientRequest& request, Endpoint* failed_at, Duration hint) {
+  request.alarm.Set(std::min(Reactor::Now() + policy_->Backoff(request, hint), request.deadline));
+  request.progress.failed_at = failed_at;
+  ++request.progress.retries;
+  ++counters_.retries;
+  LoadMapWithin(kMapIntervalInTrouble);
+}
+
+bool Router::StillWanted(ClientRequest& request, Endpoint& answered) {
+  std::erase(request.awaited, &answered);
+  if (!request.progress.finished) return true;
+  if (request.awaited.empty()) requests_.Release(request);
+  return false;
+}
+
+void Router::Finish(ClientRequest& request, ClientResult result) {
+  request.alarm.Cancel();
+  request.progress.finished = true;
+  if (request.IsWrite()) {
+    const bool in_doubt = request.progress.maybe_applied || !request.awaited.empty();
+    const bool failed = result.outcome == Outcome::kRefused || result.outcome == Outcome::kTimedOut;
+    if (in_doubt && failed) result.outcome = Outcome::kUncertain;
+    result.may_repeat = in_doubt && !policy_->names_writes();
+    if (!policy_->names_writes()) result.version = 0;
+  }
+  if (request.verb == Verb::kLoadMap) {
+    loading_map_ = false;
+    const bool loaded = result.outcome == Outcome::kOk;
+    map_alarm_.Set(Reactor::Now() + (loaded ? policy_->MapLifetime(routes_) : 0ns));
+  } else {
+    --unfinished_;
+    std::exchange(request.done, nullptr)(result);
+  }
+  if (request.encoded.capacity() > kKeptBytesMax) std::string().swap(request.encoded);
+  if (request.awaited.empty()) requests_.Release(request);
+}
+
+void Router::LoadMapWithin(Duration of_last_load) {
+  if (!loading_map_) map_alarm_.SetNoLaterThan(map_asked_at_ + of_last_load);
+}
+
+void Router::LoadMap() {
+  loading_map_ = true;
+  map_asked_at_ = Reactor::Now();
+  ++counters_.map_loads;
+  StartBatch();
+  Dispatch(Start({.verb = Verb::kLoadMap, .timeout = kTimeoutMax}, map_asked_at_), map_asked_at_);
+  StartBatch();
+}
+
+Endpoint* Router::ChooseMapSource(const ClientRequest& request, Instant now) {
+  Endpoint* fallback = nullptr;
+  for (size_t tried = 0; tried < endpoints_.size(); ++tried) {
+    Endpoint* candidate = endpoints_.Next();
+    if (request.Awaits(candidate)) continue;
+    if (!candidate->Unresponsive(now, kMapSourcePatience)) return candidate;
+    fallback = candidate;
+  }
+  return fallback;
+}
+
+}  // namespace gimbal

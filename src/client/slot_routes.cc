@@ -1,0 +1,83 @@
+#include "client/slot_routes.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace gimbal {
+namespace {
+
+// Servers learn a new map within moments of each other. If they keep giving an older one, the
+// cluster was made anew and counts from the start.
+constexpr int kOlderMapsIgnoredMax = 8;
+
+// [host, port, ...]
+Endpoint* EndpointIn(const RespValue& node, Endpoints& endpoints) {
+  if (node.elements.size() < 2) return nullptr;
+  return endpoints.Find(node.elements[0].text, node.elements[1].integer);
+}
+
+}  // namespace
+
+// [[first, last, owner, replicas...], ...]. Stock clients leave the replicas alone.
+bool SlotRoutes::LoadClusterSlots(const RespValue& reply, Endpoints& endpoints) {
+  std::vector<Entry> entries;
+  for (const RespValue& range : reply.elements) {
+    const auto& fields = range.elements;
+    Endpoint* owner = fields.size() < 3 ? nullptr : EndpointIn(fields[2], endpoints);
+    if (owner == nullptr) return false;
+    entries.push_back({fields[0].integer, fields[1].integer, {{owner, true}}});
+  }
+  return Replace(std::move(entries));
+}
+
+// [version, [[first, last, epoch, [[host, port, filling], ...]], ...]]
+bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Endpoints& endpoints) {
+  if (reply.elements.size() < 2) return false;
+  const int64_t version = reply.elements[0].integer;
+  if (version < version_ && ++older_in_a_row_ <= kOlderMapsIgnoredMax) return false;
+  std::vector<Entry> entries;
+  bool filling = false;
+  for (const RespValue& tablet : reply.elements[1].elements) {
+    const auto& fields = tablet.elements;
+    if (fields.size() < 4) return false;
+    Entry& entry = entries.emplace_back(Entry{fields[0].integer, fields[1].integer});
+    for (const RespValue& member : fields[3].elements) {
+      Endpoint* endpoint = member.elements.size() < 3 ? nullptr : EndpointIn(member, endpoints);
+      if (endpoint == nullptr) return false;
+      entry.route.push_back({endpoint, member.elements[2].integer == 0});
+      filling |= !entry.route.back().complete;
+    }
+  }
+  if (!Replace(std::move(entries))) return false;
+  version_ = version;
+  older_in_a_row_ = 0;
+  filling_ = filling;
+  return true;
+}
+
+bool SlotRoutes::Replace(std::vector<Entry> entries) {
+  const auto valid = [](const Entry& entry) {
+    return 0 <= entry.first && entry.first <= entry.last && entry.last <= kAllSlots.last;
+  };
+  if (entries.empty() || entries.size() > kSlotCount || !std::ranges::all_of(entries, valid)) {
+    return false;
+  }
+  routes_.resize(1);
+  route_of_slot_.fill(0);
+  for (Entry& entry : entries) {
+    std::fill(route_of_slot_.begin() + entry.first, route_of_slot_.begin() + entry.last + 1,
+              static_cast<uint16_t>(routes_.size()));
+    routes_.push_back(std::move(entry.route));
+  }
+  return true;
+}
+
+void SlotRoutes::SetOwner(Slot slot, Endpoint& owner) {
+  auto route = std::ranges::find_if(routes_, [&](const Route& candidate) {
+    return candidate.size() == 1 && candidate[0].endpoint == &owner;
+  });
+  if (route == routes_.end()) route = routes_.insert(route, {{&owner, true}});
+  route_of_slot_[slot] = static_cast<uint16_t>(route - routes_.begin());
+}
+
+}  // namespace gimbal

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/slot.h"
+#include "client/endpoint.h"
+#include "client/resp_reader.h"
+
+namespace gimbal {
+
+struct RouteMember {
+  Endpoint* endpoint;
+  bool complete;  // It can answer a read without asking another server.
+};
+
+// A client's view of the cluster: who holds each slot, the owner first.
+class SlotRoutes {
+ public:
+  using Route = std::vector<RouteMember>;
+
+  // Each returns false, and changes nothing, if the reply is not a map or is an older one.
+  bool LoadClusterSlots(const RespValue& reply, Endpoints& endpoints);
+  bool LoadGimbalMap(const RespValue& reply, Endpoints& endpoints);
+
+  // Empty if nobody is known to hold the slot.
+  std::span<RouteMember> Of(Slot slot) { return routes_[route_of_slot_[slot]]; }
+  void SetOwner(Slot slot, Endpoint& owner);
+
+  bool loaded() const { return routes_.size() > 1; }
+  // Whether some member was filling when the map was loaded.
+  bool filling() const { return filling_; }
+
+ private:
+  struct Entry {
+    int64_t first;
+    int64_t last;
+    Route route;
+  };
+
+  bool Replace(std::vector<Entry> entries);
+
+  std::vector<Route> routes_{1};  // The first is empty.
+  std::array<uint16_t, kSlotCount> route_of_slot_{};
+  int64_t version_ = 0;
+  int older_in_a_row_ = 0;
+  bool filling_ = false;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,60 @@
+// What redis-py, ioredis and go-redis have in common: everything goes to the owner, and the map is
+// loaded again only when it has proved wrong.
+
+#include "client/policy.h"
+#include "client/resp_writer.h"
+
+namespace gimbal {
+namespace {
+
+// Jedis's timeout, and about go-redis's first backoff and ioredis's constant one.
+constexpr Duration kPatience = 2s;
+constexpr Duration kBackoffFirst = 10ms;
+constexpr Duration kBackoffMax = 100ms;
+constexpr Duration kMapLifetime = 60s;
+
+class StockPolicy final : public RoutingPolicy {
+ public:
+  void Configure(EndpointSettings& /*settings*/) const override {}
+
+  void Prepare(const Operation& operation, ClientRequest& request) override {
+    if (operation.verb == Verb::kLoadMap) {
+      AppendCommand({"CLUSTER", "SLOTS"}, request.encoded);
+    } else {
+      EncodeOperation(operation, std::nullopt, request.encoded);
+    }
+  }
+
+  bool LoadMap(const RespValue& reply, Endpoints& endpoints, SlotRoutes& routes) const override {
+    return routes.LoadClusterSlots(reply, endpoints);
+  }
+
+  Duration MapLifetime(const SlotRoutes& /*routes*/) override { return kMapLifetime; }
+
+  Endpoint* Choose(const ClientRequest& request, std::span<RouteMember> route,
+                   Instant /*now*/) override {
+    return OwnerUnlessAwaited(request, route);
+  }
+
+  Endpoint* Follow(const ClientRequest& request, Endpoint& /*from*/, Endpoint& owner,
+                   SlotRoutes& routes, Instant /*now*/) override {
+    routes.SetOwner(request.slot, owner);
+    return &owner;
+  }
+
+  Duration Patience(const ClientRequest& request) const override {
+    return request.progress.times_late == 0 ? kPatience : kBackoffMax;
+  }
+
+  Duration Backoff(const ClientRequest& request, Duration /*hint*/) override {
+    return Doubled(kBackoffFirst, request.progress.retries, kBackoffMax);
+  }
+
+  bool names_writes() const override { return false; }
+};
+
+}  // namespace
+
+std::unique_ptr<RoutingPolicy> MakeStockPolicy() { return std::make_unique<StockPolicy>(); }
+
+}  // namespace gimbal
