@@ -186,8 +186,13 @@ constexpr Command kServer[] = {
 };
 
 constexpr CommandGroup kGroups[] = {
-    {"string", kStrings},        {"version", kVersions}, {"hash", kHashes},   {"generic", kKeys},
-    {"connection", kConnection}, {"cluster", kCluster},  {"server", kServer},
+    {"string", "Strings", kStrings},
+    {"version", "Versioned commands", kVersions},
+    {"hash", "Hashes", kHashes},
+    {"generic", "Keys", kKeys},
+    {"connection", "Connections", kConnection},
+    {"cluster", "The cluster", kCluster},
+    {"server", "The server", kServer},
 };
 
 }  // namespace

@@ -58,7 +58,9 @@ struct Command {
 };
 
 struct CommandGroup {
+  // As COMMAND DOCS gives it, and as a heading.
   std::string_view name;
+  std::string_view title;
   std::span<const Command> commands;
 };
 

@@ -1,0 +1,74 @@
+// Prints docs/commands.md.
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include "command/table.h"
+#include "command/unsupported.h"
+
+namespace gimbal {
+namespace {
+
+constexpr std::string_view kIntroduction = R"(# Commands
+
+<!-- Generated from src/command/table.cc by `build/command_docs > docs/commands.md`. -->
+
+Gimbal speaks the Redis Cluster protocol: RESP2, RESP3 and inline. Commands reply as in Redis 7.0,
+error texts included, except where this page says otherwise; a test compares the two.
+
+- A key may have 64 KiB, a value 1 MiB, a request 8 MiB in 65,536 arguments, and a reply 64 MiB.
+- All the keys of a command must be in one slot. Give them the same `{hash tag}`.
+- A write is acknowledged once three servers have it, and every read is linearizable.
+- A full server refuses writes. It never evicts.
+
+## Versions
+
+Every write to a key, by any command, gives it a higher version than it ever had, from 1 to 2^53.
+`IFVERSION n` writes only if the key still has version `n`; it never holds for an absent key.
+
+`ONCE client seq` takes two unsigned 64-bit integers, with `seq` rising for each `client`. A repeat
+of the request within 60 s returns the first outcome and changes nothing, across moves and crashes.
+`CONFLICT` is an outcome; the other errors are not.
+
+## Errors
+
+| error | meaning | was the write applied? |
+|---|---|---|
+| `CONFLICT <current version, or 0>` | `IFVERSION` or `NX` did not hold | no |
+| `MOVED <slot> <host:port>` | ask there | no |
+| `TRYAGAIN <ms> <why>` | ask again after that long | no |
+| `ERR`, `WRONGTYPE`, `CROSSSLOT`, `OOM`, `NOAUTH` | refused | no |
+| `CLUSTERDOWN` | more than two copies were lost; an operator must act | no |
+| `UNCERTAIN`, or a broken connection | repeat it with the same `ONCE` | perhaps |
+)";
+
+std::string Usage(const Command& command) {
+  return absl::StrReplaceAll(absl::AsciiStrToUpper(std::string(command.name)), {{"|", " "}}) +
+         absl::StrReplaceAll(std::string(command.syntax), {{"|", "\\|"}});
+}
+
+void PrintGroup(const CommandGroup& group) {
+  fmt::print("\n## {}\n\n| command | does | differs from Redis |\n|---|---|---|\n", group.title);
+  for (const Command& command : group.commands) {
+    if (command.on_slot == nullptr && command.on_node == nullptr) continue;
+    fmt::print("| `{}` | {} | {} |\n", Usage(command), command.summary, command.difference);
+  }
+}
+
+void PrintMissing() {
+  fmt::print(
+      "\n## Unsupported\n\nThese answer `ERR unknown command`, and say what is missing.\n\n");
+  for (const MissingFeature& feature : MissingFeatures()) {
+    fmt::print("- No {}: {}.\n", feature.name, feature.commands);
+  }
+}
+
+}  // namespace
+}  // namespace gimbal
+
+int main() {
+  fmt::print("{}", gimbal::kIntroduction);
+  for (const gimbal::CommandGroup& group : gimbal::CommandTable()) gimbal::PrintGroup(group);
+  gimbal::PrintMissing();
+}

@@ -1,0 +1,78 @@
+#include "command/node/map_replies.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "command/fake_node.h"
+
+namespace gimbal {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+NodeId Node(uint64_t server) { return {ServerId{server}, 0}; }
+
+// Servers 1 to 4; this node is the first.
+class MapRepliesTest : public testing::Test {
+ protected:
+  MapRepliesTest() {
+    MapUpdate update{.cluster = 9, .to = 1};
+    for (uint64_t i = 1; i <= 4; ++i) {
+      update.servers.push_back({.id = ServerId{i}, .host = fmt::format("h{}", i), .port = 7000});
+    }
+    update.tablets = {{.slots = {0, 99}, .epoch = Epoch{1}, .members = {Node(1), Node(2), Node(3)}},
+                      {.slots = {100, 16383},
+                       .epoch = Epoch{5},
+                       .members = {Node(2), Node(3), Node(4)},
+                       .filling = {Node(2)}}};
+    CHECK(node_.map.Apply(update));
+  }
+
+  void TakeDown(uint64_t id) {
+    ServerInfo server = *node_.map.FindServer(ServerId{id});
+    server.state = ServerState::kDown;
+    const MapVersion version = node_.map.version();
+    CHECK(node_.map.Apply({.cluster = 9, .from = version, .to = version + 1, .servers = {server}}));
+  }
+
+  FakeNode node_;
+};
+
+TEST_F(MapRepliesTest, EachReplyFollowsTheMap) {
+  const auto requests = {"cluster slots", "cluster shards", "cluster nodes", "gimbal map"};
+  for (const char* request : requests) EXPECT_THAT(node_(request), HasSubstr("h3")) << request;
+  TakeDown(3);
+  for (const char* request : requests) EXPECT_THAT(node_(request), Not(HasSubstr("h3"))) << request;
+}
+
+TEST_F(MapRepliesTest, EachProtocolHasItsOwnReply) {
+  EXPECT_THAT(node_("cluster slots"), Not(HasSubstr("%0")));
+  node_("hello 3");
+  EXPECT_THAT(node_("cluster slots"), HasSubstr("%0"));
+}
+
+TEST_F(MapRepliesTest, SlotsWithNoLiveMemberStayCovered) {
+  for (const uint64_t id : {2, 3, 4}) TakeDown(id);
+  EXPECT_THAT(node_("cluster slots"), HasSubstr("*3\r\n:100\r\n:16383\r\n*4\r\n$2\r\nh1\r\n"));
+  EXPECT_THAT(
+      node_("cluster nodes"),
+      HasSubstr(ClientNodeId(Node(1)) + " h1:7000@7001 myself,master - 0 0 4 connected 0-16383\n"));
+  EXPECT_THAT(node_("cluster info"), HasSubstr("cluster_slots_fail:16284\r\n"));
+  EXPECT_EQ(ClientNodeId(Node(1)).size(), 40);
+}
+
+TEST_F(MapRepliesTest, GimbalMapSaysWhoIsFilling) {
+  EXPECT_THAT(node_("gimbal map"),
+              HasSubstr("*4\r\n:100\r\n:16383\r\n:5\r\n*3\r\n*3\r\n$2\r\nh2\r\n:7000\r\n:1\r\n"
+                        "*3\r\n$2\r\nh3\r\n:7000\r\n:0\r\n"));
+}
+
+TEST_F(MapRepliesTest, DigestsAreHexOrNil) {
+  EXPECT_EQ(node_("gimbal digest 10 11"), "*2\r\n$16\r\n000000000000000a\r\n$-1\r\n");
+  EXPECT_THAT(node_("gimbal digest 0 16384"), HasSubstr("out of range"));
+}
+
+}  // namespace
+}  // namespace gimbal
