@@ -1,1 +1,1 @@
-gimbal_layer(check gimbal_base gimbal_client absl::hash)
+gimbal_layer(check gimbal_base gimbal_io gimbal_client absl::hash absl::int128)

@@ -24,7 +24,8 @@ bool Reachable(const Operation& op, const JudgeOptions& options) {
   return op.outcome != Outcome::kNotSent &&
          std::ranges::none_of(options.outages, [&](const Outage& outage) {
            return outage.first <= op.endpoint && op.endpoint <= outage.last &&
-                  outage.from <= op.completed && op.invoked <= outage.to;
+                  outage.from <= op.completed && op.invoked <= outage.to &&
+                  outage.recorder.value_or(op.recorder) == op.recorder;
          });
 }
 

@@ -27,12 +27,13 @@ inline constexpr size_t kPromiseCount = static_cast<size_t>(Promise::kDecided) +
 
 std::string_view NameOf(Promise promise);
 
-// A time in which endpoints `first` to `last` were stopped, paused or cut off from some client.
+// A time in which endpoints `first` to `last` were stopped, paused or cut off.
 struct Outage {
-  Endpoint first = 0;
-  Endpoint last = 0;
+  EndpointId first = 0;
+  EndpointId last = 0;
   Instant from{};
   Instant to = Instant::max();
+  std::optional<uint16_t> recorder;  // If only this one was cut off from them.
 };
 
 struct JudgeOptions {

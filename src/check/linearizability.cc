@@ -19,7 +19,7 @@ constexpr size_t kStepsPerEntryMax = 50;
 // `ordered`. Operations are ordered as late as possible: only when entry `next` must complete.
 struct Point {
   uint32_t next = 0;
-  uint64_t ordered = 0;
+  Timeline::Lanes ordered = 0;
   KeyState state;
   absl::InlinedVector<uint32_t, 4> unknowns_used;  // Sorted indexes of Timeline::unknowns().
   uint32_t choice = 0;                             // The next one to try from here.
@@ -41,7 +41,7 @@ class Visited {
   }
 
  private:
-  using Key = std::tuple<uint32_t, uint64_t, ValueId, uint64_t, int64_t, int64_t>;
+  using Key = std::tuple<uint32_t, Timeline::Lanes, ValueId, uint64_t, int64_t, int64_t>;
 
   static Key KeyOf(const Point& point) {
     const KeyState& state = point.state;
@@ -108,7 +108,7 @@ class Search {
   }
 
   static std::optional<Point> After(const Point& point, const std::optional<KeyState>& state,
-                                    uint64_t lane) {
+                                    Timeline::Lanes lane) {
     if (!state) return std::nullopt;
     return Point{point.next, point.ordered | lane, *state, point.unknowns_used};
   }
@@ -124,7 +124,7 @@ class Search {
         if (point.next == furthest_) stuck_at_ = index;
         return false;
       }
-      const uint64_t lane = entries_[point.next].lane;
+      const Timeline::Lanes lane = entries_[point.next].lane;
       if (!(point.ordered & lane)) break;
       point.ordered &= ~lane;
     }

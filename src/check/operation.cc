@@ -28,6 +28,12 @@ std::string DescribeResult(const Operation& op) {
   return text;
 }
 
+std::string DescribeEndpoint(EndpointId id) {
+  if (id >> 32 == 0) return fmt::to_string(id);
+  const auto octet = [&](int index) { return id >> (40 - 8 * index) & 0xFF; };
+  return fmt::format("{}.{}.{}.{}:{}", octet(0), octet(1), octet(2), octet(3), id & 0xFFFF);
+}
+
 }  // namespace
 
 std::string_view NameOf(Verb verb) {
@@ -46,7 +52,8 @@ std::string_view NameOf(Outcome outcome) {
 std::string Describe(const Operation& op, Instant origin) {
   const auto seconds = [&](Instant t) { return std::chrono::duration<double>(t - origin).count(); };
   return fmt::format("{:.6f} to {:.6f} s at {}: {} -> {}", seconds(op.invoked),
-                     seconds(op.completed), op.endpoint, DescribeRequest(op), DescribeResult(op));
+                     seconds(op.completed), DescribeEndpoint(op.endpoint), DescribeRequest(op),
+                     DescribeResult(op));
 }
 
 }  // namespace gimbal::check

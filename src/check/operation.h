@@ -18,8 +18,9 @@ using KeyId = uint64_t;
 using ValueId = uint64_t;
 inline constexpr ValueId kAbsent = 0;
 
-// Whom a request went to, numbered as the recorder likes.
-using Endpoint = uint64_t;
+// Whom a request went to, numbered as the recorder likes. One above 2^32 is shown as an IPv4
+// address and a port.
+using EndpointId = uint64_t;
 
 enum class Verb : uint8_t { kGet, kGetV, kMGet, kSet, kSetV, kMSet, kDel, kDelV, kIncr };
 
@@ -49,11 +50,12 @@ struct Operation {
   Instant invoked{};
   Instant completed{};
   KeyId key = 0;
-  Endpoint endpoint = 0;
+  EndpointId endpoint = 0;
   ValueId value = kAbsent;  // Written, read, or returned by INCR.
   uint64_t if_version = 0;
   uint64_t version = 0;  // In the reply, a CONFLICT's too; otherwise 0.
   uint64_t once = 0;     // Shared by the repeats of one ONCE request; otherwise 0.
+  uint16_t recorder = 0;
   uint16_t ttl_ms = 0;
   Slot slot = 0;
   Verb verb = Verb::kGet;

@@ -80,7 +80,7 @@ void Timeline::AssignLanes() {
 
   auto next = by_invocation.begin();
   std::vector<uint32_t> open;
-  uint64_t free_lanes = ~uint64_t{0};
+  Lanes free_lanes = ~Lanes{0};
   open_starts_.push_back(0);
   for (const Entry& ending : entries_) {
     for (; next != by_invocation.end() && entries_[*next].op.invoked <= ending.op.completed;

@@ -5,19 +5,21 @@
 #include <span>
 #include <vector>
 
+#include "absl/numeric/int128.h"
 #include "check/operation.h"
 
 namespace gimbal::check {
 
 class Timeline {
  public:
+  using Lanes = absl::uint128;
   static constexpr uint32_t kNoWriter = ~uint32_t{0};
 
   // An operation that is known to have run.
   struct Entry {
     Operation op;
     uint32_t writer = kNoWriter;  // Of a read: the only entry that wrote its value.
-    uint64_t lane = 0;            // One bit, which no concurrent entry shares.
+    Lanes lane = 0;               // One bit, which no concurrent entry shares.
   };
 
   // Writes of unknown outcome that nothing tells apart, by the time they were sent. The search

@@ -21,6 +21,9 @@ constexpr std::array kHotKinds = {Kind::kRegister, Kind::kCounter,  Kind::kRegis
 // Well inside the 60 s for which a ONCE outcome is kept.
 constexpr Duration kRepeatWithin = 30s;
 
+// Requests stuck at a paused server must not keep their key from being tried at its successor.
+constexpr Duration kStuckAfter = 500ms;
+
 KeyId KeyOf(Kind kind, uint64_t index) { return static_cast<uint64_t>(kind) << kKindShift | index; }
 Kind KindOf(KeyId key) { return static_cast<Kind>(key >> kKindShift); }
 
@@ -66,21 +69,30 @@ void Workload::StartReadBack() {
   repeats_.clear();
 }
 
+bool Workload::Busy(KeyId key, Instant now) {
+  KeyUse& use = Use(key);
+  if (use.in_flight < options_.in_flight_per_key_max) return false;
+  if (now - use.counted_from < kStuckAfter) return true;
+  use.in_flight = 0;
+  use.counted_from = now;
+  return false;
+}
+
 Operation Workload::Draw(Instant now) {
   const uint64_t generation = now.time_since_epoch() / options_.hot_period;
   const uint64_t index = Below(options_.hot_keys);
   Kind kind = kHotKinds[index % kHotKinds.size()];
   if (kind == Kind::kExpiring && !options_.expiry) kind = Kind::kRegister;
   const KeyId hot = KeyOf(kind, generation * options_.hot_keys + index);
-  if (Chance(70) && Use(hot).in_flight < options_.in_flight_per_key_max) return DrawHot(hot);
-  return DrawCold();
+  if (Chance(70) && !Busy(hot, now)) return DrawHot(hot);
+  return DrawCold(now);
 }
 
 Operation Workload::DrawHot(KeyId key) { return Chance(50) ? DrawRead(key) : DrawWrite(key); }
 
 // Keys that have been left alone are the ones that a move has not brought yet, and whose loss no
 // later write hides.
-Operation Workload::DrawCold() {
+Operation Workload::DrawCold(Instant now) {
   if (written_.empty() || (cold_keys_ < options_.cold_keys_max && Chance(30))) {
     const KeyId key =
         KeyOf(Kind::kCold, uint64_t{options_.recorder} << kRecorderShift | cold_keys_++);
@@ -88,8 +100,7 @@ Operation Workload::DrawCold() {
     return {.key = key, .value = ++serial_, .verb = Verb::kSet};
   }
   const KeyId key = written_[Below(written_.size())];
-  const bool busy = Use(key).in_flight >= options_.in_flight_per_key_max;
-  return busy || Chance(70) ? DrawRead(key) : DrawWrite(key);
+  return Busy(key, now) || Chance(70) ? DrawRead(key) : DrawWrite(key);
 }
 
 Operation Workload::DrawRead(KeyId key) {
@@ -126,11 +137,13 @@ void Workload::DrawVersioned(Operation& op) {
 
 Request Workload::Issue(Operation op, Instant now) {
   KeyUse& use = Use(op.key);
+  if (use.in_flight == 0) use.counted_from = now;
   ++use.in_flight;
   if (!op.IsRead() && !std::exchange(use.written, true)) written_.push_back(op.key);
   if (op.once != 0) first_sent_.try_emplace(op.once, now);
   const std::string name = NameOf(op.key);
   op.invoked = now;
+  op.recorder = options_.recorder;
   op.slot = SlotOfKey(name);
   // Mostly small, with one in sixteen up to the limit. A repeat must spell the same value.
   const uint64_t scatter = op.value * 0x9E3779B97F4A7C15 >> 32;
@@ -142,27 +155,27 @@ Request Workload::Issue(Operation op, Instant now) {
   return {op, ArgumentsOf(op, spelling), op.IsRead() && !options_.plain && Chance(40)};
 }
 
-Operation Workload::OnReply(const Request& request, Endpoint from, std::string_view reply,
+Operation Workload::OnReply(const Request& request, EndpointId from, std::string_view reply,
                             Instant now) {
   return Finish(request, Interpret(request.op, reply, options_.plain), from, now);
 }
 
-Operation Workload::OnNoReply(const Request& request, Endpoint from, Instant now) {
+Operation Workload::OnNoReply(const Request& request, EndpointId from, Instant now) {
   return Finish(request, request.op, from, now);
 }
 
-Operation Workload::OnNotSent(const Request& request, Endpoint to, Instant now) {
+Operation Workload::OnNotSent(const Request& request, EndpointId to, Instant now) {
   Operation result = request.op;
   result.outcome = Outcome::kNotSent;
   return Finish(request, result, to, now);
 }
 
-Operation Workload::Finish(const Request& request, Operation result, Endpoint endpoint,
+Operation Workload::Finish(const Request& request, Operation result, EndpointId endpoint,
                            Instant now) {
   result.endpoint = endpoint;
   result.completed = now;
   KeyUse& use = Use(result.key);
-  --use.in_flight;
+  if (result.invoked >= use.counted_from && use.in_flight > 0) --use.in_flight;
   if (result.version > use.version_seen) {
     use.version_seen_before = std::exchange(use.version_seen, result.version);
   }

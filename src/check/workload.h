@@ -53,10 +53,10 @@ class Workload {
   std::optional<Request> Next(Instant now);
 
   // `reply` is one whole RESP2 reply, as received.
-  Operation OnReply(const Request& request, Endpoint from, std::string_view reply, Instant now);
+  Operation OnReply(const Request& request, EndpointId from, std::string_view reply, Instant now);
   // The connection broke after the request may have left, or the client gave up waiting.
-  Operation OnNoReply(const Request& request, Endpoint from, Instant now);
-  Operation OnNotSent(const Request& request, Endpoint to, Instant now);
+  Operation OnNoReply(const Request& request, EndpointId from, Instant now);
+  Operation OnNotSent(const Request& request, EndpointId to, Instant now);
 
   // From here on, Next() only reads each key that was ever written, until it has an answer.
   void StartReadBack();
@@ -69,7 +69,8 @@ class Workload {
   struct KeyUse {
     uint64_t version_seen = 0;
     uint64_t version_seen_before = 0;
-    uint32_t in_flight = 0;
+    uint32_t in_flight = 0;  // Of those sent since `counted_from`.
+    Instant counted_from{};
     uint32_t salt = 0;  // Puts the name into `options_.slots`.
     bool written = false;
   };
@@ -77,14 +78,15 @@ class Workload {
   uint64_t Below(uint64_t bound) { return random_() % bound; }
   bool Chance(uint64_t percent) { return Below(100) < percent; }
   KeyUse& Use(KeyId key);
+  bool Busy(KeyId key, Instant now);
   Operation Draw(Instant now);
   Operation DrawHot(KeyId key);
-  Operation DrawCold();
+  Operation DrawCold(Instant now);
   Operation DrawRead(KeyId key);
   Operation DrawWrite(KeyId key);
   void DrawVersioned(Operation& op);
   Request Issue(Operation op, Instant now);
-  Operation Finish(const Request& request, Operation result, Endpoint endpoint, Instant now);
+  Operation Finish(const Request& request, Operation result, EndpointId endpoint, Instant now);
   void PlanRepeat(const Operation& sent, const Operation& result);
 
   WorkloadOptions options_;

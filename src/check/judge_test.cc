@@ -1,0 +1,172 @@
+#include "check/judge.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "check/commands.h"
+
+namespace gimbal::check {
+namespace {
+
+using enum Promise;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Tells one key's story in requests and raw replies, each of which takes 1 ms and follows the last.
+class JudgeTest : public testing::Test {
+ protected:
+  Operation& Ask(Operation op, std::string reply) {
+    op.invoked = now_ += 2ms;
+    op.completed = now_ + 1ms;
+    return history_.emplace_back(reply.empty() ? op : Interpret(op, reply + "\r\n", false));
+  }
+  Operation& Set(ValueId value, std::string reply = "+OK") {
+    return Ask({.value = value, .verb = Verb::kSet}, reply);
+  }
+  Operation& SetV(ValueId value, std::string reply, uint64_t if_version = 0, uint64_t once = 0) {
+    const Condition condition = if_version ? Condition::kIfVersion : Condition::kNone;
+    return Ask({.value = value,
+                .if_version = if_version,
+                .once = once,
+                .verb = Verb::kSetV,
+                .condition = condition},
+               reply);
+  }
+  Operation& Get(std::string value) { return Ask({}, value.empty() ? "$-1" : "$1\r\n" + value); }
+
+  std::vector<Promise> Broken() {
+    std::vector<Promise> broken;
+    for (const Violation& v : Judge(history_, options_).examples) broken.push_back(v.promise);
+    return broken;
+  }
+
+  Instant now_{};
+  std::vector<Operation> history_;
+  JudgeOptions options_;
+};
+
+TEST_F(JudgeTest, StaleReadIsShownWithTheWritesAroundIt) {
+  Set(1), Set(2), Get("1"), Get("2").read_back = true;
+  EXPECT_THAT(Broken(), ElementsAre(kLinearizable));
+  EXPECT_THAT(Describe(Judge(history_)),
+              testing::ContainsRegex("SET v1 -> ok\n.*SET v2 -> ok\n  > .*GET -> v1\n"));
+  options_.clock_uncertainty = 2ms;
+  EXPECT_THAT(Broken(), IsEmpty());
+}
+
+TEST_F(JudgeTest, LostWrite) {
+  Set(1), Get("").read_back = true;
+  EXPECT_THAT(Broken(), ElementsAre(kDurable));
+}
+
+TEST_F(JudgeTest, RevivedKey) {
+  Set(1), Ask({.verb = Verb::kDel}, ":1"), Get("1").read_back = true;
+  EXPECT_THAT(Broken(), ElementsAre(kDurable));
+}
+
+TEST_F(JudgeTest, KeyThatCannotBeReadBack) {
+  Set(1), Ask({.read_back = true}, "-TRYAGAIN 10 busy");
+  EXPECT_THAT(Broken(), ElementsAre(kDurable));
+}
+
+TEST_F(JudgeTest, UnknownWriteAppliesAtAnyLaterTimeButOnlyOnce) {
+  Set(1, "-UNCERTAIN why"), Set(2), Get("2"), Get("1");
+  EXPECT_THAT(Broken(), IsEmpty());
+  Set(3), Get("1");
+  EXPECT_THAT(Broken(), ElementsAre(kLinearizable));
+}
+
+TEST_F(JudgeTest, RefusedWriteMustNotApply) {
+  Set(1, "-MOVED 0 host:1"), Get("1");
+  EXPECT_THAT(Broken(), ElementsAre(kLinearizable));
+}
+
+TEST_F(JudgeTest, CounterMaySkipOnlyForUnknownIncrements) {
+  const Operation increment{.verb = Verb::kIncr};
+  Ask(increment, ":1"), Ask(increment, ""), Ask(increment, ":2"), Ask(increment, ":4");
+  EXPECT_THAT(Broken(), IsEmpty());
+  Ask(increment, ":6");
+  EXPECT_THAT(Broken(), ElementsAre(kDurable));
+}
+
+TEST_F(JudgeTest, VersionsRiseOverDeletions) {
+  SetV(1, ":7"), Ask({.verb = Verb::kDel}, ":1"), SetV(2, ":7");
+  EXPECT_THAT(Broken(), ElementsAre(kVersionsRise));
+}
+
+TEST_F(JudgeTest, PlainWriteRaisesTheVersion) {
+  SetV(1, ":7"), Set(2), Ask({.verb = Verb::kGetV}, "*2\r\n$1\r\n2\r\n:7");
+  EXPECT_THAT(Broken(), ElementsAre(kVersionsRise));
+}
+
+TEST_F(JudgeTest, ConflictIsARead) {
+  SetV(1, ":7"), SetV(2, ":8"), SetV(3, "-CONFLICT 7", 5);
+  EXPECT_THAT(Broken(), ElementsAre(kVersionsRise));
+}
+
+TEST_F(JudgeTest, OneVersionReplacedTwice) {
+  SetV(1, ":7"), SetV(2, ":8", 7), SetV(3, ":9", 7);
+  EXPECT_THAT(Broken(), ElementsAre(kAtMostOnce));
+}
+
+TEST_F(JudgeTest, OnceRepeatsShareOneOutcome) {
+  SetV(1, "", 0, 50), Get("1"), SetV(2, ":8"), SetV(1, ":7", 0, 50), Get("2");
+  EXPECT_THAT(Broken(), IsEmpty());
+  SetV(1, ":9", 0, 50);
+  EXPECT_THAT(Broken(), ElementsAre(kAtMostOnce));
+}
+
+TEST_F(JudgeTest, OnceRepeatAppliedAgainAfterAnUnknownOutcome) {
+  SetV(1, "", 0, 50), Get("1"), SetV(2, ":8"), SetV(1, ":9", 0, 50);
+  EXPECT_THAT(Broken(), ElementsAre(kVersionsRise));
+}
+
+TEST_F(JudgeTest, ExpiryIsNeitherEarlyNorLateNorUndone) {
+  const auto story = [&](Duration wait, std::vector<std::string> reads) {
+    history_.clear();
+    Set(1).ttl_ms = 500;
+    now_ += wait;
+    for (const std::string& value : reads) Get(value);
+    return Broken();
+  };
+  EXPECT_THAT(story(500ms, {"1", ""}), IsEmpty());
+  EXPECT_THAT(story(500ms, {"", "1"}), ElementsAre(kLinearizable));
+  EXPECT_THAT(story(400ms, {""}), ElementsAre(kLinearizable));
+  EXPECT_THAT(story(600ms, {"1"}), ElementsAre(kLinearizable));
+}
+
+TEST_F(JudgeTest, TornGroup) {
+  Ask({.verb = Verb::kMGet}, "*3\r\n$1\r\n1\r\n$-1\r\n$1\r\n1");
+  EXPECT_THAT(Broken(), ElementsAre(kAtomicGroups));
+}
+
+TEST_F(JudgeTest, UndocumentedReplies) {
+  for (const char* reply : {"-LOADING", "-TRYAGAIN soon", "-MOVED 9 host:1", "-CONFLICT 3",
+                            "-CLUSTERDOWN lost", "$6\r\n1:2:zz", ":1"}) {
+    history_.clear();
+    Ask({}, reply);
+    EXPECT_THAT(Broken(), ElementsAre(kDocumentedReplies)) << reply;
+  }
+}
+
+TEST_F(JudgeTest, SlowAnswerIsExcusedOnlyByThatServersOutage) {
+  Get("").completed += 2s;
+  options_.outages = {{1, 1, Instant(0s), Instant(9s)}, {0, 0, Instant(5s), Instant(9s)}};
+  EXPECT_THAT(Broken(), ElementsAre(kTimely));
+  options_.outages.push_back({0, 0, Instant(1s), Instant(2s)});
+  EXPECT_THAT(Broken(), IsEmpty());
+}
+
+TEST_F(JudgeTest, MeasuresHowLongWritesWentUnserved) {
+  Set(1);
+  for (int i = 0; i < 250; ++i) Set(2, "-TRYAGAIN 10 recovering"), Get("1");
+  Set(3);
+  const Verdict verdict = Judge(history_);
+  EXPECT_EQ(verdict.writes_unavailable[0].length, 1001ms);
+  EXPECT_EQ(verdict.reads_unavailable[0].length, 1ms);
+  options_.available_within = 1s;
+  EXPECT_THAT(Broken(), ElementsAre(kAvailable));
+}
+
+}  // namespace
+}  // namespace gimbal::check

@@ -1,0 +1,125 @@
+#include "check/record/connections.h"
+
+#include <deque>
+
+#include "client/resp_reader.h"
+#include "client/resp_writer.h"
+#include "io/stream.h"
+
+namespace gimbal::check {
+namespace {
+
+// Enough that a request held by a server seldom delays another. Beyond it, requests are pipelined.
+constexpr size_t kConnectionsPerPoolMax = 32;
+
+// Some are pipelined in any case, since a server can get that wrong.
+constexpr uint32_t kPipelineOneIn = 10;
+
+}  // namespace
+
+class Connections::Connection final : private Watcher {
+ public:
+  Connection(EventLoop& loop, Socket socket) : stream_(loop, std::move(socket), *this) {}
+
+  void Send(std::span<const std::string> arguments, Instant deadline, Callback callback) {
+    std::string& output = stream_.Output();
+    const size_t before = output.size();
+    AppendCommandHeader(arguments.size(), output);
+    for (const std::string& argument : arguments) AppendArgument(argument, output);
+    waiting_.push_back({bytes_queued_, deadline, std::move(callback)});
+    bytes_queued_ += output.size() - before;
+    Flush();
+  }
+
+  bool Idle() const { return waiting_.empty(); }
+  bool Broken() const { return broken_; }
+  bool Overdue(Instant now) const { return !Idle() && waiting_.front().deadline <= now; }
+
+  void Abandon() {
+    const size_t bytes_sent = bytes_queued_ - stream_.Unsent();
+    for (const Waiting& request : waiting_) {
+      request.callback(request.offset < bytes_sent ? Fate::kNoReply : Fate::kNotSent, {});
+    }
+  }
+
+ private:
+  struct Waiting {
+    size_t offset;
+    Instant deadline;
+    Callback callback;
+  };
+
+  void Flush() { broken_ = broken_ || !stream_.Flush(); }
+
+  void OnReady(Readiness ready) override {
+    if (ready.write) Flush();
+    if (!stream_.Read([this](std::string_view input) { return Consume(input); })) broken_ = true;
+  }
+
+  size_t Consume(std::string_view input) {
+    size_t consumed = 0;
+    for (RespValue value; !waiting_.empty();) {
+      RespRead read = ReadResp(input.substr(consumed), value);
+      if (read.status == RespRead::Status::kIncomplete) break;
+      if (read.status == RespRead::Status::kMalformed) read.size = input.size() - consumed;
+      waiting_.front().callback(Fate::kReplied, input.substr(consumed, read.size));
+      waiting_.pop_front();
+      consumed += read.size;
+    }
+    return consumed;
+  }
+
+  Stream stream_;
+  std::deque<Waiting> waiting_;  // Bounded by the rate of requests and by their deadline.
+  size_t bytes_queued_ = 0;
+  bool broken_ = false;
+};
+
+Connections::Connections(EventLoop& loop, std::string password, Duration patience)
+    : loop_(loop), password_(std::move(password)), patience_(patience) {}
+
+Connections::~Connections() = default;
+
+void Connections::Send(const Endpoint& to, bool read_only, std::span<const std::string> arguments,
+                       Callback callback) {
+  if (Connection* connection = Choose(to, read_only)) {
+    connection->Send(arguments, loop_.Now() + patience_, std::move(callback));
+  } else {
+    unsent_.push_back(std::move(callback));
+  }
+}
+
+Connections::Connection* Connections::Choose(const Endpoint& to, bool read_only) {
+  Pool& pool = pools_[{to, read_only}];
+  auto chosen = std::ranges::find_if(pool, &Connection::Idle);
+  if (!pool.empty() && (random_() % kPipelineOneIn == 0 ||
+                        (chosen == pool.end() && pool.size() == kConnectionsPerPoolMax))) {
+    chosen = std::next(pool.begin(), random_() % pool.size());
+  }
+  if (chosen != pool.end()) return &*chosen;
+
+  const absl::StatusOr<Address> address = Address::Resolve(to);
+  absl::StatusOr<Socket> socket = address.ok() ? Socket::Connect(*address) : address.status();
+  if (!socket.ok()) return nullptr;
+  Connection& connection = pool.emplace_back(loop_, *std::move(socket));
+  const auto greet = [&](const std::vector<std::string>& arguments) {
+    connection.Send(arguments, loop_.Now() + patience_, [](Fate, std::string_view) {});
+  };
+  if (!password_.empty()) greet({"AUTH", password_});
+  if (read_only) greet({"READONLY"});
+  return &connection;
+}
+
+void Connections::Sweep() {
+  for (const Callback& callback : std::exchange(unsent_, {})) callback(Fate::kNotSent, {});
+  const Instant now = loop_.Now();
+  for (auto& [endpoint, pool] : pools_) {
+    pool.remove_if([&](Connection& connection) {
+      const bool over = connection.Broken() || connection.Overdue(now);
+      if (over) connection.Abandon();
+      return over;
+    });
+  }
+}
+
+}  // namespace gimbal::check

@@ -1,0 +1,46 @@
+#pragma once
+
+// Sends each request exactly once and says what became of it. A client library would resend and
+// follow redirects, and so hide what the judge needs to see.
+
+#include <functional>
+#include <list>
+#include <map>
+#include <random>
+#include <span>
+#include <string>
+
+#include "io/address.h"
+#include "io/event_loop.h"
+
+namespace gimbal::check {
+
+class Connections {
+ public:
+  enum class Fate : uint8_t { kReplied, kNoReply, kNotSent };
+  // Never called from within Send(), and must not call it.
+  using Callback = std::function<void(Fate, std::string_view reply)>;
+
+  Connections(EventLoop& loop, std::string password, Duration patience);
+  ~Connections();
+
+  void Send(const Endpoint& to, bool read_only, std::span<const std::string> arguments,
+            Callback callback);
+  // Ends the requests that are overdue or whose connections broke. Call it after each poll.
+  void Sweep();
+
+ private:
+  class Connection;
+  using Pool = std::list<Connection>;
+
+  Connection* Choose(const Endpoint& to, bool read_only);
+
+  EventLoop& loop_;
+  const std::string password_;
+  const Duration patience_;
+  std::minstd_rand random_;
+  std::map<std::pair<Endpoint, bool>, Pool> pools_;
+  std::vector<Callback> unsent_;
+};
+
+}  // namespace gimbal::check

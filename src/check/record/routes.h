@@ -1,0 +1,44 @@
+#pragma once
+
+// Where the recorder sends requests. Besides the newest map it keeps old ones, since a client with
+// a stale map is the one that finds a deposed owner still answering.
+
+#include <deque>
+#include <map>
+#include <random>
+#include <string_view>
+#include <vector>
+
+#include "check/operation.h"
+#include "io/address.h"
+
+namespace gimbal::check {
+
+// Nothing if the host's name does not resolve.
+std::optional<EndpointId> IdOf(const Endpoint& endpoint);
+
+class Routes {
+ public:
+  Routes(std::vector<Endpoint> seeds, uint64_t seed) : known_(std::move(seeds)), random_(seed) {}
+
+  // Takes a reply to CLUSTER SLOTS, and ignores anything else.
+  void Learn(std::string_view reply, Instant now);
+  void LearnMoved(Slot slot, std::string_view reply);
+  bool HasMap() const { return !current_.empty(); }
+
+  const Endpoint& Choose(Slot slot, bool any_member, bool stale);
+  const Endpoint& Anyone() { return known_[random_() % known_.size()]; }
+
+ private:
+  // Members, owner first, by the last slot of their range.
+  using Map = std::map<Slot, std::vector<Endpoint>>;
+
+  std::vector<Endpoint> known_;
+  std::mt19937_64 random_;
+  Map current_;
+  std::map<Slot, Endpoint> moved_;  // Since `current_` came.
+  std::deque<Map> old_;
+  Instant kept_at_{};
+};
+
+}  // namespace gimbal::check
