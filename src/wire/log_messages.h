@@ -38,12 +38,13 @@ struct BasicEntry {
 using Entry = BasicEntry<std::string>;
 using EntryView = BasicEntry<std::string_view>;
 
-// Owner to backup: consecutive entries, possibly none, and the commit point.
+// Owner to backup: the entries that follow `previous`, possibly none, and the commit point.
 struct Append {
   TabletRef tablet;
   Version commit{};
+  Version previous{};
   absl::InlinedVector<EntryView, 4> entries;
-  GIMBAL_FIELDS(tablet, commit, entries)
+  GIMBAL_FIELDS(tablet, commit, previous, entries)
 };
 
 // Backup to owner: it is installed, and has every entry up to `through`.
@@ -54,7 +55,9 @@ struct Ack {
   uint64_t room = 0;
   // A read is waiting, so the commit point should not be left for the next Append to carry.
   bool wants_commit = false;
-  GIMBAL_FIELDS(tablet, through, room, wants_commit)
+  // An Append did not follow on from `through`: send from there again.
+  bool gap = false;
+  GIMBAL_FIELDS(tablet, through, room, wants_commit, gap)
 };
 
 // Tests a link, and asks for a promise for each of the tablets.
@@ -97,29 +100,47 @@ struct LogTail {
   // Promises that it gave in that epoch, and those that the epoch was itself still waiting out.
   std::vector<OpenPromise> promises;
   GIMBAL_FIELDS(slots, installed, commit, pending, promises)
+
+  bool Valid() const {
+    return std::ranges::all_of(pending, [&](const Entry& e) { return slots.Contains(e.slot); });
+  }
 };
+
+// Whether the tails are in order, and have each of the slots once.
+inline bool Cover(const std::vector<LogTail>& tails, SlotRange slots) {
+  size_t next = slots.first;
+  for (const LogTail& tail : tails) {
+    if (tail.slots.first != next) return false;
+    next += tail.slots.Size();
+  }
+  return next == size_t{slots.last} + 1;
+}
 
 struct Sealed {
   TabletRef proposal;
-  // They cover the proposal's slots, in order.
   std::vector<LogTail> tails;
   GIMBAL_FIELDS(proposal, tails)
+
+  bool Valid() const { return Cover(tails, proposal.slots); }
 };
 
 // Owner of a proposal to its backups: the chosen log. Answered by an Ack.
 struct Install {
   TabletRef tablet;
+  Nodes members;
   std::vector<LogTail> tails;
-  GIMBAL_FIELDS(tablet, tails)
+  GIMBAL_FIELDS(tablet, members, tails)
+
+  bool Valid() const { return members.size() >= kCopies && Cover(tails, tablet.slots); }
 };
 
 // New owner to earlier members, once its epoch has started: the fate of entries that they hold
 // replies for. Those listed committed, as did those of `commit`'s epoch up to `commit`.
 struct Outcome {
-  SlotRange slots;
+  TabletRef tablet;
   Version commit{};
   std::vector<Version> inherited;
-  GIMBAL_FIELDS(slots, commit, inherited)
+  GIMBAL_FIELDS(tablet, commit, inherited)
 };
 
 }  // namespace gimbal

@@ -57,35 +57,46 @@ struct PullCursor {
   bool operator==(const PullCursor&) const = default;
 };
 
-// A bulk pull: asks for up to `chunks` SlotChunks.
-struct SlotPull {
-  uint64_t id = 0;
+struct SlotAsk {
   Slot slot = 0;
   Version since{};
-  // The filler's own older copy has everything up to here, so it may be left out; usually 0.
-  Version known_through{};
   PullCursor cursor;
-  uint32_t chunks = 1;
-  GIMBAL_FIELDS(id, slot, since, known_through, cursor, chunks)
+  GIMBAL_FIELDS(slot, since, cursor)
 
-  bool Valid() const { return slot < kSlotCount && chunks > 0; }
+  bool Valid() const { return slot < kSlotCount; }
 };
 
-struct SlotChunk {
+// A bulk pull: the donor sweeps the slots in turn, until it has sent `chunks` SlotChunks.
+struct SlotPull {
+  uint64_t id = 0;
+  uint32_t chunks = 1;
+  std::vector<SlotAsk> asks;
+  GIMBAL_FIELDS(id, chunks, asks)
+
+  bool Valid() const { return chunks > 0 && !asks.empty(); }
+};
+
+// The next piece of the slot that the sweep has reached.
+struct SlotPart {
   enum class Status : uint8_t { kMore, kEnd, kRefused };
 
-  uint64_t id = 0;
-  // Counts this pull's chunks from 0, so that a lost one is noticed.
-  uint32_t index = 0;
   Status status = Status::kMore;
   PullCursor next;
   // kEnd: the sweep covered every write after this. kRefused: how far the donor's best copy
   // reaches, which matters only when an operator accepts a loss.
   Version version{};
   // How many records the donor's copy has, to size the filler's index.
-  uint64_t record_count = 0;
+  uint32_t record_count = 0;
   std::string_view records;
-  GIMBAL_FIELDS(id, index, status, next, version, record_count, records)
+  GIMBAL_FIELDS(status, next, version, record_count, records)
+};
+
+struct SlotChunk {
+  uint64_t id = 0;
+  // Counts this pull's chunks from 0, so that a lost one is noticed.
+  uint32_t index = 0;
+  std::vector<SlotPart> parts;
+  GIMBAL_FIELDS(id, index, parts)
 };
 
 }  // namespace gimbal

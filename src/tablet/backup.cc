@@ -1,0 +1,39 @@
+#include "tablet/backup.h"
+
+#include <string>
+#include <utility>
+
+namespace gimbal {
+
+void Backup::OnAppend(const Append& append) {
+  if (append.previous > last()) gap_ = true;
+  for (const EntryView& entry : append.entries) {
+    if (entry.version != Next(last()) || !ref().slots.Contains(entry.slot)) continue;
+    Add({entry.slot, entry.version, std::string(entry.records)});
+  }
+  // Only news of a commit, with nothing left to acknowledge, goes unanswered.
+  ack_due_ |= !append.entries.empty() || append.commit < append.previous;
+  CommitThrough(append.commit);
+}
+
+void Backup::AskForCommit() {
+  if (std::exchange(asked_at_last_, last()) == last()) return;
+  wants_commit_ = ack_due_ = true;
+}
+
+void Backup::Flush() {
+  if (!std::exchange(ack_due_, false)) return;
+  context_.outbox.Send(members().front(), Ack{.tablet = ref(),
+                                              .through = last(),
+                                              .room = context_.pool.Room(),
+                                              .wants_commit = std::exchange(wants_commit_, false),
+                                              .gap = std::exchange(gap_, false)});
+}
+
+void Backup::Tick(Instant /*now*/) {
+  // No later entry has come to carry the commit point.
+  const bool quiet = std::exchange(last_at_tick_, last()) == last();
+  if (quiet && !log().empty()) wants_commit_ = ack_due_ = true;
+}
+
+}  // namespace gimbal

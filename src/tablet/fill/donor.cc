@@ -1,0 +1,130 @@
+#include "tablet/fill/donor.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/marks.h"
+#include "tablet/replica.h"
+
+namespace gimbal {
+namespace {
+
+// Fillers keep only a few pulls in flight each; one that is dropped is asked again.
+constexpr size_t kSweepsMax = 256;
+
+// The reply shares a connection with replication. It stops after the record that passes this.
+constexpr size_t kKeyReplyBytesMax = 256 * 1024;
+
+// The pieces lie one after another in `bytes`, and end at `ends`.
+template <typename Piece>
+void PointInto(std::string_view bytes, const std::vector<size_t>& ends, std::vector<Piece>& pieces,
+               std::string_view Piece::*field) {
+  size_t begin = 0;
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    pieces[i].*field = bytes.substr(begin, ends[i] - begin);
+    begin = ends[i];
+  }
+}
+
+}  // namespace
+
+bool Donor::Reaches(SlotState& state, Copy& copy, Version since) {
+  if (Planted("donor.need_not_reach_since")) return true;
+  // A filler's `since` is a commit point, so it may be news here.
+  if (state.replica == nullptr || &copy != state.copy.get()) {
+    return copy.CatchUp(since, context_.events);
+  }
+  if (!state.replica->IsOwner()) state.replica->CommitThrough(since);
+  return std::max(copy.through, state.replica->commit()) >= since;
+}
+
+Copy* Donor::BestCopy(Slot slot, Version since) {
+  SlotState& state = slots_[slot];
+  Copy* best = nullptr;
+  for (Copy* copy = state.copy.get(); copy != nullptr; copy = copy->older.get()) {
+    if (copy->since < (best == nullptr ? since : best->since) && Reaches(state, *copy, since)) {
+      best = copy;
+    }
+  }
+  return best;
+}
+
+Version Donor::FurthestBefore(Slot slot, Version since) const {
+  Version furthest{};
+  for (const Copy* copy = slots_[slot].copy.get(); copy != nullptr; copy = copy->older.get()) {
+    if (copy->since < copy->through && copy->through < since) {
+      furthest = std::max(furthest, copy->through);
+    }
+  }
+  return furthest;
+}
+
+void Donor::OnKeyPull(NodeId from, const KeyPull& pull) {
+  for (const KeyAsk& ask : pull.asks) {
+    if (const Copy* copy = slots_[ask.slot].copy.get()) {
+      copy->records->PrefetchIndex({ask.key, ask.space});
+    }
+  }
+  Message message{KeyReply{.id = pull.id}};
+  auto& answers = std::get<KeyReply>(message).answers;
+  std::vector<size_t> ends;
+  scratch_.clear();
+  for (const KeyAsk& ask : pull.asks) {
+    if (scratch_.size() > kKeyReplyBytesMax) break;
+    const Copy* copy = BestCopy(ask.slot, ask.since);
+    answers.push_back({.since = copy == nullptr ? ask.since : copy->since});
+    if (copy != nullptr) {
+      if (const auto record = copy->records->Find({ask.key, ask.space})) {
+        AppendRecord(*record, scratch_);
+      }
+    }
+    ends.push_back(scratch_.size());
+  }
+  PointInto(scratch_, ends, answers, &KeyAnswer::record);
+  context_.outbox.Send(from, message);
+}
+
+void Donor::OnSlotPull(NodeId from, const SlotPull& pull) {
+  if (sweeps_.size() < kSweepsMax) sweeps_.push_back({from, pull});
+}
+
+SlotPart Donor::NextPart(SlotAsk& ask) {
+  const Copy* copy = BestCopy(ask.slot, ask.since);
+  if (copy == nullptr) {
+    Mark("donor.refused");
+    return {.status = SlotPart::Status::kRefused, .version = FurthestBefore(ask.slot, ask.since)};
+  }
+  if (ask.cursor.copy != copy->id) ask.cursor = {.copy = copy->id};
+  const bool ended = copy->records->Export(ask.cursor.position, chunk_bytes_ - scratch_.size(),
+                                           Version{}, scratch_);
+  // Its `since` at the end counts: what it merged during the sweep lay ahead of the cursor.
+  return {.status = ended ? SlotPart::Status::kEnd : SlotPart::Status::kMore,
+          .next = ask.cursor,
+          .version = copy->since,
+          .record_count = static_cast<uint32_t>(copy->records->RecordCount())};
+}
+
+void Donor::Work() {
+  Sweep sweep = std::move(sweeps_.front());
+  sweeps_.pop_front();
+
+  Message message{SlotChunk{.id = sweep.pull.id, .index = sweep.chunks_sent++}};
+  auto& parts = std::get<SlotChunk>(message).parts;
+  std::vector<size_t> ends;
+  scratch_.clear();
+  while (sweep.next_ask < sweep.pull.asks.size() && scratch_.size() < chunk_bytes_) {
+    parts.push_back(NextPart(sweep.pull.asks[sweep.next_ask]));
+    ends.push_back(scratch_.size());
+    if (parts.back().status == SlotPart::Status::kMore) break;
+    ++sweep.next_ask;
+  }
+  PointInto(scratch_, ends, parts, &SlotPart::records);
+  context_.outbox.Send(sweep.filler, message);
+
+  if (sweep.next_ask < sweep.pull.asks.size() && sweep.chunks_sent < sweep.pull.chunks) {
+    sweeps_.push_back(std::move(sweep));
+  }
+}
+
+}  // namespace gimbal

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "tablet/context.h"
+#include "wire/cluster_map.h"
+
+namespace gimbal {
+
+// Picks whom to pull from: of a tablet's lineage and other members, the one that is likeliest to
+// answer and least busy with this puller's requests.
+class DonorChoice {
+ public:
+  explicit DonorChoice(Context& context) : context_(context) {}
+
+  // Nothing if every live candidate has refused.
+  std::optional<NodeId> Pick(const Tablet& tablet, const Nodes& refused) const;
+  // Whether `node` is a live candidate, and likely to have all the data.
+  bool IsGood(const Tablet& tablet, NodeId node) const;
+
+  void OnAsked(NodeId node);
+  void OnAnswered(NodeId node);
+  void OnTimedOut(NodeId node);
+  // Once nothing is in flight.
+  void Forget() { experience_.clear(); }
+
+ private:
+  struct Experience {
+    int in_flight = 0;
+    uint64_t last_asked = 0;
+    Instant shunned_until = Instant::min();
+  };
+
+  Context& context_;
+  std::map<NodeId, Experience> experience_;
+  uint64_t asked_ = 0;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,73 @@
+#include "tablet/fill/fill.h"
+
+#include <algorithm>
+
+#include "base/marks.h"
+
+namespace gimbal {
+
+void Fills::Refresh() {
+  std::erase_if(fills_, [&](const auto& at) { return replicas_.Find(at.first) == nullptr; });
+  for (const Replica& replica : replicas_.All()) {
+    if (!fills_.contains(replica.ref())) Add(replica.ref());
+  }
+  incomplete_fills_ =
+      std::ranges::count_if(fills_, [](const auto& at) { return at.second.slots_incomplete > 0; });
+}
+
+void Fills::Add(const TabletRef& tablet) {
+  Fill& fill = fills_[tablet];
+  fill.tablet = tablet;
+  fill.lost.resize(tablet.slots.Size());
+  fill.next_pull_at = context_.clock.Now();
+  for (const Slot slot : tablet.slots.Each()) {
+    if (!slots_[slot].copy->IsComplete()) fill.ready.push_back({slot});
+  }
+  fill.slots_incomplete = fill.ready.size();
+}
+
+const Fill* Fills::Find(const TabletRef& tablet) const {
+  const auto found = fills_.find(tablet);
+  return found == fills_.end() ? nullptr : &found->second;
+}
+
+Fill* Fills::Find(const TabletRef& tablet) {
+  return const_cast<Fill*>(std::as_const(*this).Find(tablet));
+}
+
+const Tablet* Fills::Lineage(const Fill& fill) const {
+  const Tablet* tablet = context_.map.FindTablet(fill.tablet.slots.first);
+  return tablet != nullptr && tablet->epoch >= fill.tablet.epoch ? tablet : nullptr;
+}
+
+void Fills::Extend(Fill& fill, Slot slot, Version since) {
+  Copy& copy = *slots_[slot].copy;
+  copy.Extend(since);
+  SetLost(fill, slot, false);
+  context_.events.OnChanged({slot, slot});
+  if (!copy.IsComplete()) {
+    Mark("fill.went_on_to_an_older_donor");
+    fill.ready.push_front({slot});
+    return;
+  }
+  fill.counts.bytes += copy.records->KeyValueBytes();
+  fill.counts.records += copy.records->RecordCount();
+  if (--fill.slots_incomplete > 0) return;
+  Mark("fill.complete");
+  --incomplete_fills_;
+  context_.events.OnNews();
+}
+
+void Fills::SetLost(Fill& fill, Slot slot, bool lost) {
+  auto flag = fill.lost[slot - fill.tablet.slots.first];
+  if (flag == lost) return;
+  flag = lost;
+  fill.slots_lost += lost ? 1 : -1;
+  context_.events.OnChanged({slot, slot});
+}
+
+bool Fills::IsLost(const Replica& replica, Slot slot) const {
+  return Find(replica.ref())->lost[slot - replica.ref().slots.first];
+}
+
+}  // namespace gimbal

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "tablet/context.h"
+#include "tablet/replicas.h"
+#include "tablet/slot_table.h"
+#include "wire/pull_messages.h"
+#include "wire/report_messages.h"
+
+namespace gimbal {
+
+// The bulk pull of one incomplete slot, from its present `since`.
+struct SlotTask {
+  Slot slot = 0;
+  // A sweep that has begun goes on at the same donor.
+  std::optional<NodeId> donor;
+  PullCursor cursor;
+  Nodes refused;
+  // The furthest that those who refused could reach.
+  Version best_offer{};
+};
+
+// What one replica still lacks.
+struct Fill {
+  TabletRef tablet;
+  // Every incomplete slot is in one of these, or in a pull in flight.
+  std::deque<SlotTask> ready;
+  // Every live donor has refused. They are tried again now and then.
+  std::vector<SlotTask> stuck;
+
+  uint32_t slots_incomplete = 0;
+  // By offset in the tablet: stuck, with no progress since.
+  std::vector<bool> lost;
+  uint32_t slots_lost = 0;
+  FillCounts counts;
+
+  // For --max-rate.
+  Instant next_pull_at;
+};
+
+// The fills of a shard's replicas. A fill lasts as long as its replica; the next epoch's starts
+// from the same copies, and loses only the sweeps in progress.
+class Fills {
+ public:
+  Fills(Context& context, SlotTable& slots, Replicas& replicas)
+      : context_(context), slots_(slots), replicas_(replicas) {}
+
+  // Makes the fills match the replicas, after an install or a seal.
+  void Refresh();
+
+  Fill* Find(const TabletRef& tablet);
+  const Fill* Find(const TabletRef& tablet) const;
+  std::map<TabletRef, Fill>& all() { return fills_; }
+  bool AnyIncomplete() const { return incomplete_fills_ > 0; }
+
+  // Where the map's donors for this fill are; null while the map is behind.
+  const Tablet* Lineage(const Fill& fill) const;
+
+  // Every write to the slot after `since` has been merged.
+  void Extend(Fill& fill, Slot slot, Version since);
+  void SetLost(Fill& fill, Slot slot, bool lost);
+  bool IsLost(const Replica& replica, Slot slot) const;
+
+ private:
+  void Add(const TabletRef& tablet);
+
+  Context& context_;
+  SlotTable& slots_;
+  Replicas& replicas_;
+  std::map<TabletRef, Fill> fills_;
+  size_t incomplete_fills_ = 0;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "tablet/fill/donor_choice.h"
+#include "tablet/fill/fill.h"
+
+namespace gimbal {
+
+// Priority pulls: fetches the keys that requests are waiting for, each once, in batches.
+// Memory is bounded by the requests that wait.
+class KeyPuller {
+ public:
+  // `shards` of this server pull side by side, and share one allowance of messages.
+  KeyPuller(Context& context, SlotTable& slots, Fills& fills, int shards);
+
+  // The slot must have a replica. TabletEvents::OnKeyPulled() follows; a key that turns out to be
+  // absent is stored as a tombstone.
+  void Want(Slot slot, const Key& key);
+
+  void OnReply(NodeId from, const KeyReply& reply);
+
+  // Sends a batch if one may go now.
+  void Advance();
+  void Tick(Instant now);
+  Instant NextDeadline() const;
+
+ private:
+  struct Wanted {
+    TabletRef tablet;
+    Slot slot = 0;
+    KeySpace space = KeySpace::kUser;
+    std::string key;
+    uint64_t hash = 0;
+    // Starts as the copy's, and falls with each donor that has seen no write to the key.
+    Version since{};
+    Nodes refused;
+  };
+  struct Batch {
+    NodeId donor;
+    Instant sent_at;
+    std::vector<Wanted> keys;
+  };
+
+  // Null once the replica is gone or the slot is complete: a reply would then revive deletions.
+  Fill* StillNeeds(const Wanted& wanted);
+  void SendBatch(Instant now);
+  void Settle(Wanted wanted, NodeId donor, const KeyAnswer& answer);
+  void Finish(const Wanted& wanted);
+
+  Context& context_;
+  SlotTable& slots_;
+  Fills& fills_;
+  DonorChoice donors_;
+  int batches_per_round_trip_;
+
+  absl::flat_hash_set<std::pair<Slot, uint64_t>> wanted_;
+  std::vector<Wanted> queued_;
+  // No donor can be asked just now; given up at the next tick, and wanted again if still needed.
+  std::vector<Wanted> unanswerable_;
+  std::map<uint64_t, Batch> batches_;
+  uint64_t batches_sent_ = 0;
+  Instant last_sent_at_;
+  Duration round_trip_{};
+  Duration patience_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,65 @@
+#include "tablet/handover.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+constexpr Duration kSealReminderInterval = 40ms;
+
+}  // namespace
+
+Handover::Handover(Context& context, Peers& peers, Tablet proposal)
+    : context_(context), peers_(peers), proposal_(std::move(proposal)), began_(context.clock.Now()) {
+  Mark("handover.began");
+  for (const Membership& membership : proposal_.history) {
+    for (const NodeId member : membership.members) {
+      if (!Includes(earlier_, member)) earlier_.push_back(member);
+    }
+  }
+  // This also opens the connections, outside the pause.
+  peers_.PingSoon(proposal_.members);
+  peers_.PingSoon(earlier_);
+}
+
+void Handover::OnSealed(NodeId from, const Sealed& sealed) {
+  if (Includes(earlier_, from)) answers_.emplace(from, sealed.tails);
+}
+
+void Handover::SendSeals(Instant now) {
+  seals_sent_at_ = now;
+  for (const NodeId member : earlier_) {
+    if (!answers_.contains(member)) context_.outbox.Send(member, Seal{ref()});
+  }
+}
+
+// One answer from each epoch is safe, but every member that answers is one whose promises need
+// not be waited out, and the old owner's log is the longest.
+bool Handover::WorthWaitingFor(NodeId earlier) const {
+  return !answers_.contains(earlier) && context_.map.IsLive(earlier.server) &&
+         !peers_.IsSilent(earlier);
+}
+
+std::optional<Install> Handover::Advance(Instant now) {
+  if (!sealing_began_) {
+    const auto answered = [&](NodeId member) { return peers_.HasAnswered(member, began_); };
+    if (!std::ranges::all_of(proposal_.members, answered)) return std::nullopt;
+    Mark("handover.sealing");
+    sealing_began_ = now;
+    SendSeals(now);
+  } else if (now - seals_sent_at_ >= kSealReminderInterval) {
+    SendSeals(now);
+  }
+  if (std::ranges::any_of(earlier_, [&](NodeId member) { return WorthWaitingFor(member); })) {
+    return std::nullopt;
+  }
+  auto tails = ChooseLog(proposal_, answers_);
+  if (!tails) return std::nullopt;
+  Mark("handover.chose_a_log");
+  return Install{ref(), proposal_.members, std::move(*tails)};
+}
+
+}  // namespace gimbal

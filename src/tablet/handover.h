@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "tablet/context.h"
+#include "tablet/log_choice.h"
+#include "tablet/peers.h"
+
+namespace gimbal {
+
+// Carries out one proposal at its owner: reach the new members while the old epoch still serves,
+// seal the old ones, and choose the log. Only the owner's incarnation does this, and once, so the
+// log is chosen once for the epoch.
+class Handover {
+ public:
+  Handover(Context& context, Peers& peers, Tablet proposal);
+
+  TabletRef ref() const { return {proposal_.slots, proposal_.epoch}; }
+  const Nodes& earlier_members() const { return earlier_; }
+  Instant sealing_began() const { return *sealing_began_; }
+
+  void OnSealed(NodeId from, const Sealed& sealed);
+
+  // Takes whatever step is due; the last returns what to install.
+  std::optional<Install> Advance(Instant now);
+
+ private:
+  void SendSeals(Instant now);
+  bool WorthWaitingFor(NodeId earlier) const;
+
+  Context& context_;
+  Peers& peers_;
+  Tablet proposal_;
+  Nodes earlier_;
+  Instant began_;
+  std::optional<Instant> sealing_began_;
+  Instant seals_sent_at_;
+  SealAnswers answers_;
+};
+
+}  // namespace gimbal

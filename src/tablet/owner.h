@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+#include <optional>
+
+#include "tablet/replica.h"
+
+namespace gimbal {
+
+// The member that orders writes, and commits each when every backup has it.
+class Owner final : public Replica {
+ public:
+  // `earlier` are the members of the epochs that this one succeeds, whose seals were sent at
+  // `sealing_began`.
+  Owner(Context& context, SlotTable& slots, Install install, Nodes earlier, Instant sealing_began);
+
+  // False while too much is uncommitted, or the epoch's sequence numbers are used up.
+  bool CanOrder() const;
+  // Whether every member has memory for this much more.
+  bool HasRoomFor(size_t bytes) const;
+  // The entry's version must be Next(last()).
+  void Order(Entry entry) { Add(std::move(entry)); }
+
+  void OnAck(NodeId from, const Ack& ack);
+  void OnRoom(NodeId from, uint64_t room);
+
+  void Flush() override;
+  void Tick(Instant now) override;
+
+  Duration handover_time() const { return handover_time_; }
+  bool IsWorn() const { return SequenceOf(last()) > kSequenceMax / 2; }
+
+ private:
+  struct Follower {
+    NodeId node;
+    Version acked{};  // Nothing until it is installed.
+    Version sent{};
+    Version commit_sent{};
+    bool wants_commit = false;
+    uint64_t room = std::numeric_limits<uint64_t>::max();
+    // When it last acknowledged something, had nothing to, or was reminded.
+    Instant waiting_since;
+    Instant rewound_at = Instant::min();
+  };
+
+  Follower* Find(NodeId node);
+  void SendEntries(Follower& follower);
+  void Commit();
+  void AnnounceStart();
+
+  absl::InlinedVector<Follower, 3> followers_;
+  // Kept until the epoch starts, to be repeated.
+  std::optional<Install> install_;
+  Nodes earlier_;
+  Instant sealing_began_;
+  Duration handover_time_{};
+};
+
+}  // namespace gimbal

@@ -1,0 +1,138 @@
+#include "tablet/peers.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+#include "wire/timing.h"
+
+namespace gimbal {
+namespace {
+
+constexpr int kUnansweredPingsMax = kSuspicion / kPingInterval;
+
+// Ticks come a little early or late; a ping should not slip by a whole one.
+constexpr Duration kPingSlack = 5ms;
+
+}  // namespace
+
+void Peers::Need(const Nodes& nodes) {
+  for (const NodeId node : nodes) {
+    if (node != context_.self) peers_[node].needed = true;
+  }
+}
+
+void Peers::Refresh() {
+  for (auto& [node, peer] : peers_) peer.needed = false;
+  for (const Replica& replica : replicas_.All()) Need(replica.members());
+  for (const Tablet& tablet : context_.map.tablets()) {
+    if (tablet.started || !Includes(tablet.members, context_.self)) continue;
+    Need(tablet.members);
+    if (tablet.Owner() != context_.self) continue;
+    for (const Membership& earlier : tablet.history) Need(earlier.members);
+  }
+  std::erase_if(peers_, [&](const auto& at) {
+    const auto& [node, peer] = at;
+    return !peer.needed && !(peer.silent && context_.map.IsLive(node.server));
+  });
+}
+
+void Peers::PingSoon(const Nodes& nodes) {
+  Need(nodes);
+  for (const NodeId node : nodes) {
+    if (node != context_.self) peers_[node].ping_soon = any_ping_soon_ = true;
+  }
+}
+
+void Peers::SendPing(NodeId to, Peer& peer, Instant now) {
+  Ping ping{.sent_at = now, .map_version = context_.map.version()};
+  for (const Replica& replica : replicas_.All()) {
+    if (Includes(replica.members(), to)) ping.tablets.push_back(replica.ref());
+  }
+  context_.outbox.Send(to, ping);
+  peer.ping_soon = false;
+}
+
+void Peers::OnPing(NodeId from, const Ping& ping) {
+  const Instant now = context_.clock.Now();
+  Pong pong{ping.sent_at, context_.map.version(), context_.pool.Room()};
+  for (const TabletRef& tablet : ping.tablets) {
+    Replica* replica = replicas_.Find(tablet);
+    if (replica == nullptr || !Includes(replica->members(), from)) {
+      if (Planted("promise.given_when_sealed")) pong.promised.push_back(tablet);
+      continue;
+    }
+    replica->promises().Give(from, now);
+    pong.promised.push_back(tablet);
+    // It has just been installed, perhaps after this shard first asked.
+    if (!replica->promises().EverHeldFrom(from)) PingSoon({from});
+  }
+  context_.outbox.Send(from, pong);
+}
+
+void Peers::OnPong(NodeId from, const Pong& pong) {
+  const auto found = peers_.find(from);
+  const Instant now = context_.clock.Now();
+  if (found == peers_.end() || pong.ping_sent_at > now) return;
+  Peer& peer = found->second;
+  peer.answered_ping_at = std::max(peer.answered_ping_at, pong.ping_sent_at);
+  peer.unanswered = 0;
+  if (std::exchange(peer.silent, false)) {
+    context_.events.OnChanged(kAllSlots);
+    context_.events.OnNews();
+  }
+  for (const TabletRef& tablet : pong.promised) {
+    Replica* replica = replicas_.Find(tablet);
+    if (replica == nullptr) continue;
+    const bool held = replica->promises().HoldsAll(now);
+    replica->promises().Take(from, Planted("promise.counted_from_answer") ? now : pong.ping_sent_at);
+    if (!held) context_.events.OnChanged(tablet.slots);
+    if (Owner* owner = replicas_.FindOwner(tablet)) owner->OnRoom(from, pong.room);
+  }
+  if (!peer.needed) peers_.erase(found);
+}
+
+void Peers::Flush() {
+  if (!std::exchange(any_ping_soon_, false)) return;
+  const Instant now = context_.clock.Now();
+  for (auto& [node, peer] : peers_) {
+    if (peer.ping_soon) SendPing(node, peer, now);
+  }
+}
+
+void Peers::Tick(Instant now) {
+  for (auto& [node, peer] : peers_) {
+    if (now - (kPingInterval - kPingSlack) < peer.pinged_at) continue;
+    if (peer.unanswered < kUnansweredPingsMax) {
+      ++peer.unanswered;
+    } else if (!std::exchange(peer.silent, true)) {
+      Mark("peer.fell_silent");
+      context_.events.OnNews();
+    }
+    peer.pinged_at = now;
+    SendPing(node, peer, now);
+  }
+}
+
+bool Peers::HasAnswered(NodeId node, Instant asked_since) const {
+  const auto found = peers_.find(node);
+  return node == context_.self ||
+         (found != peers_.end() && found->second.answered_ping_at >= asked_since);
+}
+
+bool Peers::IsSilent(NodeId node) const {
+  const auto found = peers_.find(node);
+  return found != peers_.end() && found->second.silent;
+}
+
+std::vector<ServerId> Peers::SilentServers() const {
+  std::vector<ServerId> silent;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.silent && (silent.empty() || silent.back() != node.server)) {
+      silent.push_back(node.server);
+    }
+  }
+  return silent;
+}
+
+}  // namespace gimbal

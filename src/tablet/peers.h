@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "tablet/context.h"
+#include "tablet/replicas.h"
+
+namespace gimbal {
+
+// Pings the shards that this one shares tablets with. One exchange tests the link, renews the
+// promises of every shared tablet, and tells how much memory the peer has left.
+class Peers {
+ public:
+  Peers(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {}
+
+  // Recomputes the set from the replicas and the map, after either has changed.
+  void Refresh();
+  // Pings them at the end of this turn, without waiting for their time.
+  void PingSoon(const Nodes& nodes);
+
+  void OnPing(NodeId from, const Ping& ping);
+  void OnPong(NodeId from, const Pong& pong);
+  void Flush();
+  void Tick(Instant now);
+
+  bool HasAnswered(NodeId node, Instant asked_since) const;
+  bool IsSilent(NodeId node) const;
+  std::vector<ServerId> SilentServers() const;
+
+ private:
+  struct Peer {
+    Instant pinged_at = Instant::min();
+    // When the newest ping that it answered was sent.
+    Instant answered_ping_at = Instant::min();
+    // Counted in pings, not time, so that a shard that was itself paused accuses nobody.
+    int unanswered = 0;
+    bool silent = false;
+    bool ping_soon = false;
+    // Otherwise it is pinged only because it is silent, to learn when the link is mended.
+    bool needed = true;
+  };
+
+  void Need(const Nodes& nodes);
+  void SendPing(NodeId to, Peer& peer, Instant now);
+
+  Context& context_;
+  Replicas& replicas_;
+  std::map<NodeId, Peer> peers_;
+  bool any_ping_soon_ = false;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,83 @@
+#include "tablet/replica.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "base/check.h"
+#include "base/marks.h"
+
+namespace gimbal {
+
+Replica::Replica(Context& context, SlotTable& slots, const Install& install)
+    : context_(context),
+      slots_(slots),
+      ref_(install.tablet),
+      members_(install.members),
+      promises_(install.members, context.self),
+      last_(StartOf(install.tablet.epoch)) {
+  const Instant now = context.clock.Now();
+  for (const LogTail& tail : install.tails) {
+    Adopt(tail);
+    promises_.Inherit(tail.promises, now);
+  }
+}
+
+void Replica::Adopt(const LogTail& tail) {
+  for (const Slot slot : tail.slots.Each()) {
+    SlotState& state = slots_[slot];
+    CHECK(state.replica == nullptr);
+    Copy* copy = state.copy.get();
+    const bool continues = copy != nullptr && (copy->CatchUp(tail.commit, context_.events) ||
+                                               Planted("rejoin.mixes_old_and_new_copy"));
+    if (!continues) copy = &slots_.StartCopy(slot, tail.commit);
+    if (Planted("install.keeps_own_pending_entries")) {
+      for (const Entry& entry : copy->pending) log_.Push(entry);
+    }
+    copy->pending = {};
+    copy->promises = nullptr;
+    copy->installed = ref_.epoch;
+    state.fence = ref_.epoch;
+    state.replica = this;
+  }
+  for (const Entry& entry : tail.pending) {
+    Copy& copy = *slots_[entry.slot].copy;
+    // This member may have known of more commits than the one whose log was chosen.
+    if (entry.version <= copy.through) continue;
+    Mark("install.inherited_an_entry");
+    if (Planted("install.applies_inherited_entries")) copy.Apply(entry, context_.events);
+    log_.Push(entry);
+  }
+}
+
+void Replica::Seal() {
+  const auto promises = std::make_shared<const GivenPromises>(promises_.Outstanding());
+  for (const Slot slot : ref_.slots.Each()) {
+    SlotState& state = slots_[slot];
+    state.replica = nullptr;
+    state.copy->through = std::max(state.copy->through, commit_);
+    state.copy->promises = promises;
+  }
+  while (!log_.empty()) {
+    Entry entry = log_.PopFront();
+    slots_[entry.slot].copy->pending.push_back(std::move(entry));
+  }
+}
+
+void Replica::Add(Entry entry) {
+  CHECK(entry.version == Next(last_));
+  last_ = entry.version;
+  log_.Push(std::move(entry));
+}
+
+void Replica::CommitThrough(Version commit) {
+  // Every member has every committed entry, so only a broken peer could name a later one.
+  if (commit <= commit_ || commit > last_ || EpochOf(commit) != ref_.epoch) return;
+  commit_ = commit;
+  while (!log_.empty() && log_.entries().front().version <= commit) {
+    const Entry entry = log_.PopFront();
+    slots_[entry.slot].copy->Apply(entry, context_.events);
+  }
+}
+
+}  // namespace gimbal

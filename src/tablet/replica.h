@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "tablet/context.h"
+#include "tablet/pending_log.h"
+#include "tablet/promises.h"
+#include "tablet/slot_table.h"
+#include "wire/log_messages.h"
+
+namespace gimbal {
+
+// A shard's membership of one tablet in one epoch, from its install until its seal: what owners
+// and backups have in common.
+class Replica {
+ public:
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
+  virtual ~Replica() = default;
+
+  const TabletRef& ref() const { return ref_; }
+  const Nodes& members() const { return members_; }
+  bool IsOwner() const { return members_.front() == context_.self; }
+  const PendingLog& log() const { return log_; }
+  Promises& promises() { return promises_; }
+
+  // Nothing until the epoch starts, when all the inherited entries commit together.
+  Version commit() const { return commit_; }
+  bool HasStarted() const { return commit_ != Version{}; }
+  // Of the newest entry of this epoch, or the epoch's start.
+  Version last() const { return last_; }
+
+  // Sends what this turn has gathered.
+  virtual void Flush() = 0;
+  // Repeats what may have been lost.
+  virtual void Tick(Instant now) = 0;
+
+  // Hands the log back to the slots' copies. The replica must then be destroyed.
+  void Seal();
+
+  // Applies the entries up to a commit point of this epoch.
+  void CommitThrough(Version commit);
+
+ protected:
+  // Installs the chosen log in the slots, which must all be sealed.
+  Replica(Context& context, SlotTable& slots, const Install& install);
+
+  void Add(Entry entry);
+
+  Context& context_;
+
+ private:
+  void Adopt(const LogTail& tail);
+
+  SlotTable& slots_;
+  TabletRef ref_;
+  Nodes members_;
+  PendingLog log_;
+  Promises promises_;
+  Version commit_{};
+  Version last_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,67 @@
+#include "tablet/replicas.h"
+
+#include <algorithm>
+
+#include "base/marks.h"
+
+namespace gimbal {
+
+Replica* Replicas::Find(const TabletRef& tablet) const {
+  Replica* replica = slots_[tablet.slots.first].replica;
+  return replica != nullptr && replica->ref() == tablet ? replica : nullptr;
+}
+
+Owner* Replicas::FindOwner(const TabletRef& tablet) const {
+  Replica* replica = Find(tablet);
+  return replica != nullptr && replica->IsOwner() ? static_cast<Owner*>(replica) : nullptr;
+}
+
+Backup* Replicas::FindBackup(const TabletRef& tablet) const {
+  Replica* replica = Find(tablet);
+  return replica != nullptr && !replica->IsOwner() ? static_cast<Backup*>(replica) : nullptr;
+}
+
+bool Replicas::SealBefore(const TabletRef& successor) {
+  bool sealed_any = false;
+  for (const Slot slot : successor.slots.Each()) {
+    SlotState& state = slots_[slot];
+    state.fence = std::max(state.fence, successor.epoch);
+    Replica* replica = state.replica;
+    if (replica == nullptr || replica->ref().epoch >= successor.epoch) continue;
+    // The whole replica, not only the shared slots: a change replaces whole tablets, so the rest
+    // has a successor too.
+    Mark("replica.sealed");
+    const SlotRange slots = replica->ref().slots;
+    replica->Seal();
+    std::erase(touched_, replica);
+    replicas_.erase(slots.first);
+    context_.events.OnChanged(slots);
+    sealed_any = true;
+  }
+  return sealed_any;
+}
+
+bool Replicas::MayInstall(const TabletRef& tablet) const {
+  return !slots_.IsSuperseded(tablet) && std::ranges::all_of(tablet.slots.Each(), [&](Slot slot) {
+    const Copy* copy = slots_[slot].copy.get();
+    return copy == nullptr || copy->installed < tablet.epoch;
+  });
+}
+
+void Replicas::Touch(Replica& replica) {
+  if (std::ranges::find(touched_, &replica) == touched_.end()) touched_.push_back(&replica);
+}
+
+void Replicas::Flush() {
+  for (Replica* replica : touched_) replica->Flush();
+  touched_.clear();
+}
+
+void Replicas::Tick(Instant now) {
+  for (Replica& replica : All()) {
+    replica.Tick(now);
+    replica.Flush();
+  }
+}
+
+}  // namespace gimbal

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "base/slot.h"
+#include "tablet/context.h"
+#include "tablet/copy.h"
+
+namespace gimbal {
+
+class Replica;
+
+struct SlotState {
+  // Set while the shard is an installed and unsealed member; `copy` is then that member's.
+  Replica* replica = nullptr;
+  // The newest copy, and through it any older ones.
+  std::unique_ptr<Copy> copy;
+  // No epoch before this one may be installed or served here.
+  Epoch fence{};
+  // Requests since the last load report.
+  uint32_t reads = 0;
+  uint32_t writes = 0;
+};
+
+// Everything that a shard holds, by slot. Splits and merges are simple because nothing lasting
+// belongs to a tablet: a seal leaves single slots, and an install gathers them again.
+class SlotTable {
+ public:
+  explicit SlotTable(Context& context) : context_(context), slots_(kSlotCount) {}
+
+  SlotState& operator[](Slot slot) { return slots_[slot]; }
+  const SlotState& operator[](Slot slot) const { return slots_[slot]; }
+
+  // An empty copy that follows the log from `commit`; any present one becomes its `older`.
+  Copy& StartCopy(Slot slot, Version commit);
+
+  // Whether the shard knows of a later epoch in any of the tablet's slots.
+  bool IsSuperseded(const TabletRef& tablet) const;
+
+  // The sealed logs of these slots.
+  std::vector<LogTail> Tails(SlotRange slots) const;
+
+  // Frees, a slice at a time, the copies that are older than their slot's settled epoch. Any
+  // replica that old must have been sealed.
+  void ScheduleFreeing(SlotRange slots);
+  bool HasFreeingWork() const { return !to_free_.empty(); }
+  void FreeSome();
+
+ private:
+  void FreeOlderThan(Epoch settled, SlotState& state);
+
+  Context& context_;
+  std::vector<SlotState> slots_;
+  uint64_t copies_made_ = 0;
+  // Holds no range twice, and drains far faster than maps change.
+  std::deque<SlotRange> to_free_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,97 @@
+#include "tablet/slot_transaction.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+Record Decoded(std::string_view encoded) { return *TakeRecord(encoded); }
+
+}  // namespace
+
+void SlotTransaction::Begin(const Replica& replica, Slot slot, const Copy& copy, View view) {
+  replica_ = &replica;
+  copy_ = &copy;
+  slot_ = slot;
+  view_ = view;
+  now_ = 0;
+  missed_.clear();
+  depends_on_ = {};
+  if (writes_.empty()) return;
+  latest_write_.clear();
+  writes_.clear();
+  written_bytes_ = 0;
+  deleted_ = stored_ = false;
+}
+
+WallMs SlotTransaction::Now() const {
+  if (now_ == 0) now_ = clock_.WallNow();
+  return now_;
+}
+
+std::optional<Record> SlotTransaction::Find(const Key& key) {
+  if (wrote()) {
+    const auto own = latest_write_.find(key);
+    if (own != latest_write_.end()) return Decoded(writes_[own->second]);
+  }
+  if (view_ == View::kLatest) {
+    if (const Record* pending = replica_->log().Find(slot_, key)) {
+      depends_on_ = std::max(depends_on_, pending->version);
+      return *pending;
+    }
+  }
+  auto stored = copy_->records->Find(key);
+  const bool guess = Planted(key.space == KeySpace::kOnce ? "read.does_not_pull_once_records"
+                                                          : "read.takes_missing_for_absent");
+  if (!stored && !copy_->IsComplete() && !guess) {
+    missed_.push_back({std::string(key.bytes), key.space});
+  }
+  return stored;
+}
+
+std::optional<Record> SlotTransaction::Get(const Key& key) {
+  auto record = Find(key);
+  if (!record || record->IsTombstone()) return std::nullopt;
+  if (record->expires_at == 0 || !record->ExpiredAt(Now())) return record;
+  // Nobody relies on an old ONCE record's absence, so each member forgets those by itself.
+  if (key.space == KeySpace::kUser && !Planted("read.trusts_the_wall_clock")) Delete(key);
+  return std::nullopt;
+}
+
+void SlotTransaction::Put(const Key& key, ValueType type, std::string_view value,
+                          WallMs expires_at) {
+  stored_ |= key.space == KeySpace::kUser;
+  Write({key, value, WriteVersion(), type, expires_at});
+}
+
+void SlotTransaction::Delete(const Key& key) {
+  deleted_ = true;
+  Write({.key = key, .version = WriteVersion(), .type = ValueType::kTombstone});
+}
+
+void SlotTransaction::Write(const Record& record) {
+  std::string encoded;
+  // Never in the string's inline buffer, which would move when `writes_` grows.
+  encoded.reserve(std::max(EncodedSize(record), sizeof encoded));
+  AppendRecord(record, encoded);
+  written_bytes_ += encoded.size();
+  writes_.push_back(std::move(encoded));
+  latest_write_[Decoded(writes_.back()).key] = writes_.size() - 1;
+}
+
+Entry SlotTransaction::TakeEntry() {
+  Entry entry{.slot = slot_, .version = WriteVersion()};
+  if (writes_.size() == 1) {
+    entry.records = std::move(writes_.front());
+    return entry;
+  }
+  for (size_t i = 0; i < writes_.size(); ++i) {
+    if (latest_write_.at(Decoded(writes_[i]).key) == i) entry.records += writes_[i];
+  }
+  return entry;
+}
+
+}  // namespace gimbal

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+#include <string>
+#include <vector>
+
+#include "tablet/replica.h"
+#include "tablet/transaction.h"
+
+namespace gimbal {
+
+// One run of a command at a member, and the account of what it touched, from which the caller
+// decides what its reply must wait for. Reused, so that a read allocates nothing.
+class SlotTransaction final : public Transaction {
+ public:
+  enum class View {
+    // Only an owner may read past pending entries, and only past those that it ordered itself:
+    // nobody else can have seen them commit.
+    kCommitted,
+    kLatest,
+  };
+
+  explicit SlotTransaction(const Clock& clock) : clock_(clock) {}
+
+  void Begin(const Replica& replica, Slot slot, const Copy& copy, View view);
+
+  std::optional<Record> Get(const Key& key) override;
+  void Put(const Key& key, ValueType type, std::string_view value, WallMs expires_at) override;
+  void Delete(const Key& key) override;
+  Version WriteVersion() const override { return Next(replica_->last()); }
+  WallMs Now() const override;
+
+  // Keys that have not arrived. If there are any, the run means nothing.
+  struct MissedKey {
+    std::string bytes;
+    KeySpace space;
+  };
+  const std::vector<MissedKey>& missed() const { return missed_; }
+
+  // The newest pending entry that it read, if any.
+  Version depends_on() const { return depends_on_; }
+
+  // Reading an expired record is a write too: only a logged deletion makes it absent.
+  bool wrote() const { return !writes_.empty(); }
+  // Allowed even when memory is full.
+  bool OnlyDeletes() const { return deleted_ && !stored_; }
+  size_t written_bytes() const { return written_bytes_; }
+  Entry TakeEntry();
+
+ private:
+  struct KeyHash {
+    size_t operator()(const Key& key) const { return HashOf(key); }
+  };
+
+  std::optional<Record> Find(const Key& key);
+  void Write(const Record& record);
+
+  const Clock& clock_;
+  const Replica* replica_ = nullptr;
+  const Copy* copy_ = nullptr;
+  Slot slot_ = 0;
+  View view_ = View::kLatest;
+  // Read when first needed; most commands never need it.
+  mutable WallMs now_ = 0;
+
+  std::vector<MissedKey> missed_;
+  Version depends_on_{};
+  // One encoded record each. Overwritten ones stay, since views of them may be in use.
+  std::vector<std::string> writes_;
+  absl::flat_hash_map<Key, size_t, KeyHash> latest_write_;
+  size_t written_bytes_ = 0;
+  bool deleted_ = false;
+  bool stored_ = false;
+};
+
+}  // namespace gimbal

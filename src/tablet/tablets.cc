@@ -1,0 +1,169 @@
+#include "tablet/tablets.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+#include "wire/timing.h"
+
+namespace gimbal {
+namespace {
+
+// While a membership changes or fills, timeouts are part of what clients wait for.
+constexpr Duration kBusyTickInterval = 10ms;
+
+}  // namespace
+
+Tablets::Tablets(Context& context, int shards, size_t chunk_bytes)
+    : context_(context),
+      slots_(context),
+      replicas_(context, slots_),
+      peers_(context, replicas_),
+      fills_(context, slots_, replicas_),
+      bulk_puller_(context, slots_, fills_, chunk_bytes),
+      key_puller_(context, slots_, fills_, shards),
+      donor_(context, slots_, chunk_bytes),
+      next_tick_(context.clock.Now()) {}
+
+void Tablets::OnMapChanged(std::span<const Tablet> changed) {
+  handovers_.remove_if([&](const Handover& handover) { return slots_.IsSuperseded(handover.ref()); });
+  for (const Tablet& tablet : changed) {
+    const TabletRef ref{tablet.slots, tablet.epoch};
+    // For a member that the seal never reached. A mere proposal leaves the old epoch serving.
+    SealBefore({tablet.slots, tablet.started ? tablet.epoch : tablet.settled});
+    slots_.ScheduleFreeing(tablet.slots);
+    const bool begun = std::ranges::find(handovers_, ref, &Handover::ref) != handovers_.end();
+    if (tablet.Owner() == context_.self && !tablet.started && !begun && replicas_.MayInstall(ref)) {
+      handovers_.emplace_back(context_, peers_, tablet);
+    }
+  }
+  peers_.Refresh();
+  context_.events.OnChanged(kAllSlots);
+}
+
+void Tablets::SealBefore(const TabletRef& successor) {
+  if (replicas_.SealBefore(successor)) fills_.Refresh();
+}
+
+void Tablets::On(NodeId from, const Append& append) {
+  Backup* backup = replicas_.FindBackup(append.tablet);
+  if (backup == nullptr || from != backup->members().front()) {
+    if (Planted("seal.still_acknowledges") && !append.entries.empty()) {
+      context_.outbox.Send(from, Ack{append.tablet, append.entries.back().version, context_.pool.Room()});
+    }
+    return;
+  }
+  backup->OnAppend(append);
+  replicas_.Touch(*backup);
+}
+
+void Tablets::On(NodeId from, const Ack& ack) {
+  if (Owner* owner = replicas_.FindOwner(ack.tablet)) {
+    owner->OnAck(from, ack);
+    replicas_.Touch(*owner);
+  }
+}
+
+void Tablets::On(NodeId from, const Seal& seal) {
+  // A shard that has moved on may have freed its copy, and would seem never to have been installed.
+  if (!replicas_.MayInstall(seal.proposal)) return;
+  SealBefore(seal.proposal);
+  context_.outbox.Send(from, Sealed{seal.proposal, slots_.Tails(seal.proposal.slots)});
+}
+
+void Tablets::On(NodeId from, const Sealed& sealed) {
+  const auto handover = std::ranges::find(handovers_, sealed.proposal, &Handover::ref);
+  if (handover != handovers_.end()) handover->OnSealed(from, sealed);
+}
+
+void Tablets::On(NodeId from, const Install& install) {
+  if (from != install.members.front() || from == context_.self ||
+      !Includes(install.members, context_.self)) {
+    return;
+  }
+  if (Backup* backup = replicas_.FindBackup(install.tablet)) {
+    backup->OnRepeatedInstall();
+    replicas_.Touch(*backup);
+  } else if (replicas_.MayInstall(install.tablet)) {
+    Mark("backup.installed");
+    OnInstalled(replicas_.Install<Backup>(install));
+  }
+}
+
+void Tablets::OnInstalled(const Replica& replica) {
+  fills_.Refresh();
+  peers_.PingSoon(replica.members());
+  next_tick_ = std::min(next_tick_, context_.clock.Now() + kBusyTickInterval);
+  context_.events.OnNews();
+}
+
+void Tablets::AdvanceHandovers(Instant now) {
+  for (auto handover = handovers_.begin(); handover != handovers_.end();) {
+    auto install = handover->Advance(now);
+    if (!install) {
+      ++handover;
+      continue;
+    }
+    if (replicas_.MayInstall(install->tablet)) {
+      OnInstalled(replicas_.Install<Owner>(std::move(*install), handover->earlier_members(),
+                                           handover->sealing_began()));
+    }
+    handover = handovers_.erase(handover);
+  }
+}
+
+void Tablets::Advance(Instant now) {
+  if (now >= next_tick_) Tick(now);
+  if (!handovers_.empty()) AdvanceHandovers(now);
+}
+
+void Tablets::Tick(Instant now) {
+  replicas_.Tick(now);
+  peers_.Tick(now);
+  key_puller_.Tick(now);
+  bulk_puller_.Tick(now);
+  const bool starting = std::ranges::any_of(
+      replicas_.All(), [](const Replica& replica) { return replica.IsOwner() && !replica.HasStarted(); });
+  const bool busy = starting || !handovers_.empty() || fills_.AnyIncomplete();
+  next_tick_ = now + (busy ? kBusyTickInterval : kPingInterval);
+}
+
+void Tablets::Flush() {
+  replicas_.Flush();
+  peers_.Flush();
+  key_puller_.Advance();
+  bulk_puller_.Advance();
+}
+
+Instant Tablets::NextDeadline() const {
+  return std::min({next_tick_, key_puller_.NextDeadline(), bulk_puller_.NextDeadline()});
+}
+
+void Tablets::Work() {
+  if (slots_.HasFreeingWork()) {
+    slots_.FreeSome();
+  } else {
+    donor_.Work();
+  }
+}
+
+std::vector<ReplicaStatus> Tablets::UnsettledReplicas() const {
+  std::vector<ReplicaStatus> statuses;
+  for (const Replica& replica : replicas_.All()) {
+    const Owner* owner = replicas_.FindOwner(replica.ref());
+    const bool worn = owner != nullptr && owner->IsWorn();
+    const Tablet* known = context_.map.FindTablet(replica.ref().slots.first);
+    if (known != nullptr && known->settled >= replica.ref().epoch && !worn) continue;
+    const Fill& fill = *fills_.Find(replica.ref());
+    statuses.push_back({.tablet = replica.ref(),
+                        .started = owner != nullptr && owner->HasStarted(),
+                        .handover = owner != nullptr ? owner->handover_time() : Duration{},
+                        .worn = worn,
+                        .slots_incomplete = fill.slots_incomplete,
+                        .slots_lost = fill.slots_lost,
+                        .filled = fill.counts});
+  }
+  return statuses;
+}
+
+}  // namespace gimbal
