@@ -3,46 +3,22 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <string>
-#include <string_view>
+#include <optional>
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "shard/executor.h"
+#include "shard/expirer.h"
+#include "shard/map_follower.h"
+#include "shard/reporter.h"
+#include "shard/session.h"
+#include "shard/waitlist.h"
 #include "store/memory_pool.h"
+#include "tablet/tablets.h"
 #include "wire/cluster_map.h"
 #include "wire/message.h"
 
 namespace gimbal {
-
-// The transport's side of one client connection.
-class ClientLink {
- public:
-  virtual ~ClientLink() = default;
-
-  // Replies are appended here, and the transport takes them off the front.
-  virtual std::string& Output() = 0;
-
-  // Output has grown, or Session::Ready() or Finished() may have changed, outside a call to
-  // Session::Receive(). Must only take note, and never call back.
-  virtual void Wake() = 0;
-};
-
-// The shard's side of one client connection. Destroying it disconnects, at any moment.
-class Session {
- public:
-  // Runs the whole requests at the front of `input`, while Ready(), and returns how many bytes they
-  // took. The transport keeps the rest, and offers it again with what follows.
-  size_t Receive(std::string_view input);
-
-  // False while too many replies are unanswered or unsent: stop reading the socket.
-  bool Ready() const;
-
-  // Every request received has its reply in the output.
-  bool Idle() const;
-
-  // Close the connection once the output is sent.
-  bool Finished() const;
-};
 
 struct ShardOptions {
   ServerInfo server;
@@ -56,10 +32,11 @@ struct ShardOptions {
 // Everything that one thread of a server does, without the I/O. A turn of its loop is: any number
 // of OnMessage() and Session::Receive() calls; EndTurn(); sending what is in the outbox; and then,
 // if HasWork(), one Work() and another EndTurn(). With no work it may sleep until NextDeadline().
-class Shard {
+class Shard : private TabletEvents, private NodeView {
  public:
   Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPool& pool);
 
+  // The session must not outlive the shard.
   std::unique_ptr<Session> Connect(ClientLink& link);
   void OnMessage(NodeId from, const Message& message);
 
@@ -71,7 +48,39 @@ class Shard {
   bool HasWork() const;
   void Work();
 
-  const ClusterMap& map() const;
+  const ClusterMap& map() const { return map_follower_.map(); }
+
+ private:
+  void On(NodeId from, const MapUpdate& update);
+  void On(NodeId from, const MapWanted& wanted) { map_follower_.OnWanted(from, wanted); }
+  void On(NodeId /*from*/, const Outcome& outcome) { waitlist_.OnOutcome(outcome); }
+  void On(NodeId from, const Ping& ping);
+
+  void OnCommitted(Slot slot, Version version) override { waitlist_.OnCommitted(slot, version); }
+  void OnKeyPulled(Slot slot, uint64_t hash) override { waitlist_.OnKeyPulled(slot, hash); }
+  void OnChanged(SlotRange slots) override { waitlist_.OnChanged(slots); }
+  void OnNews() override { reporter_.OnNews(); }
+
+  NodeId Self() const override { return context_.self; }
+  const ServerInfo& Server() const override { return options_.server; }
+  const ClusterMap& Map() const override { return map(); }
+  NodeFacts Facts() const override;
+  std::optional<uint64_t> DigestOf(Slot slot) const override;
+
+  ShardOptions options_;
+  Instant started_at_;
+  MapFollower map_follower_;
+  Store store_;
+  Context context_;
+  Waitlist waitlist_;
+  Tablets tablets_;
+  Reporter reporter_;
+  Expirer expirer_;
+  Commands commands_;
+  Executor executor_;
+  SessionServices services_;
+  // Whose turn it is at background work.
+  unsigned work_turn_ = 0;
 };
 
 }  // namespace gimbal

@@ -13,7 +13,10 @@ constexpr Duration kSealReminderInterval = 40ms;
 }  // namespace
 
 Handover::Handover(Context& context, Peers& peers, Tablet proposal)
-    : context_(context), peers_(peers), proposal_(std::move(proposal)), began_(context.clock.Now()) {
+    : context_(context),
+      peers_(peers),
+      proposal_(std::move(proposal)),
+      began_(context.clock.Now()) {
   Mark("handover.began");
   for (const Membership& membership : proposal_.history) {
     for (const NodeId member : membership.members) {

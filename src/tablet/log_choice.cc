@@ -31,7 +31,8 @@ std::vector<SlotRange> Pieces(const Tablet& proposal, const SealAnswers& answers
 }
 
 const LogTail& TailAt(const std::vector<LogTail>& tails, Slot slot) {
-  return *std::ranges::partition_point(tails, [&](const LogTail& t) { return t.slots.last < slot; });
+  return *std::ranges::partition_point(tails,
+                                       [&](const LogTail& t) { return t.slots.last < slot; });
 }
 
 // Any of an epoch's logs is safe; the longest abandons no write that a client is waiting for.
@@ -58,8 +59,10 @@ LogTail Narrow(const LogTail& tail, SlotRange piece, const SealAnswers& answers)
 // what the donors still have.
 LogTail TailAfterLoss(const Tablet& proposal, SlotRange piece, const Membership& lost) {
   Mark("handover.accepted_a_lost_log");
-  LogTail tail{.slots = piece, .commit = Version{static_cast<uint64_t>(StartOf(proposal.epoch)) - 1}};
-  for (const NodeId member : lost.members) tail.promises.push_back({member, kPromise + kPromiseMargin});
+  LogTail tail{.slots = piece,
+               .commit = Version{static_cast<uint64_t>(StartOf(proposal.epoch)) - 1}};
+  for (const NodeId member : lost.members)
+    tail.promises.push_back({member, kPromise + kPromiseMargin});
   return tail;
 }
 

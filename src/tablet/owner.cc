@@ -97,6 +97,7 @@ void Owner::AnnounceStart() {
   Mark("owner.started");
   handover_time_ = context_.clock.Now() - sealing_began_;
   for (const LogTail& tail : install_->tails) {
+    if (tail.installed == Epoch{}) continue;  // No log, so nothing is known.
     Outcome outcome{.tablet = {tail.slots, ref().epoch}, .commit = tail.commit};
     for (const Entry& entry : tail.pending) outcome.inherited.push_back(entry.version);
     for (const NodeId node : earlier_) context_.outbox.Send(node, outcome);
@@ -114,12 +115,16 @@ void Owner::Flush() {
 
 void Owner::SendEntries(Follower& follower) {
   if (follower.sent == follower.acked) follower.waiting_since = context_.clock.Now();
-  Message message{Append{.tablet = ref(), .commit = commit(), .previous = follower.sent}};
-  auto& entries = std::get<Append>(message).entries;
-  const auto unsent = std::min(SequenceOf(last()) - SequenceOf(follower.sent), log().entries().size());
+  Message message;
+  auto& append = message.emplace<Append>();
+  append.tablet = ref();
+  append.commit = commit();
+  append.previous = follower.sent;
+  const auto unsent =
+      std::min(SequenceOf(last()) - SequenceOf(follower.sent), log().entries().size());
   for (auto entry = log().entries().end() - static_cast<ptrdiff_t>(unsent);
        entry != log().entries().end(); ++entry) {
-    entries.push_back({entry->slot, entry->version, entry->records});
+    append.entries.push_back({entry->slot, entry->version, entry->records});
   }
   context_.outbox.Send(follower.node, message);
   follower.sent = last();
@@ -134,8 +139,9 @@ void Owner::Tick(Instant now) {
     if (follower.acked == Version{}) {
       context_.outbox.Send(follower.node, *install_);
     } else {
-      // Empty, so that a slow link is not sent everything twice; a gap in the answer asks for it.
-      context_.outbox.Send(follower.node, Append{ref(), commit(), follower.sent});
+      // Only what is new, so that a slow link is not sent everything twice. The answer tells of any
+      // gap.
+      SendEntries(follower);
     }
   }
   if (!HasStarted()) Commit();

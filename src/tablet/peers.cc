@@ -85,7 +85,8 @@ void Peers::OnPong(NodeId from, const Pong& pong) {
     Replica* replica = replicas_.Find(tablet);
     if (replica == nullptr) continue;
     const bool held = replica->promises().HoldsAll(now);
-    replica->promises().Take(from, Planted("promise.counted_from_answer") ? now : pong.ping_sent_at);
+    replica->promises().Take(from,
+                             Planted("promise.counted_from_answer") ? now : pong.ping_sent_at);
     if (!held) context_.events.OnChanged(tablet.slots);
     if (Owner* owner = replicas_.FindOwner(tablet)) owner->OnRoom(from, pong.room);
   }

@@ -28,8 +28,9 @@ void Promises::Take(NodeId giver, Instant asked_at) {
 }
 
 bool Promises::EverHeldFrom(NodeId giver) const {
-  return std::ranges::any_of(
-      others_, [&](const Other& other) { return other.node == giver && other.held_until != Instant::min(); });
+  return std::ranges::any_of(others_, [&](const Other& other) {
+    return other.node == giver && other.held_until != Instant::min();
+  });
 }
 
 void Promises::Inherit(const std::vector<OpenPromise>& promises, Instant now) {

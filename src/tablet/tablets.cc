@@ -26,7 +26,8 @@ Tablets::Tablets(Context& context, int shards, size_t chunk_bytes)
       next_tick_(context.clock.Now()) {}
 
 void Tablets::OnMapChanged(std::span<const Tablet> changed) {
-  handovers_.remove_if([&](const Handover& handover) { return slots_.IsSuperseded(handover.ref()); });
+  handovers_.remove_if(
+      [&](const Handover& handover) { return slots_.IsSuperseded(handover.ref()); });
   for (const Tablet& tablet : changed) {
     const TabletRef ref{tablet.slots, tablet.epoch};
     // For a member that the seal never reached. A mere proposal leaves the old epoch serving.
@@ -49,7 +50,8 @@ void Tablets::On(NodeId from, const Append& append) {
   Backup* backup = replicas_.FindBackup(append.tablet);
   if (backup == nullptr || from != backup->members().front()) {
     if (Planted("seal.still_acknowledges") && !append.entries.empty()) {
-      context_.outbox.Send(from, Ack{append.tablet, append.entries.back().version, context_.pool.Room()});
+      context_.outbox.Send(from,
+                           Ack{append.tablet, append.entries.back().version, context_.pool.Room()});
     }
     return;
   }
@@ -122,8 +124,9 @@ void Tablets::Tick(Instant now) {
   peers_.Tick(now);
   key_puller_.Tick(now);
   bulk_puller_.Tick(now);
-  const bool starting = std::ranges::any_of(
-      replicas_.All(), [](const Replica& replica) { return replica.IsOwner() && !replica.HasStarted(); });
+  const bool starting = std::ranges::any_of(replicas_.All(), [](const Replica& replica) {
+    return replica.IsOwner() && !replica.HasStarted();
+  });
   const bool busy = starting || !handovers_.empty() || fills_.AnyIncomplete();
   next_tick_ = now + (busy ? kBusyTickInterval : kPingInterval);
 }

@@ -39,7 +39,8 @@ Fill* BulkPuller::NextFill(Instant now) {
       wake_at_ = std::min(wake_at_, fill.next_pull_at);
       continue;
     }
-    const std::tuple rank(tablet->move != MoveId{}, -std::ssize(tablet->filling), fill.next_pull_at);
+    const std::tuple rank(tablet->move != MoveId{}, -std::ssize(tablet->filling),
+                          fill.next_pull_at);
     if (best == nullptr || rank < best_rank) {
       best = &fill;
       best_rank = rank;
@@ -108,13 +109,15 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
   patience_ = kPatienceMin;
   ++pull.chunks_received;
 
-  if (const Tablet* lineage = sound ? fills_.Lineage(*fill) : nullptr; lineage && lineage->rate_max) {
+  if (const Tablet* lineage = sound ? fills_.Lineage(*fill) : nullptr;
+      lineage && lineage->rate_max) {
     fill->next_pull_at += Duration(1s) * (bytes - static_cast<int64_t>(chunk_bytes_)) /
                           static_cast<int64_t>(lineage->rate_max);
   }
   if (sound && !pull.tasks.empty() && pull.chunks_received < pull.chunks) return;
-  slots_per_pull_ = pull.tasks.empty() ? std::min(slots_per_pull_ * 2, kSlotsPerPullMax)
-                                       : std::max<size_t>(slots_per_pull_ - pull.tasks.size() / 2, 1);
+  slots_per_pull_ = pull.tasks.empty()
+                        ? std::min(slots_per_pull_ * 2, kSlotsPerPullMax)
+                        : std::max<size_t>(slots_per_pull_ - pull.tasks.size() / 2, 1);
   End(found, true);
 }
 
@@ -132,7 +135,8 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
   if (!task.donor) copy.records->Expect(part.record_count);
   if (!copy.records->MergeRun(part.records)) return false;
   if (part.status == SlotPart::Status::kEnd) {
-    fills_.Extend(fill, task.slot, Planted("fill.trusts_an_incomplete_donor") ? Version{} : part.version);
+    fills_.Extend(fill, task.slot,
+                  Planted("fill.trusts_an_incomplete_donor") ? Version{} : part.version);
     pull.tasks.pop_front();
   } else {
     fills_.SetLost(fill, task.slot, false);

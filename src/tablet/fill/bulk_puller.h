@@ -14,7 +14,11 @@ namespace gimbal {
 class BulkPuller {
  public:
   BulkPuller(Context& context, SlotTable& slots, Fills& fills, size_t chunk_bytes)
-      : context_(context), slots_(slots), fills_(fills), donors_(context), chunk_bytes_(chunk_bytes) {}
+      : context_(context),
+        slots_(slots),
+        fills_(fills),
+        donors_(context),
+        chunk_bytes_(chunk_bytes) {}
 
   void OnChunk(NodeId from, const SlotChunk& chunk);
 

@@ -15,7 +15,8 @@ constexpr Duration kShunTime = 1500ms;
 
 bool DonorChoice::IsGood(const Tablet& tablet, NodeId node) const {
   return context_.map.IsLive(node.server) && !Includes(tablet.filling, node) &&
-         (Includes(tablet.donors, node) || (Includes(tablet.members, node) && node != context_.self));
+         (Includes(tablet.donors, node) ||
+          (Includes(tablet.members, node) && node != context_.self));
 }
 
 std::optional<NodeId> DonorChoice::Pick(const Tablet& tablet, const Nodes& refused) const {

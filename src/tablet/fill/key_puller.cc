@@ -86,7 +86,8 @@ void KeyPuller::SendBatch(Instant now) {
       ++fill->counts.priority_pulls;
     } else if (batch.keys.size() == kKeysPerBatchMax || lineage == nullptr ||
                Includes(wanted.refused, batch.donor) ||
-               (wanted.tablet != batch.keys.front().tablet && !donors_.IsGood(*lineage, batch.donor))) {
+               (wanted.tablet != batch.keys.front().tablet &&
+                !donors_.IsGood(*lineage, batch.donor))) {
       queued_.push_back(std::move(wanted));
       continue;
     }
@@ -97,7 +98,8 @@ void KeyPuller::SendBatch(Instant now) {
 
   Message message{KeyPull{.id = ++batches_sent_}};
   for (const Wanted& wanted : batch.keys) {
-    std::get<KeyPull>(message).asks.push_back({wanted.slot, wanted.space, wanted.key, wanted.since});
+    std::get<KeyPull>(message).asks.push_back(
+        {wanted.slot, wanted.space, wanted.key, wanted.since});
   }
   Mark("key_pull.sent");
   context_.outbox.Send(batch.donor, message);

@@ -1,0 +1,1 @@
+gimbal_layer(shard gimbal_command gimbal_tablet)

@@ -1,0 +1,168 @@
+#include "shard/executor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+using View = SlotTransaction::View;
+
+constexpr int kRetryHintMs = 50;
+
+Executor::Result Hold(Slot slot) { return {{Wait::For::kChange, slot}}; }
+
+Wait ForCommit(Slot slot, Version version) {
+  return {Wait::For::kCommit, slot, static_cast<uint64_t>(version)};
+}
+
+bool HasNotRun(const Wait& wait) {
+  return wait.what == Wait::For::kChange || wait.what == Wait::For::kKey;
+}
+
+Executor::Result ReplyLost(Slot slot, Reply& reply) {
+  Mark("request.cluster_down");
+  reply.Error(fmt::format("CLUSTERDOWN too many copies of slot {} are out of reach", slot));
+  return {};
+}
+
+// No member of some epoch that may have served is left to say what it committed.
+bool HasLostItsLog(const ClusterMap& map, const Tablet& tablet, Slot slot) {
+  const auto all_down = [&](const Nodes& nodes) {
+    return std::ranges::none_of(nodes, [&](NodeId node) { return map.IsLive(node.server); });
+  };
+  if (tablet.accept_loss && !tablet.started) return false;
+  return all_down(tablet.members) || std::ranges::any_of(tablet.history, [&](const Membership& m) {
+           return m.slots.Contains(slot) && all_down(m.members);
+         });
+}
+
+}  // namespace
+
+void ReplyTryAgain(Reply& reply, std::string_view why) {
+  reply.Error(fmt::format("TRYAGAIN {} {}", kRetryHintMs, why));
+}
+
+Executor::Result Executor::Run(const Call& call, Args args, bool follows_pending,
+                               std::string& out) {
+  const Replica* replica = tablets_.slots()[*call.route.slot].replica;
+  const size_t begin = out.size();
+  Reply reply(out, call.protocol);
+  const bool serves =
+      replica != nullptr && (replica->IsOwner() || (call.backups_may_read && !call.route.writes));
+  const Result result =
+      serves ? RunAtMember(call, args, follows_pending, out) : Redirect(call, reply);
+  if (result.wait.what == Wait::For::kNothing || result.ordered) return result;
+
+  if (HasNotRun(result.wait) || waitlist_.IsFull()) out.resize(begin);
+  if (!waitlist_.IsFull()) return result;
+  ReplyTryAgain(reply, "too many requests are waiting");
+  return {};
+}
+
+void Executor::Execute(const Call& call, Args args, View view, std::string& out) {
+  const Slot slot = *call.route.slot;
+  const SlotState& state = tablets_.slots()[slot];
+  Reply reply(out, call.protocol);
+  transaction_.Begin(*state.replica, slot, *state.copy, view);
+  Commands::RunOnSlot(*call.route.command, args, transaction_, reply);
+}
+
+Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows_pending,
+                                       std::string& out) {
+  const Slot slot = *call.route.slot;
+  SlotState& state = tablets_.slots()[slot];
+  Replica& replica = *state.replica;
+  const size_t begin = out.size();
+  Reply reply(out, call.protocol);
+  if (!state.copy->IsComplete() && tablets_.fills().IsLost(replica, slot)) {
+    return ReplyLost(slot, reply);
+  }
+
+  const bool may_skip_pending =
+      replica.IsOwner() ? replica.HasStarted() || Planted("read.skips_inherited_entries")
+                        : Planted("read.backup_skips_pending_entries");
+  const bool latest = call.route.writes || follows_pending || !may_skip_pending;
+  Execute(call, args, latest ? View::kLatest : View::kCommitted, out);
+  if (!latest && transaction_.wrote()) {
+    // It met an expired key, and a write must build on the whole log.
+    out.resize(begin);
+    Execute(call, args, View::kLatest, out);
+  }
+  if (!transaction_.missed().empty()) return PullMissedKeys(slot);
+  ++(transaction_.wrote() ? state.writes : state.reads);
+  if (!transaction_.wrote()) return FinishRead(replica, slot);
+
+  if (!replica.IsOwner()) {
+    Mark("read.sent_to_owner_to_expire");
+    out.resize(begin);
+    return RedirectTo(replica.members().front(), slot, reply);
+  }
+  auto& owner = static_cast<Owner&>(replica);
+  if (!transaction_.OnlyDeletes() && !owner.HasRoomFor(transaction_.written_bytes())) {
+    out.resize(begin);
+    reply.Error("OOM command not allowed: a server that holds this key is at its memory limit");
+    return {};
+  }
+  return Order(owner, slot);
+}
+
+Executor::Result Executor::PullMissedKeys(Slot slot) {
+  const auto& missed = transaction_.missed();
+  if (!waitlist_.IsFull()) {
+    for (const auto& key : missed) tablets_.key_puller().Want(slot, {key.bytes, key.space});
+  }
+  return {{Wait::For::kKey, slot, HashOf({missed.back().bytes, missed.back().space})}};
+}
+
+// A write needs no promise: it commits only in the epoch's order, with every member's consent.
+Executor::Result Executor::Order(Owner& owner, Slot slot) {
+  if (!owner.CanOrder() || waitlist_.IsFull()) return Hold(slot);
+  owner.Order(transaction_.TakeEntry());
+  tablets_.replicas().Touch(owner);
+  if (Planted("write.acknowledged_before_commit")) return {};
+  return {ForCommit(slot, owner.last()), true};
+}
+
+// Whatever shows state without committing anything is a read, a failed condition too.
+Executor::Result Executor::FinishRead(Replica& replica, Slot slot) {
+  // After the value was read: the process may have been paused at any point before.
+  if (!replica.promises().HoldsAll(context_.clock.Now()) && !Planted("read.needs_no_promise")) {
+    Mark("read.lacked_a_promise");
+    return Hold(slot);
+  }
+  if (transaction_.depends_on() == Version{} || Planted("read.shows_pending_entries")) return {};
+  Mark("read.waited_for_a_pending_entry");
+  if (!replica.IsOwner()) {
+    static_cast<Backup&>(replica).AskForCommit();
+    tablets_.replicas().Touch(replica);
+  }
+  return {ForCommit(slot, transaction_.depends_on())};
+}
+
+// Holds the request whenever the owner is about to be this shard, or is about to change.
+Executor::Result Executor::Redirect(const Call& call, Reply& reply) {
+  const Slot slot = *call.route.slot;
+  const Tablet* tablet = context_.map.FindTablet(slot);
+  if (tablet == nullptr) return Hold(slot);
+  if (HasLostItsLog(context_.map, *tablet, slot)) return ReplyLost(slot, reply);
+  const bool map_is_behind = tablets_.slots()[slot].fence > tablet->epoch;
+  if (map_is_behind || tablet->Owner() == context_.self) return Hold(slot);
+  if (Includes(tablet->members, context_.self)) {
+    const bool will_serve = call.backups_may_read && !call.route.writes;
+    if (will_serve || tablets_.peers().IsSilent(tablet->Owner())) return Hold(slot);
+  }
+  return RedirectTo(tablet->Owner(), slot, reply);
+}
+
+Executor::Result Executor::RedirectTo(NodeId owner, Slot slot, Reply& reply) const {
+  if (!context_.map.IsLive(owner.server)) return Hold(slot);
+  const ServerInfo& server = *context_.map.FindServer(owner.server);
+  reply.Error(fmt::format("MOVED {} {}:{}", slot, server.host, server.ClientPort(owner.shard)));
+  return {};
+}
+
+}  // namespace gimbal

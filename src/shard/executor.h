@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "shard/request.h"
+#include "shard/waitlist.h"
+#include "tablet/slot_transaction.h"
+#include "tablet/tablets.h"
+
+namespace gimbal {
+
+void ReplyTryAgain(Reply& reply, std::string_view why);
+
+// Decides, for a request with keys, whether it may run here and now, runs it, and says what its
+// reply must wait for. The rules for linearizable reads and writes are all applied here.
+class Executor {
+ public:
+  Executor(Context& context, Tablets& tablets, const Waitlist& waitlist)
+      : context_(context), tablets_(tablets), waitlist_(waitlist), transaction_(context.clock) {}
+
+  struct Result {
+    Wait wait;
+    bool ordered = false;
+  };
+
+  // Appends the reply to `out`, unless the request is to be held and run again.
+  // `follows_pending`: an earlier request of the connection awaits a commit, and this one must not
+  // see an older state than that did.
+  Result Run(const Call& call, Args args, bool follows_pending, std::string& out);
+
+ private:
+  Result RunAtMember(const Call& call, Args args, bool follows_pending, std::string& out);
+  void Execute(const Call& call, Args args, SlotTransaction::View view, std::string& out);
+  Result PullMissedKeys(Slot slot);
+  Result Order(Owner& owner, Slot slot);
+  Result FinishRead(Replica& replica, Slot slot);
+  Result Redirect(const Call& call, Reply& reply);
+  Result RedirectTo(NodeId owner, Slot slot, Reply& reply) const;
+
+  Context& context_;
+  Tablets& tablets_;
+  const Waitlist& waitlist_;
+  SlotTransaction transaction_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,66 @@
+#include "shard/expirer.h"
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+// A round of all the slots takes about three seconds, and longer only if there is much to do.
+constexpr Duration kGrantInterval = 100ms;
+constexpr size_t kSlotsPerGrant = 512;
+// Each is a cache miss or two.
+constexpr size_t kSlotsPerSlice = 64;
+// Leaves most of the owner's log to clients.
+constexpr size_t kPendingEntriesMax = 256;
+
+}  // namespace
+
+void Expirer::Advance(Instant now) {
+  if (now < next_grant_at_) return;
+  next_grant_at_ = now + kGrantInterval;
+  slots_due_ = std::min(slots_due_ + kSlotsPerGrant, kSlotCount);
+}
+
+void Expirer::Work() {
+  const WallMs now = context_.clock.WallNow();
+  for (size_t i = 0; i < kSlotsPerSlice && slots_due_ > 0; ++i) {
+    const Slot slot = next_slot_;
+    const SlotState& state = tablets_.slots()[slot];
+    const bool looked = state.replica != nullptr && state.copy->records->MayHaveExpired(now);
+    if (looked && ExpireSome(slot, now)) return;
+    next_slot_ = (slot + 1) % kSlotCount;
+    --slots_due_;
+    if (looked) return;
+  }
+}
+
+bool Expirer::ExpireSome(Slot slot, WallMs now) {
+  const SlotState& state = tablets_.slots()[slot];
+  Owner* owner = tablets_.replicas().FindOwner(state.replica->ref());
+  const bool may_log =
+      owner != nullptr && owner->CanOrder() && owner->log().entries().size() < kPendingEntriesMax;
+
+  std::vector<std::string> once_keys;
+  transaction_.Begin(*state.replica, slot, *state.copy, SlotTransaction::View::kLatest);
+  state.copy->records->VisitExpired(now, [&](const Record& record) {
+    if (record.key.space == KeySpace::kOnce) {
+      once_keys.emplace_back(record.key.bytes);
+    } else if (may_log) {
+      // Deletes it, unless a pending entry has replaced it.
+      transaction_.Get(record.key);
+    }
+  });
+  for (const std::string& key : once_keys) state.copy->records->Erase({key, KeySpace::kOnce});
+  if (transaction_.wrote()) {
+    Mark("expiry.logged");
+    owner->Order(transaction_.TakeEntry());
+    tablets_.replicas().Touch(*owner);
+  }
+  return transaction_.wrote() || !once_keys.empty();
+}
+
+}  // namespace gimbal

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstddef>
+
+#include "tablet/slot_transaction.h"
+#include "tablet/tablets.h"
+
+namespace gimbal {
+
+// Gives back the memory of expired records that nobody reads. It goes round the slots in the
+// background; an owner logs the deletions, and every member forgets old ONCE records by itself.
+class Expirer {
+ public:
+  Expirer(Context& context, Tablets& tablets)
+      : context_(context), tablets_(tablets), transaction_(context.clock) {}
+
+  // Grants the slots to look at in the coming interval.
+  void Advance(Instant now);
+  bool HasWork() const { return slots_due_ > 0; }
+  void Work();
+
+ private:
+  // Returns whether it removed anything.
+  bool ExpireSome(Slot slot, WallMs now);
+
+  Context& context_;
+  Tablets& tablets_;
+  SlotTransaction transaction_;
+  Slot next_slot_ = 0;
+  size_t slots_due_ = 0;
+  Instant next_grant_at_ = Instant::min();
+};
+
+}  // namespace gimbal

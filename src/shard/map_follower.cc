@@ -1,0 +1,33 @@
+#include "shard/map_follower.h"
+
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+// Far longer than the coordinator takes to tell everyone, since a peer sends the whole map.
+constexpr Duration kLagTolerated = 80ms;
+
+}  // namespace
+
+bool MapFollower::Apply(const MapUpdate& update) {
+  if (!map_.Apply(update)) return false;
+  behind_since_.reset();
+  return true;
+}
+
+void MapFollower::OnPeerVersion(NodeId peer, MapVersion version) {
+  if (version <= map_.version()) return;
+  const Instant now = clock_.Now();
+  if (!behind_since_) behind_since_ = now;
+  if (now - *behind_since_ < kLagTolerated) return;
+  Mark("map.asked_of_a_peer");
+  behind_since_ = now;
+  outbox_.Send(peer, MapWanted{map_.version()});
+}
+
+void MapFollower::OnWanted(NodeId peer, const MapWanted& wanted) {
+  if (wanted.have < map_.version()) outbox_.Send(peer, map_.Snapshot());
+}
+
+}  // namespace gimbal

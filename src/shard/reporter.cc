@@ -1,0 +1,94 @@
+#include "shard/reporter.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/timing.h"
+
+namespace gimbal {
+namespace {
+
+constexpr size_t kStripes = 32;
+constexpr size_t kSlotsPerStripe = kSlotCount / kStripes;
+
+// News often comes in bursts, such as the tablets of one failover starting.
+constexpr Duration kNewsSpacing = 2ms;
+// Freeing ends on another thread, and a move is not done until it has.
+constexpr Duration kFreeingCheckInterval = 5ms;
+
+}  // namespace
+
+Reporter::Reporter(Context& context, Tablets& tablets, const ServerInfo& server,
+                   uint16_t coordinators)
+    : context_(context),
+      tablets_(tablets),
+      server_(server),
+      coordinators_(coordinators),
+      reported_at_(context.clock.Now() - kReportInterval),
+      stripe_counted_since_(kStripes, context.clock.Now()),
+      next_load_at_(context.clock.Now()) {}
+
+Instant Reporter::NextDeadline() const {
+  return std::min({reported_at_ + (has_news_ ? kNewsSpacing : kReportInterval), next_load_at_,
+                   said_freeing_ ? next_freeing_check_ : Instant::max()});
+}
+
+void Reporter::Advance(Instant now) {
+  if (said_freeing_ && now >= next_freeing_check_) {
+    next_freeing_check_ = now + kFreeingCheckInterval;
+    has_news_ |= !IsFreeing();
+  }
+  if (now >= reported_at_ + (has_news_ ? kNewsSpacing : kReportInterval)) SendReport(now);
+  if (now >= next_load_at_) SendLoad(now);
+}
+
+bool Reporter::IsFreeing() const {
+  // The cleaner also returns memory, so that alone does not begin a spell of freeing.
+  return tablets_.slots().HasFreeingWork() || context_.store.DiscardedBytesLeft() > 0 ||
+         (said_freeing_ && context_.pool.Returning() > 0);
+}
+
+void Reporter::SendReport(Instant now) {
+  has_news_ = false;
+  reported_at_ = now;
+  said_freeing_ = IsFreeing();
+  next_freeing_check_ = now + kFreeingCheckInterval;
+  Broadcast(Report{.sequence = ++sequence_,
+                   .server = server_,
+                   .cluster = context_.map.cluster(),
+                   .map_version = context_.map.version(),
+                   .silent = tablets_.peers().SilentServers(),
+                   .replicas = tablets_.UnsettledReplicas(),
+                   .memory_used = context_.pool.Used(),
+                   .records = context_.store.RecordCount(),
+                   .freeing = said_freeing_});
+}
+
+void Reporter::SendLoad(Instant now) {
+  const size_t stripe = std::exchange(next_stripe_, (next_stripe_ + 1) % kStripes);
+  const SlotRange slots{static_cast<Slot>(stripe * kSlotsPerStripe),
+                        static_cast<Slot>((stripe + 1) * kSlotsPerStripe - 1)};
+  next_load_at_ = now + kLoadInterval / kStripes;
+
+  LoadReport load{.period = now - std::exchange(stripe_counted_since_[stripe], now)};
+  for (const Replica& replica : tablets_.replicas().All()) {
+    if (!replica.ref().slots.Overlaps(slots)) continue;
+    for (const Slot slot : replica.ref().slots.Intersect(slots).Each()) {
+      SlotState& state = tablets_.slots()[slot];
+      const uint32_t reads = std::exchange(state.reads, 0);
+      const uint32_t writes = std::exchange(state.writes, 0);
+      if (!replica.IsOwner()) continue;
+      const SlotStore& records = *state.copy->records;
+      load.slots.push_back({slot, reads, writes, static_cast<uint32_t>(records.RecordCount()),
+                            records.KeyValueBytes(), records.MemoryBytes()});
+    }
+  }
+  if (!load.slots.empty()) Broadcast(std::move(load));
+}
+
+void Reporter::Broadcast(const Message& message) {
+  for (uint16_t i = 0; i < coordinators_; ++i)
+    context_.outbox.Send(NodeId::Coordinator(i), message);
+}
+
+}  // namespace gimbal

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+
+#include "tablet/tablets.h"
+#include "wire/report_messages.h"
+
+namespace gimbal {
+
+// Tells the coordinators how the shard is, and how busy its slots are.
+class Reporter {
+ public:
+  Reporter(Context& context, Tablets& tablets, const ServerInfo& server, uint16_t coordinators);
+
+  void OnNews() { has_news_ = true; }
+  void Advance(Instant now);
+  Instant NextDeadline() const;
+
+ private:
+  bool IsFreeing() const;
+  void SendReport(Instant now);
+  void SendLoad(Instant now);
+  void Broadcast(const Message& message);
+
+  Context& context_;
+  Tablets& tablets_;
+  const ServerInfo& server_;
+  uint16_t coordinators_;
+
+  uint64_t sequence_ = 0;
+  bool has_news_ = true;
+  bool said_freeing_ = false;
+  Instant reported_at_;
+  Instant next_freeing_check_;
+
+  // The load is reported a stripe of slots at a time, to keep each pause short.
+  std::vector<Instant> stripe_counted_since_;
+  size_t next_stripe_ = 0;
+  Instant next_load_at_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "command/command.h"
+
+namespace gimbal {
+
+class Session;
+
+// What stands between a request and its reply.
+struct Wait {
+  enum class For : uint8_t {
+    kNothing,
+    // Any change to the slot's membership, promises or map entry. The request has not run.
+    kChange,
+    // A priority pull of the key whose hash is `value`. The request has not run.
+    kKey,
+    // The commit of the entry whose version is `value`. The reply is ready.
+    kCommit,
+  };
+
+  For what = For::kNothing;
+  Slot slot = 0;
+  uint64_t value = 0;
+
+  auto operator<=>(const Wait&) const = default;
+};
+
+// How a request is to be run, as settled when it arrived.
+struct Call {
+  Route route;
+  Protocol protocol = Protocol::kResp2;
+  bool backups_may_read = false;
+};
+
+// A request whose reply could not be sent at once.
+struct Request {
+  enum class State : uint8_t { kHeld, kAwaitingCommit, kAnswered };
+
+  Session* session = nullptr;
+  // In order of arrival at the shard.
+  uint64_t serial = 0;
+  Instant deadline;
+  Call call;
+  State state = State::kHeld;
+  // Nothing while held means that it should be run again, once earlier requests allow.
+  Wait wait;
+  // It has an entry in the log, so it can no longer be refused.
+  bool ordered = false;
+  // While held.
+  std::vector<std::string> args;
+  std::string reply;
+  // As counted against the limits.
+  size_t bytes = 0;
+};
+
+}  // namespace gimbal

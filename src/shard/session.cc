@@ -1,0 +1,198 @@
+#include "shard/session.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+#include <vector>
+
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+using State = Request::State;
+
+// Deep enough for a pipeline of writes to fill a round trip to the backups.
+constexpr size_t kQueuedRequestsMax = 512;
+// No more requests are read while this much is unsent. One reply of any size is let past.
+constexpr size_t kBufferedBytesMax = size_t{1} * 1024 * 1024;
+// Requests that were already read and held may go further, but not without end.
+constexpr size_t kBufferedBytesHardMax = size_t{32} * 1024 * 1024;
+
+}  // namespace
+
+Session::Session(SessionServices& services, ClientLink& link) : services_(services), link_(link) {
+  client_.id = ++services_.sessions_opened;
+  ++services_.sessions;
+}
+
+Session::~Session() {
+  for (Request& request : queue_) {
+    if (request.state != State::kAnswered) services_.waitlist.Leave(request);
+  }
+  services_.waitlist.AddBytes(-static_cast<ptrdiff_t>(queued_bytes_));
+  if (woken_) services_.waitlist.Forget(*this);
+  --services_.sessions;
+}
+
+bool Session::Ready() const {
+  return !client_.quit && queue_.size() < kQueuedRequestsMax &&
+         queued_bytes_ + link_.Output().size() < kBufferedBytesMax;
+}
+
+size_t Session::Receive(std::string_view input) {
+  const size_t offered = input.size();
+  while (!input.empty() && Ready()) {
+    const auto status = parser_.Parse(input);
+    if (status == RequestParser::Status::kNeedMore) break;
+    if (status == RequestParser::Status::kError) {
+      Reply(NextReply(), client_.protocol).Error(parser_.error());
+      QueueAnswered();
+      client_.quit = true;
+      return offered;
+    }
+    if (!parser_.args().empty()) Dispatch(parser_.args());
+  }
+  return offered - input.size();
+}
+
+void Session::Dispatch(Args args) {
+  ++services_.requests;
+  std::string& out = NextReply();
+  const size_t begin = out.size();
+  Reply reply(out, client_.protocol);
+  const Call call{Commands::Resolve(args, reply), client_.protocol, client_.read_only};
+  if (call.route.command == nullptr) return QueueAnswered();
+  if (!call.route.slot) {
+    services_.commands.RunOnNode(*call.route.command, args, client_, out);
+    return QueueAnswered();
+  }
+  if (held_ > 0 && MustFollowHeld(call, nullptr)) {
+    Mark("request.followed_a_held_one");
+    if (!services_.waitlist.IsFull()) return QueueWaiting(call, args, {}, {});
+    ReplyTryAgain(reply, "too many requests are waiting");
+    return QueueAnswered();
+  }
+  const auto result = services_.executor.Run(call, args, awaiting_commit_ > 0, out);
+  if (result.wait.what == Wait::For::kNothing) return QueueAnswered();
+  std::string withheld = out.substr(begin);
+  out.resize(begin);
+  QueueWaiting(call, args, result, std::move(withheld));
+}
+
+void Session::QueueAnswered() {
+  if (queue_.empty()) return;
+  Request& request = queue_.emplace_back();
+  request.state = State::kAnswered;
+  request.reply = std::exchange(early_reply_, {});
+  Recount(request);
+}
+
+void Session::QueueWaiting(const Call& call, Args args, const Executor::Result& result,
+                           std::string reply) {
+  Request& request = queue_.emplace_back();
+  request.session = this;
+  request.call = call;
+  request.reply = std::move(reply);
+  if (result.wait.what != Wait::For::kCommit) request.args.assign(args.begin(), args.end());
+  ++held_;
+  services_.waitlist.Enter(request, services_.clock.Now());
+  Advance(request, result);
+}
+
+void Session::Advance(Request& request, const Executor::Result& result) {
+  request.ordered = result.ordered;
+  services_.waitlist.Await(request, result.wait);
+  if (result.wait.what == Wait::For::kCommit) SetState(request, State::kAwaitingCommit);
+  Recount(request);
+}
+
+void Session::SetState(Request& request, State state) {
+  --(request.state == State::kHeld ? held_ : awaiting_commit_);
+  request.state = state;
+  request.args = {};
+  if (state == State::kAwaitingCommit) {
+    ++awaiting_commit_;
+  } else {
+    services_.waitlist.Leave(request);
+  }
+}
+
+void Session::Recount(Request& request) {
+  size_t bytes = request.reply.size();
+  for (const std::string& arg : request.args) bytes += sizeof arg + arg.size();
+  const auto change = static_cast<ptrdiff_t>(bytes - std::exchange(request.bytes, bytes));
+  queued_bytes_ += change;
+  services_.waitlist.AddBytes(change);
+}
+
+bool Session::MustFollowHeld(const Call& call, const Request* self) const {
+  for (const Request& earlier : queue_) {
+    if (&earlier == self) break;
+    if (earlier.state == State::kHeld && earlier.call.route.slot == call.route.slot &&
+        (earlier.call.route.writes || call.route.writes)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void Session::Release(Request& request) {
+  SetState(request, State::kAnswered);
+  Wake();
+}
+
+void Session::GiveUp(Request& request, std::string_view why) {
+  request.reply.clear();
+  Reply reply(request.reply, request.call.protocol);
+  if (request.ordered && request.call.route.writes && !Planted("write.refused_after_ordering")) {
+    reply.Error(fmt::format("UNCERTAIN the write may or may not be applied: {}", why));
+  } else {
+    ReplyTryAgain(reply, why);
+  }
+  Release(request);
+  Recount(request);
+}
+
+void Session::Wake() {
+  if (!std::exchange(woken_, true)) services_.waitlist.Schedule(*this);
+}
+
+void Session::Resume() {
+  if (held_ > 0) RunHeldRequests();
+  woken_ = false;
+  if (queue_.empty() || queue_.front().state != State::kAnswered) return;
+  while (!queue_.empty() && queue_.front().state == State::kAnswered) {
+    Request& request = queue_.front();
+    link_.Output() += request.reply;
+    request.reply.clear();
+    Recount(request);
+    queue_.pop_front();
+  }
+  link_.Wake();
+}
+
+void Session::RunHeldRequests() {
+  bool any_still_held = false;
+  for (Request& request : queue_) {
+    if (request.state != State::kHeld) continue;
+    if (request.wait.what == Wait::For::kNothing &&
+        !(any_still_held && MustFollowHeld(request.call, &request))) {
+      RunAgain(request);
+    }
+    any_still_held |= request.state == State::kHeld;
+  }
+}
+
+void Session::RunAgain(Request& request) {
+  if (queued_bytes_ + link_.Output().size() > kBufferedBytesHardMax) {
+    return GiveUp(request, "too many replies are unread");
+  }
+  const std::vector<std::string_view> args(request.args.begin(), request.args.end());
+  const auto result =
+      services_.executor.Run(request.call, args, awaiting_commit_ > 0, request.reply);
+  if (result.wait.what == Wait::For::kNothing) SetState(request, State::kAnswered);
+  Advance(request, result);
+}
+
+}  // namespace gimbal

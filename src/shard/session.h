@@ -1,0 +1,100 @@
+#pragma once
+
+#include <cstddef>
+#include <list>
+#include <string>
+#include <string_view>
+
+#include "command/command.h"
+#include "shard/executor.h"
+#include "shard/request.h"
+#include "shard/waitlist.h"
+
+namespace gimbal {
+
+// The transport's side of one client connection.
+class ClientLink {
+ public:
+  virtual ~ClientLink() = default;
+
+  // Replies are appended here, and the transport takes them off the front.
+  virtual std::string& Output() = 0;
+
+  // Output has grown, or Session::Ready() or Finished() may have changed, outside a call to
+  // Session::Receive(). Must only take note, and never call back.
+  virtual void Wake() = 0;
+};
+
+// What the sessions of one shard share.
+struct SessionServices {
+  const Clock& clock;
+  Commands& commands;
+  Executor& executor;
+  Waitlist& waitlist;
+  size_t sessions = 0;
+  uint64_t sessions_opened = 0;
+  uint64_t requests = 0;
+};
+
+// The shard's side of one client connection. Destroying it disconnects, at any moment.
+//
+// Replies go out in order, but a request that must wait does not stop later ones from running, so
+// a pipeline's misses are pulled together. Only requests that could see each other's effects, those
+// of one slot with a write among them, run in order.
+class Session {
+ public:
+  Session(SessionServices& services, ClientLink& link);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session();
+
+  // Runs the whole requests at the front of `input`, while Ready(), and returns how many bytes they
+  // took. The transport keeps the rest, and offers it again with what follows.
+  size_t Receive(std::string_view input);
+
+  // False while too many replies are unanswered or unsent: stop reading the socket.
+  bool Ready() const;
+
+  // Every request received has its reply in the output.
+  bool Idle() const { return queue_.empty(); }
+
+  // Close the connection once the output is sent.
+  bool Finished() const { return client_.quit && Idle(); }
+
+ private:
+  friend class Waitlist;
+
+  // Its entry has committed.
+  void Release(Request& request);
+  // With UNCERTAIN if it may have been applied, and otherwise with TRYAGAIN.
+  void GiveUp(Request& request, std::string_view why);
+  // Asks for a Resume() at the end of the turn.
+  void Wake();
+  void Resume();
+
+  void Dispatch(Args args);
+  // Where the reply of a request that has just arrived should be written.
+  std::string& NextReply() { return queue_.empty() ? link_.Output() : early_reply_; }
+  void QueueAnswered();
+  void QueueWaiting(const Call& call, Args args, const Executor::Result& result, std::string reply);
+  void RunHeldRequests();
+  void RunAgain(Request& request);
+  bool MustFollowHeld(const Call& call, const Request* self) const;
+  void Advance(Request& request, const Executor::Result& result);
+  void SetState(Request& request, Request::State state);
+  void Recount(Request& request);
+
+  SessionServices& services_;
+  ClientLink& link_;
+  RequestParser parser_;
+  ClientState client_;
+  // From the oldest request that is not in the output yet.
+  std::list<Request> queue_;
+  std::string early_reply_;
+  size_t held_ = 0;
+  size_t awaiting_commit_ = 0;
+  size_t queued_bytes_ = 0;
+  bool woken_ = false;
+};
+
+}  // namespace gimbal

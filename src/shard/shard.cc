@@ -1,0 +1,100 @@
+#include "shard/shard.h"
+
+#include <algorithm>
+#include <variant>
+
+namespace gimbal {
+
+Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPool& pool)
+    : options_(options),
+      started_at_(clock.Now()),
+      map_follower_(clock, outbox),
+      store_(pool),
+      context_{{options.server.id, options.index}, clock, outbox, pool, store_, map(), *this},
+      tablets_(context_, options.server.shards, options.chunk_bytes),
+      reporter_(context_, tablets_, options_.server, options.coordinators),
+      expirer_(context_, tablets_),
+      commands_(*this),
+      executor_(context_, tablets_, waitlist_),
+      services_{clock, commands_, executor_, waitlist_} {}
+
+std::unique_ptr<Session> Shard::Connect(ClientLink& link) {
+  return std::make_unique<Session>(services_, link);
+}
+
+void Shard::OnMessage(NodeId from, const Message& message) {
+  std::visit(
+      [this, from](const auto& body) {
+        // What neither takes is meant for coordinators.
+        if constexpr (requires { this->On(from, body); }) {
+          On(from, body);
+        } else if constexpr (requires { tablets_.On(from, body); }) {
+          tablets_.On(from, body);
+        }
+      },
+      message);
+}
+
+void Shard::On(NodeId /*from*/, const MapUpdate& update) {
+  if (!map_follower_.Apply(update)) return;
+  tablets_.OnMapChanged(update.tablets);
+  // A move is done when its former members say, of the new map, that they have nothing to free.
+  if (tablets_.slots().HasFreeingWork()) reporter_.OnNews();
+}
+
+void Shard::On(NodeId from, const Ping& ping) {
+  map_follower_.OnPeerVersion(from, ping.map_version);
+  tablets_.On(from, ping);
+}
+
+void Shard::EndTurn() {
+  const Instant now = context_.clock.Now();
+  tablets_.Advance(now);
+  waitlist_.Expire(now);
+  do {
+    waitlist_.ResumeSessions();
+    tablets_.Flush();
+  } while (waitlist_.AnySessionWoken());
+  reporter_.Advance(now);
+  expirer_.Advance(now);
+}
+
+// Requests time out on the tablets' ticks, which are frequent enough.
+Instant Shard::NextDeadline() const {
+  return std::min(tablets_.NextDeadline(), reporter_.NextDeadline());
+}
+
+bool Shard::HasWork() const { return tablets_.HasWork() || store_.HasWork() || expirer_.HasWork(); }
+
+void Shard::Work() {
+  if (store_.HasUrgentWork()) store_.Work();
+  constexpr unsigned kKinds = 3;
+  for (unsigned tried = 0; tried < kKinds; ++tried) {
+    const unsigned kind = work_turn_++ % kKinds;
+    if (kind == 0 && tablets_.HasWork()) return tablets_.Work();
+    if (kind == 1 && store_.HasWork()) return store_.Work();
+    if (kind == 2 && expirer_.HasWork()) return expirer_.Work();
+  }
+}
+
+NodeFacts Shard::Facts() const {
+  NodeFacts facts{.clients = services_.sessions,
+                  .memory_used = context_.pool.Used(),
+                  .commands = services_.requests,
+                  .uptime = context_.clock.Now() - started_at_};
+  for (const Replica& replica : tablets_.replicas().All()) {
+    if (!replica.IsOwner()) continue;
+    for (const Slot slot : replica.ref().slots.Each()) {
+      facts.keys += tablets_.slots()[slot].copy->records->RecordCount();
+    }
+  }
+  return facts;
+}
+
+std::optional<uint64_t> Shard::DigestOf(Slot slot) const {
+  const SlotState& state = tablets_.slots()[slot];
+  if (state.replica == nullptr || !state.copy->IsComplete()) return std::nullopt;
+  return state.copy->records->Digest();
+}
+
+}  // namespace gimbal
