@@ -1,0 +1,40 @@
+import shutil
+
+import pytest
+
+from harness import Cluster
+
+
+@pytest.fixture
+def new_cluster(tmp_path):
+    """new_cluster(servers=5, coordinators=1, etcd=1, init=True, threads=1, memory="256M")"""
+    clusters = []
+
+    def start(threads=1, memory="256M", **shape):
+        folder = tmp_path / f"cluster{len(clusters)}"
+        folder.mkdir()
+        clusters.append(Cluster(folder, threads, memory))
+        clusters[-1].start(**shape)
+        return clusters[-1]
+
+    yield start
+    for cluster in clusters:
+        cluster.stop()
+        for member in cluster.etcd:  # Each preallocates 128 MB.
+            shutil.rmtree(cluster.folder / member.name, ignore_errors=True)
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    """Five servers of two threads, serving, with the balancer off."""
+    return new_cluster(threads=2)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    """Shows the end of each Gimbal process's log with a failure."""
+    report = (yield).get_result()
+    if report.failed and "tmp_path" in getattr(item, "funcargs", {}):
+        for log in sorted(item.funcargs["tmp_path"].glob("cluster*/[cs]*.log")):
+            lines = log.read_text(errors="replace").splitlines()
+            report.sections.append((str(log), "\n".join(lines[-15:])))

@@ -1,0 +1,134 @@
+"""etcd, coordinators and servers, as separate processes on free ports."""
+
+import json
+
+from .ports import PortBlock
+from .process import GIMBAL, Process, run_gimbal, wait_until
+from .resp import Client, Connection
+
+
+class Cluster:
+    """Processes are found by name: cluster["s1"], cluster["c1"], cluster["etcd1"]."""
+
+    def __init__(self, folder, threads=1, memory="256M"):
+        self.folder, self.threads, self.memory = folder, threads, memory
+        self.ports = PortBlock()
+        self.etcd, self.coordinators, self.servers = [], [], []
+        self._to_close = []
+
+    def start(self, servers=5, coordinators=1, etcd=1, init=True):
+        self.add_etcd(etcd)
+        for _ in range(coordinators):
+            self.add_coordinator()
+        for _ in range(servers):
+            self.add_server()
+        if init:
+            self.init()
+
+    def init(self, balancer=False):
+        """The balancer is left off, so that data stays where a test puts it."""
+        self.admin("init", "--servers", len(self.servers))
+        if not balancer:
+            self.admin("balancer", "off")
+
+    def add_etcd(self, members):
+        ports = {f"etcd{i + 1}": self.ports.take(2) for i in range(members)}
+        peers = {name: f"http://127.0.0.1:{port + 1}" for name, port in ports.items()}
+        for name, port in ports.items():
+            url = f"http://127.0.0.1:{port}"
+            self._add(self.etcd, name, port, [
+                "etcd", "--name", name, "--data-dir", self.folder / name,
+                "--listen-client-urls", url, "--advertise-client-urls", url,
+                "--listen-peer-urls", peers[name], "--initial-advertise-peer-urls", peers[name],
+                "--initial-cluster", ",".join(f"{n}={u}" for n, u in peers.items()),
+                "--heartbeat-interval", 30, "--election-timeout", 300,
+            ])
+
+    def add_coordinator(self):
+        name, port = f"c{len(self.coordinators) + 1}", self.ports.take(2)
+        etcd = ",".join(f"http://{member.address}" for member in self.etcd)
+        command = [GIMBAL, "coordinator", "--name", name, "--port", port, "--etcd", etcd]
+        return self._add(self.coordinators, name, port, command)
+
+    def add_server(self, *flags, memory=None):
+        name, port = f"s{len(self.servers) + 1}", self.ports.take(2 * self.threads + 2)
+        return self._add(self.servers, name, port, [
+            GIMBAL, "server", "--name", name, "--port", port, "--coordinators", self.at,
+            "--threads", self.threads, "--memory", memory or self.memory,
+            "--data-dir", self.folder / name, *flags,
+        ])
+
+    def _add(self, group, name, port, command):
+        group.append(Process(name, port, command, self.folder).start())
+        return group[-1]
+
+    @property
+    def processes(self):
+        return self.servers + self.coordinators + self.etcd
+
+    def __getitem__(self, name):
+        return next(process for process in self.processes if process.name == name)
+
+    @property
+    def at(self):
+        return ",".join(coordinator.address for coordinator in self.coordinators)
+
+    def gimbal(self, *args):
+        """Runs an admin command, which may fail."""
+        return run_gimbal(*args, "--at", self.at)
+
+    def admin(self, *args):
+        """Runs an admin command that must succeed, and returns its JSON."""
+        result = self.gimbal(*args, "--json")
+        assert result.returncode == 0, result.stderr
+        return json.loads(result.stdout)
+
+    def status(self):
+        return self.wait_for(lambda status: True, "a coordinator to answer")
+
+    def wait_for(self, condition, what):
+        """Returns the first status for which the condition holds."""
+        def check():
+            result = self.gimbal("status", "--json")
+            status = json.loads(result.stdout) if result.returncode == 0 else None
+            return status if status and condition(status) else None
+        return wait_until(check, what)
+
+    def wait_settled(self):
+        """Until every tablet is complete, and nothing is moving."""
+        return self.wait_for(
+            lambda status: status["healthy"] and all(t["state"] == "ok" for t in status["tablets"]),
+            "the cluster to settle")
+
+    def server_status(self, name):
+        return next(server for server in self.status()["servers"] if server["name"] == name)
+
+    def tablets(self, first, last):
+        """Those that overlap the range."""
+        return [t for t in self.status()["tablets"] if t["slots"][0] <= last and first <= t["slots"][1]]
+
+    def tablet(self, slot):
+        return self.tablets(slot, slot)[0]
+
+    def outsiders(self, tablet):
+        """The names of the servers that hold no copy of it."""
+        holders = {tablet["owner"], *tablet["backups"], *tablet["donors"]}
+        return [server.name for server in self.servers if server.name not in holders]
+
+    def client(self, server="s1"):
+        self._to_close.append(Client(self[server].port))
+        return self._to_close[-1]
+
+    def connect(self, server, shard=0):
+        self._to_close.append(Connection(self[server].port + shard))
+        return self._to_close[-1]
+
+    def stop(self):
+        """Fails if a process has ended by itself."""
+        crashed = [process for process in self.processes if process.crashed()]
+        for process in self.processes:
+            process.kill()
+        for client in self._to_close:
+            client.close()
+        self.ports.release()
+        assert not crashed, "\n".join(f"{p.name} crashed:\n{p.log()[-4000:]}" for p in crashed)

@@ -1,0 +1,79 @@
+"""One child process, and the faults that can befall it."""
+
+import os
+import re
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+GIMBAL = Path(os.environ.get("GIMBAL", Path(__file__).parents[2] / "build/gimbal")).resolve()
+
+# For a loaded machine. Only a test that is going to fail waits this long.
+PATIENCE = 60
+
+
+def wait_until(condition, what="the condition", timeout=PATIENCE):
+    """Returns the condition's first true result."""
+    deadline = time.monotonic() + timeout
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"waited {timeout} s for {what}"
+        time.sleep(0.02)
+    return result
+
+
+def run_gimbal(*args, **options):
+    command = [GIMBAL, *map(str, args)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=2 * PATIENCE, **options)
+
+
+class Process:
+    def __init__(self, name, port, command, folder):
+        self.name, self.port = name, port
+        self.address = f"127.0.0.1:{port}"
+        self.command = [str(word) for word in command]
+        self.log_path = folder / f"{name}.log"
+        self._popen = None
+        self._ended_by_test = False
+
+    def start(self):
+        # setpriv ends it if the test runner dies without cleaning up.
+        command = ["setpriv", "--pdeathsig", "KILL", *self.command]
+        with open(self.log_path, "ab") as log:
+            self._popen = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        self._ended_by_test = False
+        return self
+
+    @property
+    def pid(self):
+        return self._popen.pid
+
+    def kill(self, how=signal.SIGKILL):
+        """Returns its exit code."""
+        self._ended_by_test = True
+        self._popen.send_signal(how)
+        return self._popen.wait(PATIENCE)
+
+    def restart(self):
+        self.kill()
+        self.start()
+
+    def pause(self):
+        self._popen.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.pid, os.WSTOPPED)
+
+    def resume(self):
+        self._popen.send_signal(signal.SIGCONT)
+
+    def crashed(self):
+        return self._popen.poll() is not None and not self._ended_by_test
+
+    def log(self):
+        return self.log_path.read_text(errors="replace")
+
+    def resident_bytes(self):
+        status = Path(f"/proc/{self.pid}/status").read_text()
+        return int(re.search(r"VmRSS:\s+(\d+)", status)[1]) * 1024
+
+    def descriptors(self):
+        return len(os.listdir(f"/proc/{self.pid}/fd"))
