@@ -1,0 +1,16 @@
+# Bulk pulls pin nothing
+
+**Problem.** A sweep over a slot must not miss a record that the cleaner moves. The first design pinned the slot's segments,
+tombstones and `since` for the length of a pull. A pin is state at the donor that a dead filler must not leak, and it stops the
+cleaner for as long as a paced pull of a multi-gigabyte slot lasts.
+
+**Chosen instead** (commit 0ee6114): records only ever go to the end of a slot's log, whether written, merged or moved by the
+cleaner. A cursor that runs until it meets the end has therefore passed every record that is current at that moment. It may
+see one twice, which "the higher version wins" already allows. The filler takes the donor's `since` as of the end, not the start.
+The donor keeps nothing between pulls, so a retry is the same message again.
+
+**What it costs.** The cleaner cannot keep cold survivors in segments of their own, and a sweep ends only if it is faster than the
+writes to that one slot.
+
+**A wrong first draft** had one slot in each pull. An empty or small cluster would have spent a round trip on each of
+10,000 slots. A pull now names several slots, and a chunk holds as many of them as fit.
