@@ -40,6 +40,13 @@ CLI::Option* AddEndpointsFlag(CLI::App& app, const std::string& name,
   return app.add_option_function<std::string>(name, parse, help)->type_name("HOST:PORT[,...]");
 }
 
+CLI::Option* AddCpusFlag(CLI::App& app, std::vector<int>& cpus, const std::string& help) {
+  return app.add_option("--cpus", cpus, help)
+      ->delimiter(',')
+      ->type_name("N[,...]")
+      ->default_str("");
+}
+
 void AddAtFlag(CLI::App& app, std::vector<Endpoint>& coordinators) {
   coordinators = {{"127.0.0.1", 7400}};
   AddEndpointsFlag(app, "--at", coordinators, "Any of the coordinators [127.0.0.1:7400]")

@@ -19,6 +19,9 @@ CLI::Option* AddSizeFlag(CLI::App& app, const std::string& name, uint64_t& bytes
 CLI::Option* AddEndpointsFlag(CLI::App& app, const std::string& name,
                               std::vector<Endpoint>& endpoints, const std::string& help);
 
+// --cpus: CPU numbers, separated by commas.
+CLI::Option* AddCpusFlag(CLI::App& app, std::vector<int>& cpus, const std::string& help);
+
 // --at: where the coordinators are.
 void AddAtFlag(CLI::App& app, std::vector<Endpoint>& coordinators);
 

@@ -6,18 +6,18 @@
 #include "client/reactor.h"
 #include "client/router.h"
 
-namespace gimbal {
+namespace gimbal::client {
 namespace {
 
 // A multi-get's results, with copies of what they point to, kept until the last is in.
 struct Gathering {
-  std::vector<ClientResult> results;
+  std::vector<Result> results;
   std::vector<std::string> texts;
   size_t awaited = 0;
   Client::MultiCallback done;
   ObjectPool<Gathering>* pool = nullptr;
 
-  void Add(size_t index, const ClientResult& result) {
+  void Add(size_t index, const Result& result) {
     const bool found = result.outcome == Outcome::kOk;
     texts[index] = found ? result.value : result.error;
     results[index] = {.outcome = result.outcome};
@@ -31,14 +31,14 @@ struct Gathering {
 }  // namespace
 
 struct Client::Parts {
-  explicit Parts(ClientOptions options) : router(reactor, std::move(options)) {}
+  explicit Parts(Options options) : router(reactor, std::move(options)) {}
 
   Reactor reactor;
   Router router;
   ObjectPool<Gathering> gatherings;
 };
 
-Client::Client(ClientOptions options) : parts_(std::make_unique<Parts>(std::move(options))) {}
+Client::Client(Options options) : parts_(std::make_unique<Parts>(std::move(options))) {}
 
 Client::~Client() = default;
 
@@ -69,9 +69,8 @@ bool Client::MultiGet(std::span<const std::string_view> keys, Duration budget, M
   gathering.done = std::move(done);
   gathering.pool = &parts_->gatherings;
   for (size_t i = 0; i < keys.size(); ++i) {
-    parts_->router.Submit(
-        {.verb = Verb::kGet, .key = keys[i], .timeout = budget},
-        [&gathering, i](const ClientResult& result) { gathering.Add(i, result); });
+    parts_->router.Submit({.verb = Verb::kGet, .key = keys[i], .timeout = budget},
+                          [&gathering, i](const Result& result) { gathering.Add(i, result); });
   }
   return true;
 }
@@ -85,6 +84,6 @@ int Client::descriptor() const { return parts_->reactor.descriptor(); }
 Duration Client::NextTimeout() const { return parts_->reactor.NextTimeout(); }
 bool Client::ready() const { return parts_->router.ready(); }
 size_t Client::unfinished() const { return parts_->router.unfinished(); }
-const ClientCounters& Client::counters() const { return parts_->router.counters(); }
+const Counters& Client::counters() const { return parts_->router.counters(); }
 
-}  // namespace gimbal
+}  // namespace gimbal::client

@@ -8,7 +8,7 @@
 #include "client/policy.h"
 #include "client/resp_writer.h"
 
-namespace gimbal {
+namespace gimbal::client {
 namespace {
 
 // A write that takes this long may be at an owner that has been replaced.
@@ -19,70 +19,69 @@ constexpr Duration kBackoffMax = 20ms;
 // Reading from a backup a little longer than needed costs less than thousands of clients polling.
 constexpr Duration kMapLifetimeWhileFilling = 400ms;
 constexpr Duration kMapLifetime = 10s;
-// An endpoint is avoided once it has been silent for this many hedging delays.
+// A remote is avoided once it has been silent for this many hedging delays.
 constexpr int kDelaysUntilAvoided = 2;
 
 class GimbalPolicy final : public RoutingPolicy {
  public:
-  explicit GimbalPolicy(const ClientOptions& options)
+  explicit GimbalPolicy(const Options& options)
       : spread_hot_keys_(options.spread_hot_keys), hedging_(options.hedge_share) {
     std::random_device entropy;
     last_write_.client = std::uniform_int_distribution<uint64_t>()(entropy);
     random_.seed(entropy());
   }
 
-  void Configure(EndpointSettings& settings) const override {
+  void Configure(RemoteSettings& settings) const override {
     AppendCommand({"READONLY"}, settings.greeting.emplace_back());
     settings.writes_apart = true;
   }
 
-  void Prepare(const Operation& operation, ClientRequest& request) override {
+  void Prepare(const Operation& operation, Request& request) override {
     if (operation.verb == Verb::kLoadMap) return AppendCommand({"GIMBAL", "MAP"}, request.encoded);
     request.hot = request.IsRead() && spread_hot_keys_ && hot_keys_.Note(operation.key);
     last_write_.sequence += request.IsWrite();
     EncodeOperation(operation, last_write_, request.encoded);
   }
 
-  bool LoadMap(const RespValue& reply, Endpoints& endpoints, SlotRoutes& routes) const override {
-    return routes.LoadGimbalMap(reply, endpoints);
+  bool LoadMap(const RespValue& reply, Remotes& remotes, SlotRoutes& routes) const override {
+    return routes.LoadGimbalMap(reply, remotes);
   }
 
   Duration MapLifetime(const SlotRoutes& routes) override {
     return Jittered(routes.filling() ? kMapLifetimeWhileFilling : kMapLifetime);
   }
 
-  Endpoint* Choose(const ClientRequest& request, std::span<RouteMember> route,
-                   Instant now) override {
+  Remote* Choose(const Request& request, std::span<RouteMember> route, Instant now) override {
     if (request.IsWrite()) return OwnerUnlessAwaited(request, route);
     const RouteMember* reader = BestReader(request, route, now);
     if (reader == nullptr) return nullptr;
-    if (request.awaited.empty()) return reader->endpoint;
-    if (Avoided(*reader->endpoint, now)) return nullptr;
+    if (request.awaited.empty()) return reader->remote;
+    if (Avoided(*reader->remote, now)) return nullptr;
     // Leaving a silent server adds no load to those that work, so it needs no credit.
     const bool stranded = std::ranges::all_of(
-        request.awaited, [&](const Endpoint* endpoint) { return Avoided(*endpoint, now); });
-    return stranded || hedging_.TakeCredit() ? reader->endpoint : nullptr;
+        request.awaited, [&](const Remote* remote) { return Avoided(*remote, now); });
+    return stranded || hedging_.TakeCredit() ? reader->remote : nullptr;
   }
 
   // The new owner is probably filling, and the old backups probably stay: until the new map
   // comes, reads do better with them.
-  Endpoint* Follow(const ClientRequest& request, Endpoint& from, Endpoint& owner,
-                   SlotRoutes& routes, Instant now) override {
+  Remote* Follow(const Request& request, Remote& from, Remote& owner, SlotRoutes& routes,
+                 Instant now) override {
     const std::span<RouteMember> route = routes.Of(request.slot);
-    for (RouteMember& member : route) member.complete &= member.endpoint != &from;
+    for (RouteMember& member : route) member.complete &= member.remote != &from;
     if (request.IsWrite()) return &owner;
     const RouteMember* reader = BestReader(request, route, now);
-    const bool usable = reader != nullptr && reader->complete && !Avoided(*reader->endpoint, now);
-    return usable ? reader->endpoint : &owner;
+    const bool usable = reader != nullptr && reader->complete && !Avoided(*reader->remote, now);
+    return usable ? reader->remote : &owner;
   }
 
-  Duration Patience(const ClientRequest& request) const override {
+  Duration Patience(const Request& request) const override {
     // The first few delays are not doubled: they are what finds a silent server out.
     const int doublings = std::max(request.progress.times_late - kDelaysUntilAvoided, 0);
     return Doubled(request.IsRead() ? hedging_.delay() : kWritePatience, doublings, kPatienceMax);
   }
 
-  Duration Backoff(const ClientRequest& request, Duration hint) override {
+  Duration Backoff(const Request& request, Duration hint) override {
     // Another member can take a read at once; only once, or an overload would multiply.
     if (request.IsRead() && request.progress.retries == 0) return 0ns;
     return Jittered(std::max(hint, Doubled(kBackoffFirst, request.progress.retries, kBackoffMax)));
@@ -93,20 +92,19 @@ class GimbalPolicy final : public RoutingPolicy {
   bool names_writes() const override { return true; }
 
  private:
-  bool Avoided(const Endpoint& endpoint, Instant now) const {
-    return endpoint.Unresponsive(now, hedging_.delay() * kDelaysUntilAvoided);
+  bool Avoided(const Remote& remote, Instant now) const {
+    return remote.Unresponsive(now, hedging_.delay() * kDelaysUntilAvoided);
   }
 
   // Among equals the owner wins, since it never waits for a write to commit, unless the key is
   // hot; the others take turns.
-  const RouteMember* BestReader(const ClientRequest& request, std::span<RouteMember> route,
-                                Instant now) {
+  const RouteMember* BestReader(const Request& request, std::span<RouteMember> route, Instant now) {
     const RouteMember* best = nullptr;
     uint64_t best_rank = 0;
     for (const RouteMember& member : route) {
-      if (request.Awaits(member.endpoint)) continue;
+      if (request.Awaits(member.remote)) continue;
       const bool answering =
-          !Avoided(*member.endpoint, now) && member.endpoint != request.progress.failed_at;
+          !Avoided(*member.remote, now) && member.remote != request.progress.failed_at;
       const bool preferred = &member == route.data() && !request.hot;
       if (answering && member.complete && preferred) return &member;
       const uint64_t merit = answering * 4 + member.complete * 2 + preferred;
@@ -133,8 +131,8 @@ class GimbalPolicy final : public RoutingPolicy {
 
 }  // namespace
 
-std::unique_ptr<RoutingPolicy> MakeGimbalPolicy(const ClientOptions& options) {
+std::unique_ptr<RoutingPolicy> MakeGimbalPolicy(const Options& options) {
   return std::make_unique<GimbalPolicy>(options);
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::client

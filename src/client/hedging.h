@@ -4,7 +4,7 @@
 
 #include "base/time.h"
 
-namespace gimbal {
+namespace gimbal::client {
 
 // Says when a read is late, and how many late ones may be sent again.
 class Hedging {
@@ -39,4 +39,4 @@ class Hedging {
   double delay_ns_ = 1e6;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::client

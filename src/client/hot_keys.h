@@ -5,7 +5,7 @@
 #include <functional>
 #include <string_view>
 
-namespace gimbal {
+namespace gimbal::client {
 
 // Notices keys that get more than about 1 read in 256, in 2 KB. Each cell holds a majority vote
 // among the keys that hash to it, so a key that cools is forgotten without any timer.
@@ -36,4 +36,4 @@ class HotKeys {
   std::array<Cell, 256> cells_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::client

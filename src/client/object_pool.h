@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-namespace gimbal {
+namespace gimbal::client {
 
 // Hands objects out again as they were left, so that their buffers need no new allocation.
 template <typename T>
@@ -27,4 +27,4 @@ class ObjectPool {
   std::vector<T*> free_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::client

@@ -7,9 +7,9 @@
 #include <cerrno>
 #include <utility>
 
-#include "client/endpoint.h"
+#include "client/remote.h"
 
-namespace gimbal {
+namespace gimbal::client {
 
 Pipeline::~Pipeline() {
   if (socket_ >= 0) close(socket_);
@@ -17,11 +17,11 @@ Pipeline::~Pipeline() {
 
 void Pipeline::Open() {
   if (std::exchange(opened_, true)) return;
-  for (const std::string& command : endpoint_.greeting()) SendAside(command);
+  for (const std::string& command : remote_.greeting()) SendAside(command);
   FlushSoon();
 }
 
-void Pipeline::Send(ClientRequest& request, Instant now) {
+void Pipeline::Send(Request& request, Instant now) {
   Open();
   output_ += request.encoded;
   awaited_.push_back({&request, now});
@@ -42,7 +42,7 @@ void Pipeline::Flush() {
   flush_due_ = false;
   if (!opened_) return;
   if (socket_ < 0) {
-    socket_ = endpoint_.Connect();
+    socket_ = remote_.Connect();
     if (socket_ < 0 || !reactor_.Watch(socket_, *this)) return Fail();
   }
   if (!Write()) Fail();
@@ -92,8 +92,8 @@ bool Pipeline::Deliver(std::string_view& input) {
     const auto [request, sent] = awaited_.front();
     awaited_.pop_front();
     if (request == nullptr) continue;
-    endpoint_.NoteSettled(*request, now);
-    request->owner.OnReply(*request, endpoint_, reply_, now - sent);
+    remote_.NoteSettled(*request, now);
+    request->owner.OnReply(*request, remote_, reply_, now - sent);
   }
   return true;
 }
@@ -106,12 +106,12 @@ void Pipeline::Fail() {
   partial_reply_.clear();
   const bool sent = std::exchange(wrote_, false);
   const Instant now = Reactor::Now();
-  endpoint_.NoteBroken(now);
+  remote_.NoteBroken(now);
   for (const Attempt& attempt : std::exchange(awaited_, {})) {
     if (attempt.request == nullptr) continue;
-    endpoint_.NoteSettled(*attempt.request, now);
-    attempt.request->owner.OnBroken(*attempt.request, endpoint_, sent);
+    remote_.NoteSettled(*attempt.request, now);
+    attempt.request->owner.OnBroken(*attempt.request, remote_, sent);
   }
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::client

@@ -7,20 +7,20 @@
 #include "client/reactor.h"
 #include "client/request.h"
 
-namespace gimbal {
+namespace gimbal::client {
 
 // One connection, with its requests in the order in which their replies will come. It connects
 // when it first has something to send, and again after a failure. It never calls a request's owner
 // from inside Send(), only from the reactor.
 class Pipeline final : Reactor::Socket {
  public:
-  Pipeline(Reactor& reactor, Endpoint& endpoint) : reactor_(reactor), endpoint_(endpoint) {}
+  Pipeline(Reactor& reactor, Remote& remote) : reactor_(reactor), remote_(remote) {}
   Pipeline(const Pipeline&) = delete;
   ~Pipeline();
 
   // Connects ahead of need.
   void Open();
-  void Send(ClientRequest& request, Instant now);
+  void Send(Request& request, Instant now);
   // A command whose reply is of no interest.
   void SendAside(std::string_view encoded);
 
@@ -28,7 +28,7 @@ class Pipeline final : Reactor::Socket {
 
  private:
   struct Attempt {
-    ClientRequest* request;  // Null for an aside.
+    Request* request;  // Null for an aside.
     Instant sent;
   };
 
@@ -42,7 +42,7 @@ class Pipeline final : Reactor::Socket {
   void Fail();
 
   Reactor& reactor_;
-  Endpoint& endpoint_;
+  Remote& remote_;
   int socket_ = -1;
   bool opened_ = false;
   bool wrote_ = false;
@@ -53,4 +53,4 @@ class Pipeline final : Reactor::Socket {
   std::deque<Attempt> awaited_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::client

@@ -4,34 +4,33 @@
 #include <optional>
 #include <span>
 
-#include "client/endpoint.h"
+#include "client/remote.h"
 #include "client/request.h"
 #include "client/slot_routes.h"
 
-namespace gimbal {
+namespace gimbal::client {
 
 // The decisions in which Gimbal's client differs from a stock one. The router carries them out.
 class RoutingPolicy {
  public:
   virtual ~RoutingPolicy() = default;
 
-  virtual void Configure(EndpointSettings& settings) const = 0;
+  virtual void Configure(RemoteSettings& settings) const = 0;
   // Encodes a new request.
-  virtual void Prepare(const Operation& operation, ClientRequest& request) = 0;
-  virtual bool LoadMap(const RespValue& reply, Endpoints& endpoints, SlotRoutes& routes) const = 0;
+  virtual void Prepare(const Operation& operation, Request& request) = 0;
+  virtual bool LoadMap(const RespValue& reply, Remotes& remotes, SlotRoutes& routes) const = 0;
   // How soon to load the map again though nothing went wrong.
   virtual Duration MapLifetime(const SlotRoutes& routes) = 0;
 
   // Whom to ask now, if anyone, beside those that the request already awaits.
-  virtual Endpoint* Choose(const ClientRequest& request, std::span<RouteMember> route,
-                           Instant now) = 0;
+  virtual Remote* Choose(const Request& request, std::span<RouteMember> route, Instant now) = 0;
   // Whom to ask after `from` answered that the slot belongs to `owner`.
-  virtual Endpoint* Follow(const ClientRequest& request, Endpoint& from, Endpoint& owner,
-                           SlotRoutes& routes, Instant now) = 0;
+  virtual Remote* Follow(const Request& request, Remote& from, Remote& owner, SlotRoutes& routes,
+                         Instant now) = 0;
   // How long to await a reply before choosing again.
-  virtual Duration Patience(const ClientRequest& request) const = 0;
+  virtual Duration Patience(const Request& request) const = 0;
   // How long to wait after a failed attempt; `hint` is the server's, or zero.
-  virtual Duration Backoff(const ClientRequest& request, Duration hint) = 0;
+  virtual Duration Backoff(const Request& request, Duration hint) = 0;
   virtual void OnReadAnswered(Duration /*round_trip*/) {}
 
   // Whether the servers recognise a write that is sent again, and give it a version.
@@ -39,15 +38,15 @@ class RoutingPolicy {
 };
 
 std::unique_ptr<RoutingPolicy> MakeStockPolicy();
-std::unique_ptr<RoutingPolicy> MakeGimbalPolicy(const ClientOptions& options);
+std::unique_ptr<RoutingPolicy> MakeGimbalPolicy(const Options& options);
 
 // `first`, doubled `times` times, up to `most`.
 inline Duration Doubled(Duration first, int times, Duration most) {
   return std::min(first * (1 << std::min(times, 20)), most);
 }
 
-inline Endpoint* OwnerUnlessAwaited(const ClientRequest& request, std::span<RouteMember> route) {
-  return route.empty() || request.Awaits(route[0].endpoint) ? nullptr : route[0].endpoint;
+inline Remote* OwnerUnlessAwaited(const Request& request, std::span<RouteMember> route) {
+  return route.empty() || request.Awaits(route[0].remote) ? nullptr : route[0].remote;
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::client

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace gimbal {
+namespace gimbal::client {
 namespace {
 
 constexpr size_t kReadBufferBytes = 64 * 1024;
@@ -43,7 +43,7 @@ Reactor::~Reactor() { close(epoll_); }
 Instant Reactor::Now() { return Instant{std::chrono::steady_clock::now().time_since_epoch()}; }
 
 void Reactor::Poll(Duration wait) {
-  FlushAll();
+  Flush();
   if (wait > 0ns) Sleep(std::min(wait, NextTimeout()));
   // Taken before the sockets are read, so that a reply which has arrived is never called late.
   const Instant now = Now();
@@ -53,7 +53,7 @@ void Reactor::Poll(Duration wait) {
     static_cast<Socket*>(events[i].data.ptr)->OnReady(events[i].events);
   }
   RingAlarms(now);
-  FlushAll();
+  Flush();
 }
 
 Duration Reactor::NextTimeout() const {
@@ -66,7 +66,7 @@ bool Reactor::Watch(int descriptor, Socket& socket) {
   return epoll_ctl(epoll_, EPOLL_CTL_ADD, descriptor, &event) == 0;
 }
 
-void Reactor::FlushAll() {
+void Reactor::Flush() {
   // By index: a socket that fails queues its requests on others.
   for (size_t i = 0; i < unflushed_.size(); ++i) unflushed_[i]->Flush();
   unflushed_.clear();
@@ -87,4 +87,4 @@ void Reactor::RingAlarms(Instant now) {
   }
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::client

@@ -8,7 +8,7 @@
 
 #include "base/time.h"
 
-namespace gimbal {
+namespace gimbal::client {
 
 // The client library's event loop. It is apart from the servers' so that the library links nothing
 // else. Any number of routers can share one; it must outlive them, and not be polled after one of
@@ -54,6 +54,8 @@ class Reactor {
 
   void Poll(Duration wait);
   Duration NextTimeout() const;
+  // Sends what is queued. Poll() does that too, first and last.
+  void Flush();
 
   // Edge-triggered, for reading and writing, until the descriptor is closed.
   bool Watch(int descriptor, Socket& socket);
@@ -65,7 +67,6 @@ class Reactor {
   std::span<char> read_buffer() { return read_buffer_; }
 
  private:
-  void FlushAll();
   void Sleep(Duration wait);
   void RingAlarms(Instant now);
 
@@ -75,4 +76,4 @@ class Reactor {
   std::vector<char> read_buffer_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::client

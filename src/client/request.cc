@@ -4,7 +4,7 @@
 
 #include "client/resp_writer.h"
 
-namespace gimbal {
+namespace gimbal::client {
 namespace {
 
 void EncodeWrite(const Operation& write, std::optional<WriteName> name, std::string& out) {
@@ -37,10 +37,10 @@ void EncodeWrite(const Operation& write, std::optional<WriteName> name, std::str
   }
 }
 
-ClientResult InterpretError(std::string_view error) {
+Result InterpretError(std::string_view error) {
   constexpr std::string_view kConflict = "CONFLICT ";
   if (!error.starts_with(kConflict)) return {.outcome = Outcome::kRefused, .error = error};
-  ClientResult result{.outcome = Outcome::kConflict};
+  Result result{.outcome = Outcome::kConflict};
   std::from_chars(error.begin() + kConflict.size(), error.end(), result.version);
   return result;
 }
@@ -57,7 +57,7 @@ void EncodeOperation(const Operation& operation, std::optional<WriteName> name, 
   }
 }
 
-ClientResult ClientRequest::Interpret(const RespValue& reply) const {
+Result Request::Interpret(const RespValue& reply) const {
   using Type = RespValue::Type;
   if (reply.type == Type::kError) return InterpretError(reply.text);
   if (IsRead() && reply.type == Type::kNil) return {.outcome = Outcome::kNotFound};
@@ -74,4 +74,4 @@ ClientResult ClientRequest::Interpret(const RespValue& reply) const {
           .error = "ERR the reply does not fit the request"};
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::client

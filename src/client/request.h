@@ -11,9 +11,9 @@
 #include "client/resp_reader.h"
 #include "gimbal/client.h"
 
-namespace gimbal {
+namespace gimbal::client {
 
-class Endpoint;
+class Remote;
 
 enum class Verb : uint8_t { kGet, kGetVersioned, kSet, kDelete, kLoadMap };
 
@@ -35,35 +35,35 @@ struct WriteName {
 void EncodeOperation(const Operation& operation, std::optional<WriteName> name, std::string& out);
 
 // An operation on its way, through however many attempts.
-struct ClientRequest {
+struct Request {
   class Owner {
    public:
-    virtual void OnAlarm(ClientRequest& request) = 0;
-    virtual void OnReply(ClientRequest& request, Endpoint& from, const RespValue& reply,
+    virtual void OnAlarm(Request& request) = 0;
+    virtual void OnReply(Request& request, Remote& from, const RespValue& reply,
                          Duration round_trip) = 0;
     // `sent`: the server may have received it.
-    virtual void OnBroken(ClientRequest& request, Endpoint& from, bool sent) = 0;
+    virtual void OnBroken(Request& request, Remote& from, bool sent) = 0;
 
    protected:
     ~Owner() = default;
   };
 
-  ClientRequest(Reactor& reactor, Owner& owner)
+  Request(Reactor& reactor, Owner& owner)
       : owner(owner), alarm(reactor, [this] { this->owner.OnAlarm(*this); }) {}
 
   bool IsRead() const { return verb == Verb::kGet || verb == Verb::kGetVersioned; }
   bool IsWrite() const { return verb == Verb::kSet || verb == Verb::kDelete; }
-  bool Awaits(const Endpoint* endpoint) const { return std::ranges::count(awaited, endpoint) > 0; }
+  bool Awaits(const Remote* remote) const { return std::ranges::count(awaited, remote) > 0; }
 
   // What the reply means, given that it is neither a redirect nor a reason to retry.
-  ClientResult Interpret(const RespValue& reply) const;
+  Result Interpret(const RespValue& reply) const;
 
   Owner& owner;
   Reactor::Alarm alarm;
   std::string encoded;
   Client::Callback done;
   // Those that were asked and have not answered. The request is kept until they all have.
-  std::vector<Endpoint*> awaited;
+  std::vector<Remote*> awaited;
 
   Verb verb = Verb::kGet;
   Slot slot = 0;
@@ -76,8 +76,8 @@ struct ClientRequest {
     int redirects = 0;
     int retries = 0;
     int times_late = 0;
-    Endpoint* failed_at = nullptr;
+    Remote* failed_at = nullptr;
   } progress;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::client

@@ -5,7 +5,7 @@
 
 #include "client/resp_writer.h"
 
-namespace gimbal {
+namespace gimbal::client {
 namespace {
 
 // Servers remember a named write for 60 s; a repeat must not outlive that.
@@ -20,8 +20,8 @@ constexpr Duration kMapPoll = 1ms;
 // A request's buffer is kept for the next one, unless it is this large.
 constexpr size_t kKeptBytesMax = 16 * 1024;
 
-EndpointSettings SettingsFor(const ClientOptions& options, const RoutingPolicy& policy) {
-  EndpointSettings settings{.connections = options.connections};
+RemoteSettings SettingsFor(const Options& options, const RoutingPolicy& policy) {
+  RemoteSettings settings{.connections = options.connections};
   if (!options.password.empty()) {
     AppendCommand({"AUTH", options.password}, settings.greeting.emplace_back());
   }
@@ -39,14 +39,13 @@ Duration HintIn(std::string_view error) {
 
 }  // namespace
 
-Router::Router(Reactor& reactor, ClientOptions options)
+Router::Router(Reactor& reactor, Options options)
     : reactor_(reactor),
       options_(std::move(options)),
-      policy_(options_.policy == ClientPolicy::kStock ? MakeStockPolicy()
-                                                      : MakeGimbalPolicy(options_)),
-      endpoints_(reactor, SettingsFor(options_, *policy_)),
+      policy_(options_.policy == Policy::kStock ? MakeStockPolicy() : MakeGimbalPolicy(options_)),
+      remotes_(reactor, SettingsFor(options_, *policy_)),
       map_alarm_(reactor, [this] { LoadMap(); }) {
-  for (const std::string& seed : options_.seeds) endpoints_.Find(seed);
+  for (const std::string& seed : options_.seeds) remotes_.Find(seed);
   LoadMap();
 }
 
@@ -54,14 +53,14 @@ bool Router::Submit(const Operation& operation, Client::Callback done) {
   if (room() == 0) return false;
   ++unfinished_;
   const Instant now = Reactor::Now();
-  ClientRequest& request = Start(operation, now);
+  Request& request = Start(operation, now);
   request.done = std::move(done);
   Dispatch(request, now);
   return true;
 }
 
-ClientRequest& Router::Start(const Operation& operation, Instant now) {
-  ClientRequest& request = requests_.Acquire(reactor_, static_cast<ClientRequest::Owner&>(*this));
+Request& Router::Start(const Operation& operation, Instant now) {
+  Request& request = requests_.Acquire(reactor_, static_cast<Request::Owner&>(*this));
   request.verb = operation.verb;
   request.slot = SlotOfKey(operation.key);
   request.deadline = now + std::min(operation.timeout.value_or(options_.timeout), kTimeoutMax);
@@ -71,7 +70,7 @@ ClientRequest& Router::Start(const Operation& operation, Instant now) {
   return request;
 }
 
-void Router::Dispatch(ClientRequest& request, Instant now) {
+void Router::Dispatch(Request& request, Instant now) {
   if (request.verb == Verb::kLoadMap) {
     SendTo(request, ChooseMapSource(request, now), false, now);
   } else if (!ready()) {
@@ -82,17 +81,16 @@ void Router::Dispatch(ClientRequest& request, Instant now) {
 }
 
 // Whatever happens, it leaves the request's alarm set.
-void Router::SendTo(ClientRequest& request, Endpoint* endpoint, bool asking, Instant now) {
-  if (endpoint != nullptr && !request.Awaits(endpoint) &&
-      endpoint->Send(request, asking, batch_, now)) {
+void Router::SendTo(Request& request, Remote* remote, bool asking, Instant now) {
+  if (remote != nullptr && !request.Awaits(remote) && remote->Send(request, asking, batch_, now)) {
     counters_.hedges += !request.awaited.empty();
-    request.awaited.push_back(endpoint);
+    request.awaited.push_back(remote);
   }
-  if (request.awaited.empty()) return Retry(request, endpoint, 0ns);
+  if (request.awaited.empty()) return Retry(request, remote, 0ns);
   request.alarm.Set(std::min(now + policy_->Patience(request), request.deadline));
 }
 
-void Router::OnAlarm(ClientRequest& request) {
+void Router::OnAlarm(Request& request) {
   const Instant now = Reactor::Now();
   if (now >= request.deadline) {
     return Finish(request, {.outcome = Outcome::kTimedOut, .error = last_trouble_});
@@ -105,20 +103,19 @@ void Router::OnAlarm(ClientRequest& request) {
   Dispatch(request, now);
 }
 
-void Router::OnReply(ClientRequest& request, Endpoint& from, const RespValue& reply,
-                     Duration round_trip) {
+void Router::OnReply(Request& request, Remote& from, const RespValue& reply, Duration round_trip) {
   if (request.IsRead()) policy_->OnReadAnswered(round_trip);
   if (!StillWanted(request, from)) return;
   if (reply.type == RespValue::Type::kError && HandleError(request, from, reply.text)) return;
   if (request.verb != Verb::kLoadMap) return Finish(request, request.Interpret(reply));
-  if (policy_->LoadMap(reply, endpoints_, routes_)) {
+  if (policy_->LoadMap(reply, remotes_, routes_)) {
     return Finish(request, {.outcome = Outcome::kOk});
   }
   last_trouble_ = reply.text.empty() ? "the server has no current map" : reply.text;
   Retry(request, &from, 0ns);
 }
 
-void Router::OnBroken(ClientRequest& request, Endpoint& from, bool sent) {
+void Router::OnBroken(Request& request, Remote& from, bool sent) {
   if (!StillWanted(request, from)) return;
   last_trouble_ = sent ? "a connection broke" : "a server could not be reached";
   request.progress.maybe_applied |= sent;
@@ -126,7 +123,7 @@ void Router::OnBroken(ClientRequest& request, Endpoint& from, bool sent) {
 }
 
 // False if the error is the request's outcome.
-bool Router::HandleError(ClientRequest& request, Endpoint& from, std::string_view error) {
+bool Router::HandleError(Request& request, Remote& from, std::string_view error) {
   const std::string_view code = error.substr(0, error.find(' '));
   if (code == "MOVED" || code == "ASK") {
     Redirect(request, from, error);
@@ -143,9 +140,9 @@ bool Router::HandleError(ClientRequest& request, Endpoint& from, std::string_vie
 }
 
 // "MOVED <slot> <host>:<port>", or the same with ASK.
-void Router::Redirect(ClientRequest& request, Endpoint& from, std::string_view error) {
+void Router::Redirect(Request& request, Remote& from, std::string_view error) {
   ++counters_.redirects;
-  Endpoint* target = endpoints_.Find(error.substr(error.rfind(' ') + 1));
+  Remote* target = remotes_.Find(error.substr(error.rfind(' ') + 1));
   if (target == nullptr || ++request.progress.redirects > kPromptRedirectsMax) {
     request.progress.redirects = 0;
     last_trouble_ = error;
@@ -161,7 +158,7 @@ void Router::Redirect(ClientRequest& request, Endpoint& from, std::string_view e
   SendTo(request, target, asking, now);
 }
 
-void Router::Retry(ClientRequest& request, Endpoint* failed_at, Duration hint) {
+void Router::Retry(Request& request, Remote* failed_at, Duration hint) {
   request.alarm.Set(std::min(Reactor::Now() + policy_->Backoff(request, hint), request.deadline));
   request.progress.failed_at = failed_at;
   ++request.progress.retries;
@@ -169,14 +166,14 @@ void Router::Retry(ClientRequest& request, Endpoint* failed_at, Duration hint) {
   LoadMapWithin(kMapIntervalInTrouble);
 }
 
-bool Router::StillWanted(ClientRequest& request, Endpoint& answered) {
+bool Router::StillWanted(Request& request, Remote& answered) {
   std::erase(request.awaited, &answered);
   if (!request.progress.finished) return true;
   if (request.awaited.empty()) requests_.Release(request);
   return false;
 }
 
-void Router::Finish(ClientRequest& request, ClientResult result) {
+void Router::Finish(Request& request, Result result) {
   request.alarm.Cancel();
   request.progress.finished = true;
   if (request.IsWrite()) {
@@ -211,10 +208,10 @@ void Router::LoadMap() {
   StartBatch();
 }
 
-Endpoint* Router::ChooseMapSource(const ClientRequest& request, Instant now) {
-  Endpoint* fallback = nullptr;
-  for (size_t tried = 0; tried < endpoints_.size(); ++tried) {
-    Endpoint* candidate = endpoints_.Next();
+Remote* Router::ChooseMapSource(const Request& request, Instant now) {
+  Remote* fallback = nullptr;
+  for (size_t tried = 0; tried < remotes_.size(); ++tried) {
+    Remote* candidate = remotes_.Next();
     if (request.Awaits(candidate)) continue;
     if (!candidate->Unresponsive(now, kMapSourcePatience)) return candidate;
     fallback = candidate;
@@ -222,4 +219,4 @@ Endpoint* Router::ChooseMapSource(const ClientRequest& request, Instant now) {
   return fallback;
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::client

@@ -3,20 +3,20 @@
 #include <memory>
 #include <string>
 
-#include "client/endpoint.h"
 #include "client/object_pool.h"
 #include "client/policy.h"
 #include "client/reactor.h"
+#include "client/remote.h"
 #include "client/request.h"
 #include "client/slot_routes.h"
 
-namespace gimbal {
+namespace gimbal::client {
 
 // Sees each request through redirects, retries and second attempts until it has an outcome, and
 // keeps the map up to date. It has its own map and connections, like one client process.
-class Router final : ClientRequest::Owner {
+class Router final : Request::Owner {
  public:
-  Router(Reactor& reactor, ClientOptions options);
+  Router(Reactor& reactor, Options options);
 
   // False if there is no room; `done` is then never called.
   bool Submit(const Operation& operation, Client::Callback done);
@@ -26,38 +26,38 @@ class Router final : ClientRequest::Owner {
   bool ready() const { return routes_.loaded(); }
   size_t unfinished() const { return unfinished_; }
   size_t room() const { return options_.requests_max - unfinished_; }
-  const ClientCounters& counters() const { return counters_; }
+  const Counters& counters() const { return counters_; }
   // The latest reason to retry, which is what explains a timeout.
   const std::string& last_trouble() const { return last_trouble_; }
 
  private:
-  void OnAlarm(ClientRequest& request) override;
-  void OnReply(ClientRequest& request, Endpoint& from, const RespValue& reply,
+  void OnAlarm(Request& request) override;
+  void OnReply(Request& request, Remote& from, const RespValue& reply,
                Duration round_trip) override;
-  void OnBroken(ClientRequest& request, Endpoint& from, bool sent) override;
+  void OnBroken(Request& request, Remote& from, bool sent) override;
 
-  ClientRequest& Start(const Operation& operation, Instant now);
-  void Dispatch(ClientRequest& request, Instant now);
-  void SendTo(ClientRequest& request, Endpoint* endpoint, bool asking, Instant now);
-  bool HandleError(ClientRequest& request, Endpoint& from, std::string_view error);
-  void Redirect(ClientRequest& request, Endpoint& from, std::string_view error);
-  void Retry(ClientRequest& request, Endpoint* failed_at, Duration hint);
-  bool StillWanted(ClientRequest& request, Endpoint& answered);
-  void Finish(ClientRequest& request, ClientResult result);
+  Request& Start(const Operation& operation, Instant now);
+  void Dispatch(Request& request, Instant now);
+  void SendTo(Request& request, Remote* remote, bool asking, Instant now);
+  bool HandleError(Request& request, Remote& from, std::string_view error);
+  void Redirect(Request& request, Remote& from, std::string_view error);
+  void Retry(Request& request, Remote* failed_at, Duration hint);
+  bool StillWanted(Request& request, Remote& answered);
+  void Finish(Request& request, Result result);
 
   void LoadMapWithin(Duration of_last_load);
   void LoadMap();
-  Endpoint* ChooseMapSource(const ClientRequest& request, Instant now);
+  Remote* ChooseMapSource(const Request& request, Instant now);
 
   Reactor& reactor_;
-  ClientOptions options_;
+  Options options_;
   std::unique_ptr<RoutingPolicy> policy_;
-  Endpoints endpoints_;
+  Remotes remotes_;
   SlotRoutes routes_;
-  ObjectPool<ClientRequest> requests_;
+  ObjectPool<Request> requests_;
   size_t unfinished_ = 0;
   uint64_t batch_ = 1;
-  ClientCounters counters_;
+  Counters counters_;
   std::string last_trouble_;
 
   Reactor::Alarm map_alarm_;
@@ -65,4 +65,4 @@ class Router final : ClientRequest::Owner {
   Instant map_asked_at_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::client

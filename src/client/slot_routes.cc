@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace gimbal {
+namespace gimbal::client {
 namespace {
 
 // Servers learn a new map within moments of each other. If they keep giving an older one, the
@@ -11,19 +11,19 @@ namespace {
 constexpr int kOlderMapsIgnoredMax = 8;
 
 // [host, port, ...]
-Endpoint* EndpointIn(const RespValue& node, Endpoints& endpoints) {
+Remote* RemoteIn(const RespValue& node, Remotes& remotes) {
   if (node.elements.size() < 2) return nullptr;
-  return endpoints.Find(node.elements[0].text, node.elements[1].integer);
+  return remotes.Find(node.elements[0].text, node.elements[1].integer);
 }
 
 }  // namespace
 
 // [[first, last, owner, replicas...], ...]. Stock clients leave the replicas alone.
-bool SlotRoutes::LoadClusterSlots(const RespValue& reply, Endpoints& endpoints) {
+bool SlotRoutes::LoadClusterSlots(const RespValue& reply, Remotes& remotes) {
   std::vector<Entry> entries;
   for (const RespValue& range : reply.elements) {
     const auto& fields = range.elements;
-    Endpoint* owner = fields.size() < 3 ? nullptr : EndpointIn(fields[2], endpoints);
+    Remote* owner = fields.size() < 3 ? nullptr : RemoteIn(fields[2], remotes);
     if (owner == nullptr) return false;
     entries.push_back({fields[0].integer, fields[1].integer, {{owner, true}}});
   }
@@ -31,7 +31,7 @@ bool SlotRoutes::LoadClusterSlots(const RespValue& reply, Endpoints& endpoints) 
 }
 
 // [version, [[first, last, epoch, [[host, port, filling], ...]], ...]]
-bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Endpoints& endpoints) {
+bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Remotes& remotes) {
   if (reply.elements.size() < 2) return false;
   const int64_t version = reply.elements[0].integer;
   if (version < version_ && ++older_in_a_row_ <= kOlderMapsIgnoredMax) return false;
@@ -42,9 +42,9 @@ bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Endpoints& endpoints) {
     if (fields.size() < 4) return false;
     Entry& entry = entries.emplace_back(Entry{fields[0].integer, fields[1].integer});
     for (const RespValue& member : fields[3].elements) {
-      Endpoint* endpoint = member.elements.size() < 3 ? nullptr : EndpointIn(member, endpoints);
-      if (endpoint == nullptr) return false;
-      entry.route.push_back({endpoint, member.elements[2].integer == 0});
+      Remote* remote = member.elements.size() < 3 ? nullptr : RemoteIn(member, remotes);
+      if (remote == nullptr) return false;
+      entry.route.push_back({remote, member.elements[2].integer == 0});
       filling |= !entry.route.back().complete;
     }
   }
@@ -72,12 +72,12 @@ bool SlotRoutes::Replace(std::vector<Entry> entries) {
   return true;
 }
 
-void SlotRoutes::SetOwner(Slot slot, Endpoint& owner) {
+void SlotRoutes::SetOwner(Slot slot, Remote& owner) {
   auto route = std::ranges::find_if(routes_, [&](const Route& candidate) {
-    return candidate.size() == 1 && candidate[0].endpoint == &owner;
+    return candidate.size() == 1 && candidate[0].remote == &owner;
   });
   if (route == routes_.end()) route = routes_.insert(route, {{&owner, true}});
   route_of_slot_[slot] = static_cast<uint16_t>(route - routes_.begin());
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::client

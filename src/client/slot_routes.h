@@ -6,13 +6,13 @@
 #include <vector>
 
 #include "base/slot.h"
-#include "client/endpoint.h"
+#include "client/remote.h"
 #include "client/resp_reader.h"
 
-namespace gimbal {
+namespace gimbal::client {
 
 struct RouteMember {
-  Endpoint* endpoint;
+  Remote* remote;
   bool complete;  // It can answer a read without asking another server.
 };
 
@@ -22,12 +22,12 @@ class SlotRoutes {
   using Route = std::vector<RouteMember>;
 
   // Each returns false, and changes nothing, if the reply is not a map or is an older one.
-  bool LoadClusterSlots(const RespValue& reply, Endpoints& endpoints);
-  bool LoadGimbalMap(const RespValue& reply, Endpoints& endpoints);
+  bool LoadClusterSlots(const RespValue& reply, Remotes& remotes);
+  bool LoadGimbalMap(const RespValue& reply, Remotes& remotes);
 
   // Empty if nobody is known to hold the slot.
   std::span<RouteMember> Of(Slot slot) { return routes_[route_of_slot_[slot]]; }
-  void SetOwner(Slot slot, Endpoint& owner);
+  void SetOwner(Slot slot, Remote& owner);
 
   bool loaded() const { return routes_.size() > 1; }
   // Whether some member was filling when the map was loaded.
@@ -49,4 +49,4 @@ class SlotRoutes {
   bool filling_ = false;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::client

@@ -4,7 +4,7 @@
 #include "client/policy.h"
 #include "client/resp_writer.h"
 
-namespace gimbal {
+namespace gimbal::client {
 namespace {
 
 // Jedis's timeout, and about go-redis's first backoff and ioredis's constant one.
@@ -15,9 +15,9 @@ constexpr Duration kMapLifetime = 60s;
 
 class StockPolicy final : public RoutingPolicy {
  public:
-  void Configure(EndpointSettings& /*settings*/) const override {}
+  void Configure(RemoteSettings& /*settings*/) const override {}
 
-  void Prepare(const Operation& operation, ClientRequest& request) override {
+  void Prepare(const Operation& operation, Request& request) override {
     if (operation.verb == Verb::kLoadMap) {
       AppendCommand({"CLUSTER", "SLOTS"}, request.encoded);
     } else {
@@ -25,28 +25,27 @@ class StockPolicy final : public RoutingPolicy {
     }
   }
 
-  bool LoadMap(const RespValue& reply, Endpoints& endpoints, SlotRoutes& routes) const override {
-    return routes.LoadClusterSlots(reply, endpoints);
+  bool LoadMap(const RespValue& reply, Remotes& remotes, SlotRoutes& routes) const override {
+    return routes.LoadClusterSlots(reply, remotes);
   }
 
   Duration MapLifetime(const SlotRoutes& /*routes*/) override { return kMapLifetime; }
 
-  Endpoint* Choose(const ClientRequest& request, std::span<RouteMember> route,
-                   Instant /*now*/) override {
+  Remote* Choose(const Request& request, std::span<RouteMember> route, Instant /*now*/) override {
     return OwnerUnlessAwaited(request, route);
   }
 
-  Endpoint* Follow(const ClientRequest& request, Endpoint& /*from*/, Endpoint& owner,
-                   SlotRoutes& routes, Instant /*now*/) override {
+  Remote* Follow(const Request& request, Remote& /*from*/, Remote& owner, SlotRoutes& routes,
+                 Instant /*now*/) override {
     routes.SetOwner(request.slot, owner);
     return &owner;
   }
 
-  Duration Patience(const ClientRequest& request) const override {
+  Duration Patience(const Request& request) const override {
     return request.progress.times_late == 0 ? kPatience : kBackoffMax;
   }
 
-  Duration Backoff(const ClientRequest& request, Duration /*hint*/) override {
+  Duration Backoff(const Request& request, Duration /*hint*/) override {
     return Doubled(kBackoffFirst, request.progress.retries, kBackoffMax);
   }
 
@@ -57,4 +56,4 @@ class StockPolicy final : public RoutingPolicy {
 
 std::unique_ptr<RoutingPolicy> MakeStockPolicy() { return std::make_unique<StockPolicy>(); }
 
-}  // namespace gimbal
+}  // namespace gimbal::client

@@ -13,20 +13,20 @@
 #include <string_view>
 #include <vector>
 
-namespace gimbal {
+namespace gimbal::client {
 
-enum class ClientPolicy : uint8_t {
+enum class Policy : uint8_t {
   // Reads from whichever member will answer soonest, and applies each write once.
   kGimbal,
   // Behaves as stock Redis Cluster clients do, and so works with any such server.
   kStock,
 };
 
-struct ClientOptions {
-  // "host:port" of some servers; the rest are learnt from them. Others are ignored.
+struct Options {
+  // "host:port" of some servers; the rest are learnt from them. Malformed ones are ignored.
   std::vector<std::string> seeds;
   std::string password;
-  ClientPolicy policy = ClientPolicy::kGimbal;
+  Policy policy = Policy::kGimbal;
   // For a request with all its retries. At most 50 s, as servers remember a write for 60.
   std::chrono::nanoseconds timeout = std::chrono::seconds(3);
   // To each shard. Requests are pipelined, so one is usually best.
@@ -48,7 +48,7 @@ enum class Outcome : uint8_t {
 };
 
 // Its views last until the callback returns.
-struct ClientResult {
+struct Result {
   Outcome outcome = Outcome::kTimedOut;
   std::string_view value;
   uint64_t version = 0;  // From GetVersioned, and from writes unless the policy is kStock.
@@ -64,7 +64,7 @@ struct WriteOptions {
   std::optional<std::chrono::milliseconds> expiry;  // Only for Set.
 };
 
-struct ClientCounters {
+struct Counters {
   uint64_t redirects = 0;  // MOVED and ASK.
   uint64_t retries = 0;    // After TRYAGAIN, UNCERTAIN, CLUSTERDOWN or a broken connection.
   uint64_t hedges = 0;     // Sent to another server while the first had not answered.
@@ -79,10 +79,10 @@ struct ClientCounters {
 // Destroying the client drops the callbacks of unfinished requests.
 class Client {
  public:
-  using Callback = std::function<void(const ClientResult&)>;
-  using MultiCallback = std::function<void(std::span<const ClientResult>)>;
+  using Callback = std::function<void(const Result&)>;
+  using MultiCallback = std::function<void(std::span<const Result>)>;
 
-  explicit Client(ClientOptions options);
+  explicit Client(Options options);
   ~Client();
 
   [[nodiscard]] bool Get(std::string_view key, Callback done);
@@ -108,11 +108,11 @@ class Client {
   // Whether the cluster's map has been loaded. Requests queued before then wait for it.
   bool ready() const;
   size_t unfinished() const;
-  const ClientCounters& counters() const;
+  const Counters& counters() const;
 
  private:
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::client

@@ -1,4 +1,4 @@
-#include "client/endpoint.h"
+#include "client/remote.h"
 
 #include <netdb.h>
 #include <netinet/in.h>
@@ -12,7 +12,7 @@
 #include <random>
 #include <utility>
 
-namespace gimbal {
+namespace gimbal::client {
 namespace {
 
 // A paused server holds on to what it was sent; this bounds what that costs the client.
@@ -45,8 +45,8 @@ int ConnectTo(const addrinfo& address) {
 
 }  // namespace
 
-Endpoint::Endpoint(Reactor& reactor, const EndpointSettings& settings, std::string_view host,
-                   uint16_t port)
+Remote::Remote(Reactor& reactor, const RemoteSettings& settings, std::string_view host,
+               uint16_t port)
     : settings_(settings), host_(host), port_(port) {
   const size_t wanted = std::max<size_t>(settings.connections, 1);
   const size_t for_writes = settings.writes_apart ? (wanted + 3) / 4 : 0;
@@ -56,13 +56,13 @@ Endpoint::Endpoint(Reactor& reactor, const EndpointSettings& settings, std::stri
   }
 }
 
-void Endpoint::OpenAll() {
+void Remote::OpenAll() {
   for (Lane& lane : lanes_) {
     for (Pipeline& pipeline : lane.pipelines) pipeline.Open();
   }
 }
 
-bool Endpoint::Send(ClientRequest& request, bool asking, uint64_t batch, Instant now) {
+bool Remote::Send(Request& request, bool asking, uint64_t batch, Instant now) {
   if (now < down_until_) return false;
   Pipeline& pipeline = lanes_[settings_.writes_apart && request.IsWrite()].Pick(batch);
   if (pipeline.depth() >= kPipelineDepthMax) return false;
@@ -72,7 +72,7 @@ bool Endpoint::Send(ClientRequest& request, bool asking, uint64_t batch, Instant
   return true;
 }
 
-Pipeline& Endpoint::Lane::Pick(uint64_t for_batch) {
+Pipeline& Remote::Lane::Pick(uint64_t for_batch) {
   if (std::exchange(batch, for_batch) != for_batch) {
     for (size_t probe = 0; probe < std::min(pipelines.size(), kIdleProbesMax); ++probe) {
       current = (current + 1) % pipelines.size();
@@ -82,7 +82,7 @@ Pipeline& Endpoint::Lane::Pick(uint64_t for_batch) {
   return pipelines[current];
 }
 
-int Endpoint::Connect() const {
+int Remote::Connect() const {
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (getaddrinfo(host_.c_str(), std::to_string(port_).c_str(), &hints, &found) != 0) return -1;
@@ -94,29 +94,29 @@ int Endpoint::Connect() const {
   return ConnectTo(*found);
 }
 
-void Endpoint::NoteSettled(const ClientRequest& request, Instant now) {
+void Remote::NoteSettled(const Request& request, Instant now) {
   if (request.IsWrite()) return;
   --reads_owed_;
   silent_since_ = now;
 }
 
-void Endpoint::NoteBroken(Instant now) { down_until_ = now + kReconnectPause; }
+void Remote::NoteBroken(Instant now) { down_until_ = now + kReconnectPause; }
 
-Endpoints::Endpoints(Reactor& reactor, EndpointSettings settings)
+Remotes::Remotes(Reactor& reactor, RemoteSettings settings)
     : reactor_(reactor), settings_(std::move(settings)), turn_(std::random_device()()) {}
 
-Endpoint* Endpoints::Find(std::string_view host, int64_t port) {
+Remote* Remotes::Find(std::string_view host, int64_t port) {
   if (host.empty() || port <= 0 || port > UINT16_MAX) return nullptr;
-  Endpoint*& endpoint = by_address_[{port, std::string(host)}];
-  if (endpoint == nullptr) {
-    endpoint = &all_.emplace_back(reactor_, settings_, host, static_cast<uint16_t>(port));
+  Remote*& remote = by_address_[{port, std::string(host)}];
+  if (remote == nullptr) {
+    remote = &all_.emplace_back(reactor_, settings_, host, static_cast<uint16_t>(port));
     // Later, every shard gets requests from a move or a hedge, when a handshake would hurt most.
-    endpoint->OpenAll();
+    remote->OpenAll();
   }
-  return endpoint;
+  return remote;
 }
 
-Endpoint* Endpoints::Find(std::string_view host_and_port) {
+Remote* Remotes::Find(std::string_view host_and_port) {
   const size_t colon = host_and_port.rfind(':');
   if (colon == std::string_view::npos) return nullptr;
   int64_t port = 0;
@@ -124,4 +124,4 @@ Endpoint* Endpoints::Find(std::string_view host_and_port) {
   return Find(host_and_port.substr(0, colon), port);
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::client

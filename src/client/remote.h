@@ -10,9 +10,9 @@
 
 #include "client/pipeline.h"
 
-namespace gimbal {
+namespace gimbal::client {
 
-struct EndpointSettings {
+struct RemoteSettings {
   std::vector<std::string> greeting;  // Commands that start every connection.
   size_t connections = 1;
   // Replies come in order, and a write waits for its backups: no read should queue behind one.
@@ -20,15 +20,14 @@ struct EndpointSettings {
 };
 
 // What a client knows of one shard: its address, the connections to it, and whether it answers.
-class Endpoint {
+class Remote {
  public:
-  Endpoint(Reactor& reactor, const EndpointSettings& settings, std::string_view host,
-           uint16_t port);
+  Remote(Reactor& reactor, const RemoteSettings& settings, std::string_view host, uint16_t port);
 
   void OpenAll();
   // Requests of one batch share a connection; others take an idle one if there is any. Returns
-  // false if the endpoint has just failed or is far behind.
-  bool Send(ClientRequest& request, bool asking, uint64_t batch, Instant now);
+  // false if the remote has just failed or is far behind.
+  bool Send(Request& request, bool asking, uint64_t batch, Instant now);
 
   // Whether it has just failed, or has owed replies to reads for this long without giving any.
   bool Unresponsive(Instant now, Duration patience) const {
@@ -38,7 +37,7 @@ class Endpoint {
   // For its pipelines. Connect() returns a socket that is connecting, or -1.
   int Connect() const;
   const std::vector<std::string>& greeting() const { return settings_.greeting; }
-  void NoteSettled(const ClientRequest& request, Instant now);
+  void NoteSettled(const Request& request, Instant now);
   void NoteBroken(Instant now);
 
  private:
@@ -50,7 +49,7 @@ class Endpoint {
     Pipeline& Pick(uint64_t for_batch);
   };
 
-  const EndpointSettings& settings_;
+  const RemoteSettings& settings_;
   std::string host_;
   uint16_t port_;
   std::array<Lane, 2> lanes_;  // The second is for writes, if they go apart.
@@ -60,24 +59,24 @@ class Endpoint {
 };
 
 // Every shard that a client has heard of. They are never forgotten, so pointers to them last.
-class Endpoints {
+class Remotes {
  public:
-  Endpoints(Reactor& reactor, EndpointSettings settings);
+  Remotes(Reactor& reactor, RemoteSettings settings);
 
   // Null if the address cannot be one.
-  Endpoint* Find(std::string_view host, int64_t port);
-  Endpoint* Find(std::string_view host_and_port);
+  Remote* Find(std::string_view host, int64_t port);
+  Remote* Find(std::string_view host_and_port);
 
   // Each in turn; null if there are none.
-  Endpoint* Next() { return all_.empty() ? nullptr : &all_[turn_++ % all_.size()]; }
+  Remote* Next() { return all_.empty() ? nullptr : &all_[turn_++ % all_.size()]; }
   size_t size() const { return all_.size(); }
 
  private:
   Reactor& reactor_;
-  EndpointSettings settings_;
-  std::deque<Endpoint> all_;
-  std::map<std::pair<int64_t, std::string>, Endpoint*> by_address_;
+  RemoteSettings settings_;
+  std::deque<Remote> all_;
+  std::map<std::pair<int64_t, std::string>, Remote*> by_address_;
   size_t turn_;  // Starts at random, so that clients do not all ask the same shard for the map.
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::client

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <mutex>
+
+#include "bench/report/recording.h"
+#include "bench/run/samples.h"
+
+namespace gimbal::bench {
+
+// Files each sample under the period and the window in which its request was due. Thread-safe.
+class Recorder {
+ public:
+  // Nothing that is due before `start` counts, except a wrong answer.
+  Recorder(Instant start, WallMs wall_start, Duration window);
+
+  void Add(const Samples& samples);
+
+  void BeginPeriod(Phase phase);
+  // Returns its length. The next one starts here, so that no request falls between the two.
+  Duration EndPeriod(CommandOutcome outcome);
+
+  Recording Finish();
+
+ private:
+  const Instant start_;
+  std::mutex mutex_;
+  Recording recording_;
+};
+
+}  // namespace gimbal::bench
