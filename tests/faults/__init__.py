@@ -1,0 +1,1 @@
+"""Real processes, each on a host of its own, under faults and `gimbal check`."""

@@ -1,0 +1,31 @@
+import shutil
+
+import pytest
+
+from .cluster import Cluster
+from .network import Network, why_unavailable
+
+
+def pytest_addoption(parser):
+    parser.addoption("--soak-seconds", type=float, default=15)
+    parser.addoption("--soak-seed", type=int, default=1)
+
+
+@pytest.fixture
+def network(tmp_path):
+    if reason := why_unavailable():
+        pytest.skip(reason)
+    network = Network(tmp_path)
+    yield network
+    network.close()
+    # Data directories are large; logs and histories stay for a post-mortem.
+    for directory in filter(lambda path: path.is_dir(), tmp_path.iterdir()):
+        shutil.rmtree(directory)
+
+
+@pytest.fixture
+def cluster(network):
+    cluster = Cluster(network)
+    yield cluster
+    print("last status:", cluster.last_status)
+    cluster.assert_nothing_died()

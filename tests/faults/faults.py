@@ -1,0 +1,96 @@
+"""Does harm, and keeps the record that says which silences were excusable."""
+
+import time
+
+# After a cut heals, TCP's backoff keeps the connections that it hit silent for a while longer.
+TCP_RECOVERY_NS = 1_000_000_000
+
+
+def now_ns():
+    return time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+
+
+def wait_until(condition, what, seconds=30):
+    deadline = time.monotonic() + seconds
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"waited {seconds} s in vain for {what}"
+        time.sleep(0.05)
+    return result
+
+
+class Faults:
+    def __init__(self, network):
+        self.network = network
+        self.cuts = set()
+        # Each is the host that could not be reached, from which host (or None), and when.
+        self.outages = []
+        self._open = {}
+        self._powered_off = set()
+
+    def kill(self, *names):
+        """The processes die, and their kernels close their connections."""
+        for name in names:
+            self._begin("stopped", name)
+            self.network.processes[name].kill()
+        self._note("killed", names)
+
+    def power_off(self, *names):
+        """The machines vanish without a word."""
+        self._powered_off |= set(names)
+        self._apply_cuts()
+        self.kill(*names)
+
+    def restart(self, *names):
+        if self._powered_off & set(names):
+            self._powered_off -= set(names)
+            self._apply_cuts()
+        for name in names:
+            self.network.processes[name].popen.wait()
+            self.network.processes[name].start()
+            self._end("stopped", name)
+        self._note("restarted", names)
+
+    def pause(self, *names):
+        for name in names:
+            self._begin("paused", name)
+            self.network.processes[name].pause()
+        self._note("paused", names)
+
+    def resume(self, *names):
+        for name in names:
+            self.network.processes[name].resume()
+            self._end("paused", name)
+        self._note("resumed", names)
+
+    def cut(self, pairs):
+        self.cuts |= pairs
+        self._apply_cuts()
+        self._note("cut", sorted(f"{a}>{b}" for a, b in pairs))
+
+    def heal(self):
+        self.cuts = set()
+        self._apply_cuts()
+        self._note("healed", [])
+
+    def _apply_cuts(self):
+        pairs = set(self.cuts)
+        for name in self._powered_off:
+            pairs |= {pair for other in self.network.hosts for pair in [(name, other), (other, name)]}
+        broken = pairs | {(b, a) for a, b in pairs}
+        for pair in broken:
+            self._begin("cut", *pair)
+        self.network.set_cuts(pairs)
+        for kind, *pair in list(self._open):
+            if kind == "cut" and tuple(pair) not in broken:
+                self._end("cut", *pair, grace_ns=TCP_RECOVERY_NS)
+
+    def _begin(self, kind, name, seen_from=None):
+        if (kind, name, seen_from) not in self._open:
+            self._open[kind, name, seen_from] = times = {"from_ns": now_ns()}
+            self.outages.append((name, seen_from, times))
+
+    def _end(self, kind, name, seen_from=None, grace_ns=0):
+        self._open.pop((kind, name, seen_from))["to_ns"] = now_ns() + grace_ns
+
+    def _note(self, what, names):
+        print(time.strftime("%T") + f".{time.time_ns() // 10**6 % 1000:03}", what, *names, flush=True)

@@ -1,0 +1,158 @@
+"""Hosts in private network namespaces, joined by a router that can drop their packets.
+
+Everything lives in one new user namespace, so it needs no root, touches nothing outside, and
+vanishes with the test's process.
+"""
+
+import functools
+import itertools
+import os
+import signal
+import socket
+import subprocess
+import sys
+
+ROUTER = "10.0.0.1"
+ENVIRONMENT = {**os.environ, "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
+
+RULES = """
+table ip faults {
+  set cut { type ipv4_addr . ipv4_addr; }
+  chain forward { type filter hook forward priority 0; ip saddr . ip daddr @cut drop; }
+}
+"""
+
+# Holds the router's namespace open, and makes sockets in it for the test.
+SOCKET_MAKER = """
+import socket
+channel = socket.socket(fileno=0)
+while channel.recv(1):
+    with socket.socket() as made:
+        socket.send_fds(channel, [b"s"], [made.fileno()])
+"""
+
+
+@functools.cache
+def why_unavailable():
+    """None if this machine can run the fault tests."""
+    probe = "ip link add name left type veth peer name right && nft -f -"
+    result = subprocess.run(["unshare", "-Urn", "sh", "-c", probe], input=RULES, text=True,
+                            capture_output=True, env=ENVIRONMENT)
+    if result.returncode == 0:
+        return None
+    return f"needs user namespaces, veth and nftables: {result.stderr.strip()}"
+
+
+class Host:
+    def __init__(self, holder, address):
+        self.holder = holder
+        self.address = address
+
+    def command(self, *words):
+        enter = ["nsenter", "-t", self.holder.pid, "-U", "-n", "--preserve-credentials"]
+        return [str(word) for word in (*enter, "setpriv", "--pdeathsig", "KILL", *words)]
+
+    def run(self, *words, check=True, timeout=60, **options):
+        result = subprocess.run(self.command(*words), text=True, capture_output=True,
+                                env=ENVIRONMENT, timeout=timeout, **options)
+        assert not check or result.returncode == 0, f"{words}: {result.stdout}{result.stderr}"
+        return result
+
+
+class Process:
+    """A program on a host, which can be started again with the same command line."""
+
+    def __init__(self, host, words, log):
+        self.host, self.log = host, log
+        self._command = host.command(*words)
+        self.start()
+
+    def start(self):
+        self.killed = False
+        with open(self.log, "a") as log:
+            self.popen = subprocess.Popen(self._command, stdin=subprocess.DEVNULL, stdout=log,
+                                          stderr=log, env=ENVIRONMENT)
+
+    def kill(self):
+        self.killed = True
+        self.popen.kill()
+
+    def pause(self):
+        self.popen.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.popen.send_signal(signal.SIGCONT)
+
+    def died(self):
+        return not self.killed and self.popen.poll() is not None
+
+
+class Network:
+    def __init__(self, directory):
+        self.directory = directory
+        self.hosts, self.processes = {}, {}
+        self._channel, theirs = socket.socketpair()
+        with theirs:
+            holder = subprocess.Popen(["unshare", "-Urn", sys.executable, "-Sc", SOCKET_MAKER],
+                                      stdin=theirs)
+        # The router reaches every host whatever is cut: the test watches from there.
+        self.router = Host(holder, ROUTER)
+        self._socket().close()
+        self.router.run("sh", "-ec", f"""ip link set lo up; ip address add {ROUTER}/32 dev lo
+                        echo 1 > /proc/sys/net/ipv4/ip_forward; nft -f -""", input=RULES)
+
+    def close(self):
+        holders = [host.holder for host in (*self.hosts.values(), self.router)]
+        for popen in [process.popen for process in self.processes.values()] + holders:
+            popen.kill()
+            popen.communicate()
+        self._channel.close()
+
+    def add_host(self, name):
+        holder = subprocess.Popen(self.router.command("unshare", "-n", "sh", "-c", "echo; exec cat"),
+                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        holder.stdout.readline()
+        host = self.hosts[name] = Host(holder, f"10.0.1.{len(self.hosts) + 1}")
+        self.router.run("ip", "-batch", "-", input=f"""
+            link add name to-{name} up type veth peer name eth0 netns {holder.pid}
+            route add {host.address} dev to-{name} src {ROUTER}\n""")
+        host.run("ip", "-batch", "-", input=f"""
+            link set lo up
+            link set eth0 up
+            address add {host.address} peer {ROUTER} dev eth0
+            route add default via {ROUTER}\n""")
+        return host
+
+    def start(self, name, *words, host=None):
+        process = Process(host or self.hosts[name], words, self.directory / f"{name}.log")
+        self.processes[name] = process
+        return process
+
+    def connect(self, name, port, timeout=5):
+        made = self._socket()
+        made.settimeout(timeout)
+        try:
+            made.connect((self.hosts[name].address, port))
+        except OSError:
+            made.close()
+            raise
+        return made
+
+    def set_cuts(self, pairs):
+        """Drops what the first host of each pair sends to the second, and nothing else."""
+        script = "flush set ip faults cut\n" + "".join(
+            f"add element ip faults cut {{ {self.hosts[a].address} . {self.hosts[b].address} }}\n"
+            for a, b in pairs)
+        self.router.run("nft", "-f", "-", input=script)
+
+    def _socket(self):
+        self._channel.send(b"?")
+        return socket.socket(fileno=socket.recv_fds(self._channel, 1, 1)[1][0])
+
+
+def one_way(senders, receivers):
+    return {(a, b) for a, b in itertools.product(senders, receivers) if a != b}
+
+
+def both_ways(side, other_side):
+    return one_way(side, other_side) | one_way(other_side, side)

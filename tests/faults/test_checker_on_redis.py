@@ -1,0 +1,55 @@
+"""The checker can fail, and does not cry wolf: Redis Cluster is its control."""
+
+import time
+
+import pytest
+
+from .cluster import PORT, Connection
+from .faults import Faults, wait_until
+from .load import Load
+from .network import both_ways
+
+NODES = [f"r{n}" for n in range(6)]
+
+
+def ask(network, name, *command):
+    try:
+        return Connection(network, name).call(*command)
+    except Exception:  # Not listening yet, or loading.
+        return b""
+
+
+@pytest.fixture
+def load(network):
+    for name in NODES + ["near", "far"]:
+        network.add_host(name)
+    for name in NODES:
+        (network.directory / name).mkdir()
+        network.start(name, "redis-server", "--port", PORT, "--dir", network.directory / name,
+                      "--protected-mode", "no", "--cluster-enabled", "yes", "--save", "",
+                      "--cluster-node-timeout", 1000, "--repl-diskless-sync-delay", 0)
+    wait_until(lambda: all(ask(network, name, "PING") for name in NODES), "Redis to start")
+    addresses = [f"{network.hosts[name].address}:{PORT}" for name in NODES]
+    network.router.run("redis-cli", "--cluster", "create", *addresses, "--cluster-replicas", 1,
+                       "--cluster-yes")
+    wait_until(lambda: all(b"cluster_state:ok" in ask(network, name, "CLUSTER", "INFO")
+                           for name in NODES), "Redis to agree")
+    wait_until(lambda: all(b"master_link_status:up" in ask(network, name, "INFO")
+                           for name in NODES[3:]), "the replicas")
+    return Load(Faults(network), ",".join(addresses), ["near", "far"], "--plain")
+
+
+def test_passes_redis_without_faults(load):
+    time.sleep(2)
+    assert load.assert_promises_kept()["acknowledged_writes"] > 100
+
+
+def test_catches_redis_losing_writes_in_a_partition(network, load):
+    def masters():
+        return [name for name in NODES if b"role:master" in ask(network, name, "INFO")]
+
+    load.faults.cut(both_ways(["r0", "far"], NODES[1:] + ["near"]))
+    wait_until(lambda: len(masters()) == 4, "a replica to take over")
+    load.faults.heal()
+    wait_until(lambda: "r0" not in masters(), "the old master to give way")
+    assert load.verdict("--allow-clusterdown")["violations"]["durable"] > 0

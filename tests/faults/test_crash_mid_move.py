@@ -1,0 +1,99 @@
+"""Any one or two of the parties to a move crash in the middle of it."""
+
+import itertools
+import time
+
+import pytest
+
+from .ballast import Ballast
+from .cluster import members, tablet_at
+
+PARTIES = ["source", "target", "backup", "coordinator", "etcd"]
+VICTIMS = [*itertools.combinations(PARTIES, 1), *itertools.combinations(PARTIES, 2),
+           ("backup", "other_backup")]
+FLAGS = {"default": [], "new_backups": ["--new-backups"], "copy_first": ["--copy-first"],
+         "to_backup": []}
+WITHIN_2_S = ("--available-within-ms", 2000)
+
+
+class Move:
+    """Of part of a tablet, under load, with 4 MB to carry at 1 MB/s."""
+
+    def __init__(self, cluster, kind):
+        self.cluster, self.kind = cluster, kind
+        status = cluster.wait_healthy()
+        tablet = status["tablets"][0]
+        self.slots = (tablet["slots"][0], sum(tablet["slots"]) // 2)
+        self.range = "{}-{}".format(*self.slots)
+        source, backup, other_backup = members(tablet)
+        outsider = next(name for name in cluster.servers if name not in members(tablet))
+        self.parties = {"source": source, "backup": backup, "other_backup": other_backup,
+                        "target": other_backup if kind == "to_backup" else outsider,
+                        "coordinator": status["coordinator"], "etcd": cluster.etcd_leader()}
+        self.ballast = Ballast(cluster, self.slots)
+        self.loads = [cluster.load("--slots", self.range, rate=500),
+                      cluster.load(clients=["near"])]
+
+    def start(self):
+        self.cluster.admin("move", self.range, "--to", self.parties["target"], *FLAGS[self.kind],
+                           "--max-rate", "1M", "--no-wait")
+
+    def tablet(self):
+        status = self.cluster.wait_status(bool, "a coordinator")
+        assert status["coordinator"] == self.parties["coordinator"]
+        return tablet_at(status, self.slots[0])
+
+    def wait_until_midway(self):
+        """A move to a backup copies nothing, so its only moment is as it starts."""
+        if self.kind == "to_backup":
+            return
+        target = self.parties["target"]
+        self.cluster.wait_status(
+            lambda status: target in tablet_at(status, self.slots[0])["filling"], "the filling")
+        time.sleep(0.3)
+        assert self.cluster.etcd_leader() == self.parties["etcd"]
+        tablet = self.tablet()
+        assert target in tablet["filling"], tablet
+        assert tablet["owner"] == self.parties["source" if self.kind == "copy_first" else "target"]
+        if self.kind == "new_backups":
+            self.parties["backup"], self.parties["other_backup"] = tablet["backups"]
+
+    def assert_promises_kept(self, *flags):
+        verdicts = [load.assert_promises_kept(*flags) for load in self.loads]
+        self.ballast.assert_intact()
+        return verdicts
+
+
+@pytest.mark.parametrize("kind", FLAGS)
+def test_without_faults_clients_see_only_moved(cluster, kind):
+    move = Move(cluster, kind)
+    move.start()
+    move.wait_until_midway()
+    cluster.wait_status(lambda status: tablet_at(status, move.slots[0])["owner"]
+                        == move.parties["target"], "the target to own the range")
+    cluster.wait_healthy()
+    time.sleep(0.3)
+    for verdict in move.assert_promises_kept(*WITHIN_2_S):
+        seen = {name for name, count in verdict["outcomes"].items() if count}
+        assert seen <= {"ok", "no_effect", "moved"}
+
+
+def cases():
+    """Every crash in the default kind of move, and in one other; the rest are `exhaustive`."""
+    for (n, victims), (k, kind) in itertools.product(enumerate(VICTIMS), enumerate(FLAGS)):
+        marks = [] if k in (0, 1 + n % 3) else [pytest.mark.exhaustive]
+        yield pytest.param(kind, victims, (n + k) % 2, id=f"{kind}-{'+'.join(victims)}", marks=marks)
+
+
+@pytest.mark.parametrize("kind, victims, silently", cases())
+def test_crash(cluster, kind, victims, silently):
+    move = Move(cluster, kind)
+    move.start()
+    move.wait_until_midway()
+    names = {move.parties[victim] for victim in victims}
+    (cluster.faults.power_off if silently else cluster.faults.kill)(*names)
+
+    cluster.wait_status(lambda status: status["coordinator"] not in names and not any(
+        names & set(members(tablet)) for tablet in status["tablets"]), "the dead to be replaced")
+    cluster.wait_healthy(up=set(cluster.servers) - names)
+    move.assert_promises_kept(*WITHIN_2_S)

@@ -1,0 +1,91 @@
+"""Servers come back with their memory or without, and more are lost than the promises cover."""
+
+import time
+
+import pytest
+from redis.crc import key_slot
+
+from .ballast import Ballast
+from .cluster import members, servers_up, tablet_at
+
+ALL_SLOTS = (0, 16383)
+
+
+def is_cluster_down(reply):
+    return str(reply).startswith("CLUSTERDOWN")
+
+
+@pytest.mark.parametrize("memory", ["old", "none"])
+def test_server_rejoins_and_can_then_be_the_last_copy(cluster, memory):
+    tablet = cluster.wait_healthy()["tablets"][0]
+    owner, ballast, load = tablet["owner"], Ballast(cluster, tablet["slots"]), cluster.load()
+    time.sleep(0.5)
+    (cluster.faults.pause if memory == "old" else cluster.faults.kill)(owner)
+    cluster.wait_status(lambda status: owner not in servers_up(status), "the owner to be missed")
+    time.sleep(1)
+    if memory == "none":
+        cluster.wipe(owner)
+    (cluster.faults.resume if memory == "old" else cluster.faults.restart)(owner)
+    cluster.wait_healthy()
+
+    cluster.admin("move", "{}-{}".format(*tablet["slots"]), "--to", owner)
+    backups = tablet_at(cluster.wait_healthy(), tablet["slots"][0])["backups"]
+    cluster.faults.kill(*backups)
+    cluster.wait_status(lambda status: not servers_up(status) & set(backups), "them to be missed")
+    cluster.wait_healthy(up=[owner])
+    load.assert_promises_kept("--available-within-ms", 2000)
+    ballast.assert_intact()
+
+
+def test_two_servers_restart_before_anyone_misses_them(cluster):
+    tablet = cluster.wait_healthy()["tablets"][0]
+    ballast, load = Ballast(cluster, tablet["slots"]), cluster.load()
+    time.sleep(0.5)
+    cluster.faults.kill(*members(tablet)[:2])
+    cluster.faults.restart(*members(tablet)[:2])
+    cluster.wait_status(lambda status: status["tablets"][0]["epoch"] > tablet["epoch"], "a repair")
+    cluster.wait_healthy()
+    load.assert_promises_kept("--available-within-ms", 2000)
+    ballast.assert_intact()
+
+
+def lose_three(cluster, harm):
+    """Returns the victims, and ballast of which exactly their tablets' part answers CLUSTERDOWN."""
+    before = cluster.wait_healthy()
+    victims = members(before["tablets"][0])
+    ballast = Ballast(cluster, ALL_SLOTS, value_bytes=100)
+    harm(*victims)
+    lost = [set(members(tablet_at(before, key_slot(key)))) == set(victims) for key in ballast.keys]
+    assert any(lost) and not all(lost)
+    cluster.wait_status(lambda status: all(
+        tablet["state"] == ("unavailable" if set(members(tablet_at(before, tablet["slots"][0])))
+                            == set(victims) else "ok") for tablet in status["tablets"]),
+        "only the victims' tablets to be unavailable")
+    for reply, is_lost, *written in zip(ballast.read(), lost, ballast.values, ballast.versions):
+        assert is_cluster_down(reply) if is_lost else reply == written, reply
+    return victims, ballast, lost
+
+
+def test_three_losses_refuse_only_their_slots_until_the_copies_return(cluster):
+    load = cluster.load()
+    victims, ballast, _ = lose_three(cluster, cluster.faults.pause)
+    cluster.faults.resume(*victims)
+    cluster.wait_healthy()
+    load.assert_promises_kept("--allow-clusterdown")
+    ballast.assert_intact()
+
+
+def test_accepting_a_loss_serves_again_with_higher_versions(cluster):
+    victims, ballast, lost = lose_three(cluster, cluster.faults.kill)
+    for victim in victims:
+        cluster.wipe(victim)
+    cluster.faults.restart(*victims)
+    cluster.wait_status(lambda status: servers_up(status) >= set(victims), "the empty servers")
+    time.sleep(1)
+    assert list(map(is_cluster_down, ballast.read())) == lost, "empty servers are not copies"
+
+    cluster.admin("accept-loss", "{}-{}".format(*ALL_SLOTS))
+    cluster.wait_healthy()
+    assert [reply is None for reply in ballast.read()] == lost
+    versions = cluster.call_all([("SETV", key, "again") for key in ballast.keys])
+    assert all(new > old for new, old in zip(versions, ballast.versions))

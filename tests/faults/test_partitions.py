@@ -1,0 +1,56 @@
+"""Servers are paused or cut off, while clients go on asking them."""
+
+import time
+
+import pytest
+
+from .cluster import epochs, members
+from .network import both_ways, one_way
+
+
+def others(cluster, *names):
+    return [name for name in cluster.nodes if name not in names]
+
+
+# Each takes the cluster and one tablet's members. Unless a client is named, both reach everyone.
+CUTS = {
+    "owner_isolated": lambda c, m: both_ways(m[:1], others(c, m[0])),
+    "owner_isolated_with_a_client":
+        lambda c, m: both_ways([m[0], "far"], others(c, m[0]) + ["near"]),
+    "owner_and_backup_isolated": lambda c, m: both_ways(m[:2], others(c, *m[:2])),
+    "both_backups_isolated_with_a_client":
+        lambda c, m: both_ways([*m[1:], "far"], others(c, *m[1:]) + ["near"]),
+    "owner_cannot_send": lambda c, m: one_way(m[:1], others(c, m[0])),
+    "owner_cannot_hear": lambda c, m: one_way(others(c, m[0]), m[:1]),
+    "owner_from_one_backup": lambda c, m: both_ways(m[:1], m[1:2]),
+    "backup_to_owner_one_way": lambda c, m: one_way(m[1:2], m[:1]),
+    "between_the_backups": lambda c, m: both_ways(m[1:2], m[2:]),
+    "owner_from_all_servers": lambda c, m: both_ways(m[:1], c.servers),
+    "owner_from_the_coordinators": lambda c, m: both_ways(m[:1], c.coordinators),
+}
+
+
+@pytest.mark.parametrize("cut", CUTS)
+def test_partition_ends_in_a_membership_that_works_and_stays(cluster, cut):
+    load = cluster.load()
+    cluster.faults.cut(CUTS[cut](cluster, members(cluster.wait_healthy()["tablets"][0])))
+    time.sleep(3)
+    settled = cluster.wait_healthy(up=[])
+    time.sleep(2)
+    assert epochs(cluster.wait_healthy(up=[])) == epochs(settled), "the membership flaps"
+    cluster.faults.heal()
+    cluster.wait_healthy()
+    load.assert_promises_kept("--available-within-ms", 2000)
+
+
+def test_paused_owner_wakes_and_answers_nothing_stale(cluster):
+    """Stale clients' requests wait in its sockets while its successor takes newer writes."""
+    load = cluster.load("--stale-percent", 40, "--hot-keys", 48)
+    for seconds in (0.15, 0.3, 0.5, 1.5):
+        owner = cluster.wait_healthy()["tablets"][0]["owner"]
+        cluster.faults.pause(owner)
+        time.sleep(seconds)
+        cluster.faults.resume(owner)
+        time.sleep(0.5)
+    assert cluster.wait_healthy()["tablets"][0]["owner"] != owner
+    load.assert_promises_kept("--available-within-ms", 2000)
