@@ -2,16 +2,16 @@
 
 import itertools
 
-from redis.crc import key_slot
+from harness import slot_of
 
 
 class Ballast:
     def __init__(self, cluster, slots, count=400, value_bytes=10_000):
         self.cluster = cluster
-        names = (b"ballast:%d" % n for n in itertools.count())
+        names = (f"ballast:{n}" for n in itertools.count())
         self.keys = list(itertools.islice(
-            (key for key in names if slots[0] <= key_slot(key) <= slots[1]), count))
-        self.values = [key.ljust(value_bytes, b".") for key in self.keys]
+            (key for key in names if slots[0] <= slot_of(key) <= slots[1]), count))
+        self.values = [key.ljust(value_bytes, ".") for key in self.keys]
         self.versions = cluster.call_all([("SETV", *pair) for pair in zip(self.keys, self.values)])
         assert all(isinstance(version, int) for version in self.versions), self.versions
 

@@ -4,38 +4,13 @@ import http.client
 import json
 import shutil
 
-import redis
+from harness import GIMBAL, Connection, Error, wait_until
 
-from .faults import Faults, wait_until
-from .load import GIMBAL, Load
+from .faults import Faults
+from .load import Load
 
 PORT = 7000
 ETCD_PORT = 2379
-
-
-class Connection(redis.Connection):
-    """To one server, from the router, without retries or redirects."""
-
-    def __init__(self, network, name, port=PORT):
-        super().__init__(socket_timeout=5)
-        self._open = lambda: network.connect(name, port)
-
-    def _connect(self):
-        return self._open()
-
-    def call(self, *command):
-        return self.pipeline([command])[0]
-
-    def pipeline(self, commands):
-        """An error comes back as a value."""
-        self.send_packed_command(self.pack_commands(commands))
-        return [self._reply() for _ in commands]
-
-    def _reply(self):
-        try:
-            return self.read_response()
-        except redis.ResponseError as error:
-            return error
 
 
 class Cluster:
@@ -73,13 +48,13 @@ class Cluster:
         result = self.admin("status", check=False)
         return json.loads(result.stdout) if result.returncode == 0 else None
 
-    def wait_status(self, condition, what, seconds=30):
+    def wait_status(self, condition, what):
         def satisfying():
             self.assert_nothing_died()
             self.last_status = self.status()
             return self.last_status and condition(self.last_status) and self.last_status
 
-        return wait_until(satisfying, what, seconds)
+        return wait_until(satisfying, what)
 
     def wait_healthy(self, up=None):
         """Until every tablet has three copies, no lineage is left, and `up` (or all) are up."""
@@ -87,7 +62,7 @@ class Cluster:
         return self.wait_status(
             lambda status: status["healthy"] and servers_up(status) >= wanted and all(
                 tablet["state"] == "ok" and not tablet["donors"] for tablet in status["tablets"]),
-            "a healthy cluster", 60)
+            "a healthy cluster")
 
     def etcd_leader(self):
         return wait_until(lambda: next(filter(self._leads_etcd, self.etcds), None), "an etcd leader")
@@ -106,11 +81,12 @@ class Cluster:
         replies, pending = [None] * len(commands), {(first, PORT): range(len(commands))}
         while pending:
             (name, port), indexes = pending.popitem()
-            answers = Connection(self.network, name, port).pipeline([commands[i] for i in indexes])
+            with Connection(port, self.network.connect(name, port)) as connection:
+                answers = connection.pipeline([commands[i] for i in indexes])
             for index, reply in zip(indexes, answers):
                 replies[index] = reply
-                if isinstance(reply, redis.ResponseError) and str(reply).startswith("MOVED"):
-                    address, port = str(reply).split()[-1].split(":")
+                if isinstance(reply, Error) and reply.code == "MOVED":
+                    address, port = reply.split()[-1].split(":")
                     pending.setdefault((names[address], int(port)), []).append(index)
         return replies
 

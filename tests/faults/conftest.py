@@ -6,11 +6,6 @@ from .cluster import Cluster
 from .network import Network, why_unavailable
 
 
-def pytest_addoption(parser):
-    parser.addoption("--soak-seconds", type=float, default=15)
-    parser.addoption("--soak-seed", type=int, default=1)
-
-
 @pytest.fixture
 def network(tmp_path):
     if reason := why_unavailable():

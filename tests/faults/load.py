@@ -2,13 +2,10 @@
 
 import itertools
 import json
-import os
 import signal
-from pathlib import Path
 
-from .faults import wait_until
+from harness import GIMBAL, wait_until
 
-GIMBAL = os.environ.get("GIMBAL", Path(__file__).parents[2] / "build" / "gimbal")
 _numbers = itertools.count()
 
 

@@ -4,8 +4,10 @@ import time
 
 import pytest
 
-from .cluster import PORT, Connection
-from .faults import Faults, wait_until
+from harness import Connection, wait_until
+
+from .cluster import PORT
+from .faults import Faults
 from .load import Load
 from .network import both_ways
 
@@ -14,9 +16,10 @@ NODES = [f"r{n}" for n in range(6)]
 
 def ask(network, name, *command):
     try:
-        return Connection(network, name).call(*command)
-    except Exception:  # Not listening yet, or loading.
-        return b""
+        with Connection(PORT, network.connect(name, PORT)) as connection:
+            return connection.call(*command)
+    except OSError:  # Not listening yet.
+        return ""
 
 
 @pytest.fixture
@@ -32,9 +35,9 @@ def load(network):
     addresses = [f"{network.hosts[name].address}:{PORT}" for name in NODES]
     network.router.run("redis-cli", "--cluster", "create", *addresses, "--cluster-replicas", 1,
                        "--cluster-yes")
-    wait_until(lambda: all(b"cluster_state:ok" in ask(network, name, "CLUSTER", "INFO")
+    wait_until(lambda: all("cluster_state:ok" in ask(network, name, "CLUSTER", "INFO")
                            for name in NODES), "Redis to agree")
-    wait_until(lambda: all(b"master_link_status:up" in ask(network, name, "INFO")
+    wait_until(lambda: all("master_link_status:up" in ask(network, name, "INFO")
                            for name in NODES[3:]), "the replicas")
     return Load(Faults(network), ",".join(addresses), ["near", "far"], "--plain")
 
@@ -46,7 +49,7 @@ def test_passes_redis_without_faults(load):
 
 def test_catches_redis_losing_writes_in_a_partition(network, load):
     def masters():
-        return [name for name in NODES if b"role:master" in ask(network, name, "INFO")]
+        return [name for name in NODES if "role:master" in ask(network, name, "INFO")]
 
     load.faults.cut(both_ways(["r0", "far"], NODES[1:] + ["near"]))
     wait_until(lambda: len(masters()) == 4, "a replica to take over")

@@ -3,7 +3,8 @@
 import time
 
 import pytest
-from redis.crc import key_slot
+
+from harness import slot_of
 
 from .ballast import Ballast
 from .cluster import members, servers_up, tablet_at
@@ -55,7 +56,7 @@ def lose_three(cluster, harm):
     victims = members(before["tablets"][0])
     ballast = Ballast(cluster, ALL_SLOTS, value_bytes=100)
     harm(*victims)
-    lost = [set(members(tablet_at(before, key_slot(key)))) == set(victims) for key in ballast.keys]
+    lost = [set(members(tablet_at(before, slot_of(key)))) == set(victims) for key in ballast.keys]
     assert any(lost) and not all(lost)
     cluster.wait_status(lambda status: all(
         tablet["state"] == ("unavailable" if set(members(tablet_at(before, tablet["slots"][0])))

@@ -1,5 +1,6 @@
 """Random faults and moves, never more at once than the promises cover: `./dev soak`."""
 
+import os
 import random
 import time
 
@@ -56,11 +57,11 @@ class Nemesis:
                                    both_ways([victim, "far"], rest + ["near"])])
 
 
-def test_soak(network, pytestconfig):
+def test_soak(network):
     cluster = Cluster(network, servers=7, coordinators=3)
     ballast, load = Ballast(cluster, (0, 16383), count=1000), cluster.load("--hot-keys", 48)
-    nemesis = Nemesis(cluster, pytestconfig.getoption("soak_seed"))
-    end = time.monotonic() + pytestconfig.getoption("soak_seconds")
+    nemesis = Nemesis(cluster, int(os.environ.get("SOAK_SEED", 1)))
+    end = time.monotonic() + float(os.environ.get("SOAK_SECONDS", 15))
     while time.monotonic() < end:
         nemesis.round()
     cluster.wait_healthy()
