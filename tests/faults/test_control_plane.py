@@ -58,3 +58,10 @@ def test_standby_replaces_a_cut_off_coordinator_and_repairs(cluster, cut_from):
         "s1" in members(tablet) for tablet in status["tablets"]), "s1 to be replaced")
     cluster.wait_healthy(up=cluster.servers[1:])
     load.assert_promises_kept("--available-within-ms", 2000)
+
+
+def test_status_fails_within_3_s_when_no_coordinator_answers(cluster):
+    cluster.faults.pause(*cluster.coordinators)
+    began = time.monotonic()
+    assert cluster.admin("status", check=False).returncode == 1
+    assert time.monotonic() - began <= 3

@@ -97,3 +97,16 @@ def test_crash(cluster, kind, victims, silently):
         names & set(members(tablet)) for tablet in status["tablets"]), "the dead to be replaced")
     cluster.wait_healthy(up=set(cluster.servers) - names)
     move.assert_promises_kept(*WITHIN_2_S)
+
+
+@pytest.mark.parametrize("victim, exit_code", [("target", 1), ("coordinator", 0)])
+def test_waiting_command_tells_whether_the_move_survived(cluster, victim, exit_code):
+    move = Move(cluster, "default")
+    command = cluster.network.start(
+        "move", *cluster.admin_command("move", move.range, "--to", move.parties["target"],
+                                       "--max-rate", "1M"), host=cluster.network.router)
+    move.wait_until_midway()
+    cluster.faults.kill(move.parties[victim])
+    assert command.popen.wait(60) == exit_code, command.log.read_text()
+    if victim == "target":
+        assert move.parties["target"] in command.log.read_text().splitlines()[-1]

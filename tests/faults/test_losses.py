@@ -7,7 +7,7 @@ import pytest
 from harness import slot_of
 
 from .ballast import Ballast
-from .cluster import members, servers_up, tablet_at
+from .cluster import Cluster, members, servers_up, tablet_at
 
 ALL_SLOTS = (0, 16383)
 
@@ -90,3 +90,17 @@ def test_accepting_a_loss_serves_again_with_higher_versions(cluster):
     assert [reply is None for reply in ballast.read()] == lost
     versions = cluster.call_all([("SETV", key, "again") for key in ballast.keys])
     assert all(new > old for new, old in zip(versions, ballast.versions))
+
+
+def test_two_live_servers_acknowledge_no_write(network):
+    cluster = Cluster(network, servers=3, coordinators=1, etcds=1)
+    ballast, load = Ballast(cluster, ALL_SLOTS, value_bytes=100), cluster.load()
+    victim = tablet_at(cluster.wait_healthy(), slot_of("a"))["backups"][0]
+    cluster.faults.kill(victim)
+    network.processes[victim].popen.wait()
+    replies = cluster.call_all([("SET", f"{{a}}{n}", "v") for n in range(10)])
+    assert {reply.split()[0] for reply in replies} <= {"TRYAGAIN", "UNCERTAIN"}
+    cluster.faults.restart(victim)
+    cluster.wait_healthy()
+    load.assert_promises_kept()
+    ballast.assert_intact()

@@ -4,7 +4,9 @@ import time
 
 import pytest
 
-from .cluster import epochs, members
+from harness import Connection, Error, key_in
+
+from .cluster import PORT, epochs, members
 from .network import both_ways, one_way
 
 
@@ -54,3 +56,17 @@ def test_paused_owner_wakes_and_answers_nothing_stale(cluster):
         time.sleep(0.5)
     assert cluster.wait_healthy()["tablets"][0]["owner"] != owner
     load.assert_promises_kept("--available-within-ms", 2000)
+
+
+@pytest.mark.parametrize("depth", [1, 2000])
+def test_isolated_owner_refuses_a_whole_pipeline_within_2_s(cluster, depth):
+    owner = cluster.wait_healthy()["tablets"][0]["owner"]
+    with Connection(PORT, cluster.network.connect(owner, PORT, timeout=30)) as connection:
+        port = connection.call("CLUSTER", "SLOTS")[0][2][1]
+    cluster.faults.cut(both_ways([owner], cluster.nodes))
+    with Connection(port, cluster.network.connect(owner, port, timeout=30)) as connection:
+        began = time.monotonic()
+        replies = connection.pipeline([("SET", key_in(0, n), "v") for n in range(depth)])
+        assert time.monotonic() - began <= 2
+    assert all(isinstance(reply, Error) for reply in replies)
+    assert {reply.code for reply in replies} <= {"TRYAGAIN", "UNCERTAIN"}

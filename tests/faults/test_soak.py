@@ -60,7 +60,9 @@ class Nemesis:
 def test_soak(network):
     cluster = Cluster(network, servers=7, coordinators=3)
     ballast, load = Ballast(cluster, (0, 16383), count=1000), cluster.load("--hot-keys", 48)
-    nemesis = Nemesis(cluster, int(os.environ.get("SOAK_SEED", 1)))
+    seed = int(os.environ.get("SOAK_SEED", 1))
+    print("seed", seed)
+    nemesis = Nemesis(cluster, seed)
     end = time.monotonic() + float(os.environ.get("SOAK_SECONDS", 15))
     while time.monotonic() < end:
         nemesis.round()
