@@ -4,15 +4,18 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
 
-#include "store/memory_pool.h"
+#include "store/account.h"
 #include "store/record.h"
+#include "store/slot_index.h"
+#include "store/slot_log.h"
 
 namespace gimbal {
+
+class Store;
 
 // A place in one SlotStore's log. Zero is the beginning.
 enum class LogCursor : uint64_t {};
@@ -22,7 +25,7 @@ enum class LogCursor : uint64_t {};
 // Storing never fails; callers admit new data against MemoryPool::Room().
 class SlotStore {
  public:
-  SlotStore(MemoryPool& pool, size_t& total) : pool_(pool), total_(&total) {}
+  // Frees everything at once; Store::Discard() does it in slices.
   ~SlotStore();
 
   // Finds kept tombstones too.
@@ -63,7 +66,7 @@ class SlotStore {
                                absl::FunctionRef<void(const Record&)> visit) const;
 
   // Whether VisitExpired() may find anything; cheap.
-  bool MayHaveExpired(WallMs now) const;
+  bool MayHaveExpired(WallMs now) const { return log_.EarliestExpiry() <= now; }
 
   // Visits some records that expired by `now`, in one short slice; repeated calls go round them
   // all. Changes nothing visible: expiry is a deletion that the owner logs. `visit` must not
@@ -71,10 +74,10 @@ class SlotStore {
   void VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> visit);
 
   // Of users' keys, without tombstones.
-  size_t RecordCount() const;
-  size_t KeyValueBytes() const;
+  size_t RecordCount() const { return account_.Own().records; }
+  size_t KeyValueBytes() const { return key_value_bytes_; }
   // Segments and index.
-  size_t MemoryBytes() const;
+  size_t MemoryBytes() const { return account_.Own().held_bytes; }
 
   // Of users' live records, versions included, whatever their order. Reads them all.
   uint64_t Digest() const;
@@ -82,19 +85,28 @@ class SlotStore {
  private:
   friend class Store;
 
-  Record At(uint64_t place) const;
+  SlotStore(Store& store, Account account);
+
+  IndexEntry* Lookup(const Key& key, uint32_t hash) const;
+  void Merge(const Record& record, uint32_t hash, SlotLog::Outlook outlook);
+  void Retire(Location location);
   void Count(const Record& record, int sign);
 
-  MemoryPool& pool_;
-  size_t* total_;
-  std::map<uint64_t, std::string> log_;
-  std::multimap<uint64_t, uint64_t> index_;
-  uint64_t end_ = 0;
-  size_t records_ = 0;
+  // Copies the survivors of a few wasteful segments to the end of the log, which frees those.
+  // Returns what that cost, in records.
+  size_t Clean(WasteBar bar);
+  bool InCleaningPass() const { return log_.InCleaningPass(); }
+
+  // Frees one block. Returns false if there are none left.
+  bool FreeSome() { return index_.FreeSome() || log_.FreeSome(); }
+
+  Account account_;
+  SlotIndex index_;
+  SlotLog log_;
+
   size_t key_value_bytes_ = 0;
-  size_t memory_bytes_ = 0;
-  size_t expiring_ = 0;
-  bool keep_tombstones_ = false;
+  Store* store_;      // Null once discarded.
+  size_t place_ = 0;  // In the store's list.
 };
 
 }  // namespace gimbal

@@ -1,124 +1,145 @@
 #include "store/store.h"
 
-#include <vector>
+#include <algorithm>
+#include <utility>
 
 namespace gimbal {
+namespace {
 
-MemoryPool::MemoryPool(size_t budget_bytes, Backing) : budget_(budget_bytes) {}
-size_t MemoryPool::Budget() const { return budget_; }
-size_t MemoryPool::Used() const { return used_; }
-size_t MemoryPool::Room() const {
-  const size_t limit = budget_ - budget_ / 32;
-  return limit - std::min(limit, Used());
-}
-size_t MemoryPool::Returning() const { return 0; }
-bool MemoryPool::Warm() const { return true; }
+// Waste that is left alone, as one part in so many: while memory is plentiful, and while it is
+// short. Winning back one byte costs up to that many bytes of copying. See journal/the-cleaner.md.
+constexpr size_t kDeadShare = 8;
+constexpr size_t kHoleShare = 48;
+constexpr size_t kWasteShareWhenShort = 256;
 
-Store::Store(MemoryPool& pool) : pool_(pool) {}
-std::unique_ptr<SlotStore> Store::Create() { return std::make_unique<SlotStore>(pool_, records_); }
-void Store::Discard(std::unique_ptr<SlotStore>) {}
-size_t Store::DiscardedBytesLeft() const { return 0; }
-bool Store::HasWork() const { return false; }
-bool Store::HasUrgentWork() const { return false; }
-void Store::Work() {}
-size_t Store::RecordCount() const { return records_; }
+// Beyond this, resident memory no longer follows the data, even if the pool has room.
+constexpr size_t kUrgentShare = 3;
+constexpr size_t kUrgentBytesMin = 4 * kMiB;
 
-SlotStore::~SlotStore() {
-  pool_.used_ -= memory_bytes_;
-  *total_ -= records_;
+// The room that cleaning tries to keep: little, since dead space makes cleaning cheap, but enough
+// that the largest record is still admitted when work turns urgent at half of it.
+size_t RoomWanted(size_t budget) {
+  return std::min(budget / 16, std::max(budget / 128, 5 * kMiB / 2));
 }
-Record SlotStore::At(uint64_t place) const {
-  std::string_view run = log_.at(place);
-  return *TakeRecord(run);
+
+// What one slice may do.
+constexpr size_t kFreedBlocksMax = 48;
+constexpr size_t kCompactedBytesMax = 48 * kKiB;
+constexpr size_t kCostOfMovingABlock = 2 * kKiB;
+constexpr size_t kCleanedRecordsMax = 96;
+constexpr size_t kCostOfCleaningASlot = 16;
+
+}  // namespace
+
+Store::Store(MemoryPool& pool)
+    : pool_(pool),
+      room_wanted_(RoomWanted(pool.Budget())),
+      negligible_bytes_(std::min(pool.Budget() / 2048, 128 * kKiB)),
+      arena_(pool) {}
+
+std::unique_ptr<SlotStore> Store::Create() {
+  std::unique_ptr<SlotStore> slot(new SlotStore(*this, Account(pool_, arena_, usage_)));
+  slot->place_ = slots_.size();
+  slots_.push_back(slot.get());
+  return slot;
 }
-void SlotStore::Count(const Record& record, int sign) {
-  const auto times = static_cast<size_t>(sign);
-  memory_bytes_ += times * EncodedSize(record);
-  pool_.used_ += times * EncodedSize(record);
-  if (record.expires_at != 0) expiring_ += times;
-  if (record.IsTombstone() || record.key.space != KeySpace::kUser) return;
-  records_ += times;
-  *total_ += times;
-  key_value_bytes_ += times * (record.key.bytes.size() + record.value.size());
+
+void Store::Discard(std::unique_ptr<SlotStore> slot) {
+  if (slot == nullptr || slot->MemoryBytes() == 0) return;
+  Forget(*slot);
+  discarded_.push_back(std::move(slot));
+  compacting_after_discard_ = true;
 }
-std::optional<Record> SlotStore::Find(const Key& key) const {
-  for (auto [it, end] = index_.equal_range(HashOf(key)); it != end; ++it) {
-    if (At(it->second).key == key) return At(it->second);
+
+void Store::Forget(SlotStore& slot) {
+  slots_.back()->place_ = slot.place_;
+  slots_[slot.place_] = slots_.back();
+  slots_.pop_back();
+  slot.store_ = nullptr;
+  slot.account_.TransferTo(discarded_usage_);
+}
+
+size_t Store::DiscardedBytesLeft() const {
+  if (!compacting_after_discard_) return 0;
+  return discarded_usage_.held_bytes + Excess(arena_.HoleBytes(), arena_.Bytes(), kHoleShare);
+}
+
+bool Store::HasWork() const { return NextChore() != Chore::kNone; }
+
+bool Store::HasUrgentWork() const {
+  const size_t waste = usage_.dead_bytes + (compacting_after_discard_ ? 0 : arena_.HoleBytes());
+  const bool bloated = waste > arena_.Bytes() / kUrgentShare + kUrgentBytesMin;
+  return (bloated || pool_.Room() < room_wanted_ / 2) && HasWork();
+}
+
+void Store::Work() {
+  switch (NextChore()) {
+    case Chore::kNone:
+      break;
+    case Chore::kFree:
+      FreeSlice();
+      break;
+    case Chore::kCompact:
+      CompactSlice();
+      break;
+    case Chore::kClean:
+      CleanSlice();
+      break;
   }
-  return std::nullopt;
+  if (DiscardedBytesLeft() == 0) compacting_after_discard_ = false;
 }
-void SlotStore::PrefetchIndex(const Key&) const {}
-void SlotStore::PrefetchRecord(const Key&) const {}
-void SlotStore::Merge(const Record& record) {
-  if (auto old = Find(record.key); old && old->version >= record.version) return;
-  std::string bytes;
-  AppendRecord(record, bytes);
-  const uint64_t hash = HashOf(record.key);
-  const bool stays = keep_tombstones_ || !record.IsTombstone();
-  Erase(record.key);
-  if (!stays) return;
-  log_[end_] = std::move(bytes);
-  index_.emplace(hash, end_);
-  Count(At(end_++), 1);
+
+// Freeing comes first, so that nothing doomed is moved. Holes come before dead records once they
+// are worth it, since cleaning only makes more holes.
+Store::Chore Store::NextChore() const {
+  if (!discarded_.empty()) return Chore::kFree;
+  const size_t holes = arena_.CanCompact() ? arena_.HoleBytes() : 0;
+  if (Excess(holes, arena_.Bytes(), kHoleShare) > 0) return Chore::kCompact;
+  if (!PoolIsShort()) {
+    const bool dirty = Excess(usage_.dead_bytes, usage_.log_bytes, kDeadShare) > 0;
+    return dirty ? Chore::kClean : Chore::kNone;
+  }
+  const size_t waste = usage_.dead_bytes + usage_.loose_bytes;
+  const bool can_clean = Excess(waste, usage_.log_bytes, kWasteShareWhenShort) > 0;
+  const bool can_compact = Excess(holes, arena_.Bytes(), kWasteShareWhenShort) > 0;
+  // Moving a block costs about a quarter of what cleaning it does.
+  if (can_compact && (!can_clean || holes > waste / 4)) return Chore::kCompact;
+  return can_clean ? Chore::kClean : Chore::kNone;
 }
-bool SlotStore::MergeRun(std::string_view run) {
-  while (auto record = TakeRecord(run)) Merge(*record);
-  return run.empty();
+
+size_t Store::Excess(size_t bytes, size_t whole, size_t share) const {
+  return bytes - std::min(bytes, std::max(whole / share, negligible_bytes_));
 }
-void SlotStore::Erase(const Key& key) {
-  for (auto [it, end] = index_.equal_range(HashOf(key)); it != end; ++it) {
-    if (At(it->second).key != key) continue;
-    Count(At(it->second), -1);
-    log_.erase(it->second);
-    index_.erase(it);
-    return;
+
+void Store::FreeSlice() {
+  for (size_t blocks = 0; blocks < kFreedBlocksMax && !discarded_.empty(); ++blocks) {
+    if (!discarded_.front()->FreeSome()) discarded_.pop_front();
   }
 }
-void SlotStore::KeepTombstones(bool keep) {
-  keep_tombstones_ = keep;
-  for (auto it = log_.begin(); !keep && it != log_.end();) {
-    if (const Record record = At(it++->first); record.IsTombstone()) Erase(record.key);
+
+void Store::CompactSlice() {
+  for (size_t cost = 0; cost < kCompactedBytesMax && arena_.CanCompact();) {
+    cost += arena_.Compact() + kCostOfMovingABlock;
   }
 }
-void SlotStore::Expect(size_t) {}
-bool SlotStore::Export(LogCursor& cursor, size_t bytes_max, Version newer_than,
-                       std::string& out) const {
-  auto it = log_.lower_bound(static_cast<uint64_t>(cursor));
-  for (size_t seen = 0; it != log_.end() && seen <= bytes_max; ++it) {
-    if (At(it->first).version > newer_than) out += it->second;
-    seen += it->second.size();
-    cursor = LogCursor{it->first + 1};
+
+// A hand goes round the slots, and round the segments of each, and takes whatever is at least as
+// wasteful as the shard's average. There always is such a thing, and nothing has to be ranked.
+void Store::CleanSlice() {
+  const bool is_short = PoolIsShort();
+  const size_t waste = usage_.dead_bytes + (is_short ? usage_.loose_bytes : 0);
+  const WasteBar bar{static_cast<double>(waste) / static_cast<double>(usage_.log_bytes + 1),
+                     is_short};
+  for (size_t cost = 0, passed = 0; cost < kCleanedRecordsMax && passed < slots_.size(); ++cost) {
+    cleaning_hand_ %= slots_.size();
+    SlotStore& slot = *slots_[cleaning_hand_];
+    if (bar.IsMetBy(slot.account_.Own())) {
+      cost += slot.Clean(bar) + kCostOfCleaningASlot;
+      if (slot.InCleaningPass()) continue;
+    }
+    ++cleaning_hand_;
+    ++passed;
   }
-  return it == log_.end();
-}
-std::optional<uint32_t> SlotStore::Scan(uint32_t hash_from, size_t count,
-                                        absl::FunctionRef<void(const Record&)> visit) const {
-  size_t seen = 0;
-  for (auto it = index_.lower_bound(uint64_t{hash_from} << 32); it != index_.end(); ++it) {
-    const auto hash = static_cast<uint32_t>(it->first >> 32);
-    if (seen++ >= count && hash != hash_from) return hash;
-    hash_from = hash;
-    const Record record = At(it->second);
-    if (!record.IsTombstone() && record.key.space == KeySpace::kUser) visit(record);
-  }
-  return std::nullopt;
-}
-bool SlotStore::MayHaveExpired(WallMs) const { return expiring_ > 0; }
-void SlotStore::VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> visit) {
-  for (const auto& [place, bytes] : log_) {
-    if (At(place).ExpiredAt(now)) visit(At(place));
-  }
-}
-size_t SlotStore::RecordCount() const { return records_; }
-size_t SlotStore::KeyValueBytes() const { return key_value_bytes_; }
-size_t SlotStore::MemoryBytes() const { return memory_bytes_; }
-uint64_t SlotStore::Digest() const {
-  uint64_t digest = 0;
-  for (const auto& [place, bytes] : log_) {
-    const Record record = At(place);
-    if (!record.IsTombstone() && record.key.space == KeySpace::kUser) digest += HashOf({bytes});
-  }
-  return digest;
 }
 
 }  // namespace gimbal

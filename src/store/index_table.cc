@@ -1,0 +1,87 @@
+#include "store/index_table.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace gimbal {
+namespace {
+
+// A table of a few cache lines is quick to search even when full. A larger one is kept between
+// three quarters and seven eighths full.
+constexpr size_t kSmallEntries = 48;
+constexpr size_t kSmallStep = 3;
+
+size_t CapacityFor(size_t size, size_t expected) {
+  const size_t to_grow = size + kSmallStep <= kSmallEntries ? size + kSmallStep : size + size / 3;
+  return std::max(to_grow, expected + expected / 5);
+}
+
+size_t CountIn(IndexTable::Entries entries) {
+  return entries.size() - std::ranges::count_if(entries, &IndexEntry::IsEmpty);
+}
+
+void Clear(IndexEntry* entries, size_t count) {
+  std::memset(static_cast<void*>(entries), IndexEntry::kEmpty, count * sizeof(IndexEntry));
+}
+
+}  // namespace
+
+IndexTable IndexTable::Build(Account& account, int depth, size_t expected, Entries low,
+                             Entries high) {
+  IndexTable table;
+  table.depth_ = static_cast<uint8_t>(depth);
+  table.size_ = static_cast<uint32_t>(CountIn(low) + CountIn(high));
+  table.capacity_ = static_cast<uint32_t>(CapacityFor(table.size_, expected));
+  const size_t bytes = table.capacity_ * sizeof(IndexEntry);
+  table.block_ = account.Allocate(bytes, bytes);
+  IndexEntry* out = table.Data();
+  Clear(out, table.capacity_);
+  size_t next = 0;
+  size_t latest = table.capacity_ - table.size_;  // Leaves room for those still to come.
+  for (const Entries entries : {low, high}) {
+    for (const IndexEntry entry : entries) {
+      if (entry.IsEmpty()) continue;
+      next = std::min(std::max(next, table.HomeOf(entry.Hash())), latest++);
+      out[next++] = entry;
+    }
+  }
+  return table;
+}
+
+bool IndexTable::IsFull() const {
+  return size_ >= (capacity_ <= kSmallEntries ? capacity_ : capacity_ - capacity_ / 8);
+}
+
+bool IndexTable::IsSparse() const { return size_ + kSmallStep < capacity_ / 2; }
+
+void IndexTable::Insert(IndexEntry entry) {
+  IndexEntry* at = From(entry.Hash()).data();
+  IndexEntry* end = Data() + capacity_;
+  IndexEntry* gap = at;
+  while (gap != end && !gap->IsEmpty()) ++gap;
+  if (gap != end) {
+    std::move_backward(at, gap, gap + 1);
+  } else {
+    for (gap = at - 1; !gap->IsEmpty();) --gap;
+    at = std::move(gap + 1, at, gap);
+  }
+  *at = entry;
+  ++size_;
+}
+
+void IndexTable::Erase(IndexEntry* entry) {
+  const Entries all = All();
+  auto gap = static_cast<size_t>(entry - all.data());
+  while (gap + 1 < all.size() && !all[gap + 1].IsEmpty() && HomeOf(all[gap + 1].Hash()) <= gap) {
+    all[gap] = all[gap + 1];
+    ++gap;
+  }
+  while (gap > 0 && !all[gap - 1].IsEmpty() && HomeOf(all[gap - 1].Hash()) >= gap) {
+    all[gap] = all[gap - 1];
+    --gap;
+  }
+  Clear(&all[gap], 1);
+  --size_;
+}
+
+}  // namespace gimbal

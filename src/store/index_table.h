@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "store/account.h"
+#include "store/location.h"
+#include "store/prefetch.h"
+
+namespace gimbal {
+
+// Nine bytes. An empty entry has every bit set, so it sorts after any other.
+class __attribute__((packed)) IndexEntry {
+ public:
+  IndexEntry(uint32_t hash, Location location) : hash_(hash) { MoveTo(location); }
+
+  bool IsEmpty() const { return segment_high_ == kEmpty; }
+  uint32_t Hash() const { return hash_; }
+
+  Location Where() const {
+    return {uint32_t{segment_high_} << kLowBits | rest_ >> Location::kOffsetBits,
+            rest_ & ((1U << Location::kOffsetBits) - 1)};
+  }
+  void MoveTo(Location location) {
+    rest_ = location.segment << Location::kOffsetBits | location.offset;
+    segment_high_ = static_cast<uint8_t>(location.segment >> kLowBits);
+  }
+
+  static constexpr uint8_t kEmpty = 0xFF;
+
+ private:
+  static constexpr int kLowBits = 32 - Location::kOffsetBits;
+  static_assert(Location::kSegmentsMax >> kLowBits == kEmpty);
+
+  uint32_t hash_;
+  uint32_t rest_;
+  uint8_t segment_high_;
+};
+
+// The entries whose hashes share their top `depth` bits, by linear probing, kept sorted. Each lies
+// at the home that its hash scales to, or beside it with no gap between. Being sorted, a table is
+// resized, split or joined in one pass that never reads a record.
+class IndexTable {
+ public:
+  using Entries = std::span<IndexEntry>;
+
+  // A table of the entries in `low` and then `high`, with room for `expected` if that is more.
+  static IndexTable Build(Account& account, int depth, size_t expected, Entries low,
+                          Entries high = {});
+  void Free(Account& account) { account.Free(block_); }
+
+  int Depth() const { return depth_; }
+  bool IsFull() const;
+  bool IsSparse() const;
+
+  // Empty entries included.
+  Entries All() const { return capacity_ == 0 ? Entries{} : Entries{Data(), capacity_}; }
+
+  // The end of All(): it starts with the entries that have this hash, and holds none below it.
+  Entries From(uint32_t hash) const {
+    const Entries all = All();
+    size_t at = HomeOf(hash);
+    while (at > 0 && all[at - 1].Hash() >= hash && !all[at - 1].IsEmpty()) --at;
+    while (at < all.size() && all[at].Hash() < hash) ++at;
+    return all.subspan(at);
+  }
+
+  void Prefetch(uint32_t hash) const {
+    if (capacity_ != 0) PrefetchLines(Data() + HomeOf(hash) - 1, 2);
+  }
+
+  // It must not be full.
+  void Insert(IndexEntry entry);
+  void Erase(IndexEntry* entry);
+
+ private:
+  IndexEntry* Data() const { return reinterpret_cast<IndexEntry*>(block_.Data()); }
+  size_t HomeOf(uint32_t hash) const { return uint64_t{hash << depth_} * capacity_ >> 32; }
+
+  Block block_;
+  uint32_t capacity_ = 0;
+  uint32_t size_ = 0;
+  uint8_t depth_ = 0;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,143 @@
+#include "store/memory/arena.h"
+
+#include <algorithm>
+#include <cstring>
+#include <limits>
+
+namespace gimbal {
+namespace {
+
+constexpr size_t kUnitBytes = sizeof(BlockHeader);
+
+uint32_t UnitsFor(size_t bytes) {
+  return static_cast<uint32_t>(1 + (bytes + kUnitBytes - 1) / kUnitBytes);
+}
+
+void Resize(BlockHeader* header, uint32_t units) {
+  header->units = units;
+  header->Next()->previous_units = units;
+}
+
+// Holes beyond 64 GiB stay side by side.
+bool CanJoin(const BlockHeader* a, const BlockHeader* b) {
+  return a->units <= std::numeric_limits<uint32_t>::max() - b->units;
+}
+
+}  // namespace
+
+Arena::Arena(MemoryPool& pool)
+    : pool_(pool),
+      region_(pool.AddRegion()),
+      first_(reinterpret_cast<BlockHeader*>(region_.Base())),
+      end_(first_) {
+  pool_.SetTop(region_, TopFor(end_));
+  *end_ = {};
+}
+
+Arena::~Arena() { pool_.SetTop(region_, 0); }
+
+Block Arena::Allocate(size_t least_bytes, size_t wanted_bytes) {
+  const uint32_t units = UnitsFor(wanted_bytes);
+  if (BlockHeader* hole = holes_.BestFit(units)) return Block(Carve(hole, units));
+  BlockHeader* largest = holes_.Largest();
+  if (largest != nullptr && largest->units >= UnitsFor(least_bytes)) {
+    return Block(Carve(largest, std::min(units, largest->units)));
+  }
+  return Block(Grow(units));
+}
+
+void Arena::Shrink(Block& block, size_t bytes) { Trim(block.header_, UnitsFor(bytes)); }
+
+void Arena::Free(Block& block) { MakeHole(std::exchange(block.header_, nullptr)); }
+
+bool Arena::CanCompact() const { return skipped_ ? !region_.Releasing() : HoleBytes() > 0; }
+
+size_t Arena::Compact() {
+  if (skipped_) {
+    if (!region_.Releasing()) Free(skipped_);
+    return 0;
+  }
+  BlockHeader* last = end_->Previous();
+  if (BlockHeader* hole = holes_.BestFit(last->units)) {
+    const size_t bytes = last->Bytes();
+    last->owner->Bind(Carve(hole, last->units));
+    std::memcpy(hole + 1, last + 1, bytes - kUnitBytes);
+    MakeHole(last);
+    return bytes;
+  }
+  // No hole is large enough, so slide the largest upwards: it swallows those that it meets.
+  BlockHeader* hole = holes_.Largest();
+  while (hole->Next()->IsHole()) hole = hole->Next();
+  BlockHeader* above = hole->Next();
+  const BlockHeader moved = *above;
+  const uint32_t hole_units = hole->units;
+  holes_.Remove(hole);
+  std::memmove(hole + 1, above + 1, moved.Bytes() - kUnitBytes);
+  Resize(hole, moved.units);
+  moved.owner->Bind(hole);
+  Resize(hole->Next(), hole_units);
+  MakeHole(hole->Next());
+  return moved.Bytes();
+}
+
+BlockHeader* Arena::Grow(uint32_t units) {
+  while (const size_t unusable_until = pool_.SetTop(region_, TopFor(end_ + units))) {
+    const auto skip = static_cast<uint32_t>(first_ + unusable_until / kUnitBytes + 1 - end_);
+    pool_.SetTop(region_, TopFor(end_ + skip));
+    // The pager gives back one range at a time, so it is done with any earlier one.
+    Block earlier = std::move(skipped_);
+    skipped_ = Block(Append(skip));
+    if (earlier) Free(earlier);
+  }
+  return Append(units);
+}
+
+BlockHeader* Arena::Append(uint32_t units) {
+  BlockHeader* header = std::exchange(end_, end_ + units);
+  Resize(header, units);
+  return header;
+}
+
+size_t Arena::TopFor(const BlockHeader* end) const {
+  return static_cast<size_t>(end + 1 - first_) * kUnitBytes;
+}
+
+BlockHeader* Arena::Carve(BlockHeader* hole, uint32_t units) {
+  holes_.Remove(hole);
+  hole->owner = &skipped_;  // Any owner, so that the rest does not join it again.
+  Trim(hole, units);
+  return hole;
+}
+
+void Arena::Trim(BlockHeader* header, uint32_t units) {
+  const uint32_t rest = header->units - units;
+  if (rest == 0) return;
+  Resize(header, units);
+  Resize(header->Next(), rest);
+  MakeHole(header->Next());
+}
+
+void Arena::MakeHole(BlockHeader* header) {
+  BlockHeader* next = header->Next();
+  if (next != end_ && next->IsHole() && CanJoin(header, next)) {
+    holes_.Remove(next);
+    Resize(header, header->units + next->units);
+  }
+  BlockHeader* previous = header->Previous();
+  if (header != first_ && previous->IsHole() && CanJoin(previous, header)) {
+    holes_.Remove(previous);
+    Resize(previous, previous->units + header->units);
+    header = previous;
+  }
+  if (header->Next() != end_) {
+    header->owner = nullptr;
+    holes_.Add(header);
+    return;
+  }
+  for (end_ = header; end_ != first_ && end_->Previous()->IsHole(); end_ = end_->Previous()) {
+    holes_.Remove(end_->Previous());
+  }
+  pool_.SetTop(region_, TopFor(end_));
+}
+
+}  // namespace gimbal

@@ -1,0 +1,126 @@
+#include "store/memory/pager.h"
+
+#include <pthread.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <ctime>
+#include <utility>
+
+namespace gimbal {
+namespace {
+
+using namespace std::chrono_literals;
+
+// At rest a region's reserve is a small share of its size.
+constexpr size_t kRestingShare = 64;
+constexpr size_t kRestingBytesMin = 64 * kKiB;
+constexpr size_t kRestingBytesMax = 4 * kMiB;
+
+// On top of that it holds what it grew by in the last few ticks.
+constexpr auto kTick = 10ms;
+constexpr size_t kGrowthBytesMax = 32 * kMiB;
+
+// And, for a while after Warm() was asked, a few times the largest chunk of bulk data.
+constexpr size_t kWarmBytes = 2 * kMiB;
+constexpr size_t kBulkBytes = 3 * kWarmBytes;
+constexpr auto kBulkLinger = 500ms;
+
+// On a machine with no idle core, waiting for this thread would stop a move for good.
+constexpr auto kColdMax = 20ms;
+
+// Each release interrupts every core that runs a shard, to flush its TLB.
+constexpr auto kReleasePause = 400us;
+
+}  // namespace
+
+Pager::Pager(const RegionList& regions, std::function<size_t()> unused_bytes)
+    : regions_(regions), unused_bytes_(std::move(unused_bytes)) {
+  sem_init(&wakeup_, 0, 0);
+  thread_ = std::thread([this] { Run(); });
+  pthread_setname_np(thread_.native_handle(), "pager");
+  const sched_param no_priority{};
+  pthread_setschedparam(thread_.native_handle(), SCHED_IDLE, &no_priority);
+}
+
+Pager::~Pager() {
+  stopping_ = true;
+  sem_post(&wakeup_);
+  thread_.join();
+  sem_destroy(&wakeup_);
+}
+
+void Pager::OnTopMoved(const Region& region) {
+  const size_t low_water = std::max(region.Reserve(), kRestingBytesMin) / 4 * 3;
+  if (region.BytesAhead() < low_water || region.SurplusBytes() > 0) Wake();
+}
+
+bool Pager::Warm() {
+  if (!bulk_asked_) bulk_asked_ = true;
+  const size_t needed = std::min(kWarmBytes, ReserveMax() / 2);
+  bool warm = true;
+  regions_.ForEach([&](const Region& region) { warm &= region.BytesAhead() >= needed; });
+  if (warm) return true;
+  Wake();
+  const Time now = std::chrono::steady_clock::now();
+  Time since{};
+  return !cold_since_.compare_exchange_strong(since, now) && now - since > kColdMax;
+}
+
+void Pager::Wake() {
+  if (!woken_ && !woken_.exchange(true)) sem_post(&wakeup_);
+}
+
+void Pager::Run() {
+  while (!stopping_) {
+    woken_ = false;
+    cold_since_ = Time{};
+    const bool demand = SizeReserves();
+    bool released = false;
+    bool faulted = false;
+    regions_.ForEach([&](Region& region) {
+      released = released || region.ReleaseStep();
+      faulted |= region.FaultStep();
+    });
+    if (faulted) continue;
+    if (released) {
+      std::this_thread::sleep_for(kReleasePause);
+    } else {
+      Sleep(demand ? kTick : 1000ms);
+    }
+  }
+}
+
+void Pager::Sleep(std::chrono::microseconds limit) {
+  const std::chrono::nanoseconds until =
+      std::chrono::steady_clock::now().time_since_epoch() + limit;
+  const timespec deadline{.tv_sec = until / 1s, .tv_nsec = (until % 1s).count()};
+  sem_clockwait(&wakeup_, CLOCK_MONOTONIC, &deadline);
+}
+
+bool Pager::SizeReserves() {
+  const Time now = std::chrono::steady_clock::now();
+  const bool tick = now >= next_tick_;
+  if (tick) next_tick_ = now + kTick;
+  if (bulk_asked_.exchange(false)) bulk_until_ = now + kBulkLinger;
+  const size_t bulk = now < bulk_until_ ? kBulkBytes : 0;
+  bool raised = false;
+  regions_.ForEach([&](Region& region) {
+    Demand& demand = demands_[&region];
+    const size_t top = region.Top();
+    if (tick) demand.growth = demand.growth / 4 * 3;
+    demand.growth = std::min(kGrowthBytesMax, demand.growth + top - std::min(top, demand.top));
+    demand.top = top;
+    const size_t resting = std::clamp(top / kRestingShare, kRestingBytesMin, kRestingBytesMax);
+    region.SetReserve(std::min(ReserveMax(), resting + demand.growth + bulk));
+    raised |= demand.growth + bulk > kRestingBytesMin;
+  });
+  return raised;
+}
+
+// A region may keep twice its reserve, and all of them together must stay within the budget.
+size_t Pager::ReserveMax() const {
+  return unused_bytes_() / (2 * std::max<size_t>(regions_.Size(), 1));
+}
+
+}  // namespace gimbal

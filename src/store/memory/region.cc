@@ -1,0 +1,103 @@
+#include "store/memory/region.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/check.h"
+
+namespace gimbal {
+namespace {
+
+constexpr size_t kPageBytes = 4 * kKiB;
+constexpr size_t kSmallStepBytes = 64 * kKiB;
+constexpr size_t kHugePageBytes = 2 * kMiB;
+
+// A region starts on small pages, so that a nearly empty server stays small.
+constexpr size_t kHugeFromBytes = 4 * kMiB;
+
+size_t RoundUp(size_t value, size_t unit) { return (value + unit - 1) / unit * unit; }
+size_t EndOfHugePage(size_t offset) { return RoundUp(offset + 1, kHugePageBytes); }
+
+// A fault locks only this mapping; MADV_POPULATE_WRITE would hold the whole process's mmap lock,
+// and at low priority. The shard may have got here first, so the write must change nothing.
+__attribute__((no_sanitize("thread"))) void Touch(char* page) {
+  __atomic_fetch_add(static_cast<volatile char*>(page), 0, __ATOMIC_RELAXED);
+}
+
+}  // namespace
+
+Region::Region(size_t capacity, bool huge_pages)
+    : capacity_(RoundUp(capacity, kHugePageBytes)),
+      huge_from_(huge_pages ? kHugeFromBytes : capacity_),
+      mapping_(mmap(nullptr, capacity_ + kHugePageBytes, PROT_READ | PROT_WRITE,
+                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)) {
+  CHECK(mapping_ != MAP_FAILED);
+  const auto address = reinterpret_cast<uintptr_t>(mapping_);
+  base_ = static_cast<char*>(mapping_) + (RoundUp(address, kHugePageBytes) - address);
+  // A kernel without huge pages refuses both, which costs only speed.
+  madvise(base_, huge_from_, MADV_NOHUGEPAGE);
+  madvise(base_ + huge_from_, capacity_ - huge_from_, MADV_HUGEPAGE);
+}
+
+Region::~Region() { munmap(mapping_, capacity_ + kHugePageBytes); }
+
+// Each side announces its move and then looks at the other's (see ReleaseStep), so at least one
+// of them notices a clash.
+size_t Region::SetTop(size_t top) {
+  CHECK(top <= capacity_);
+  const size_t old_top = top_.exchange(top);
+  const size_t releasing_from = releasing_from_;
+  RaiseEdge(RoundUpToStep(top));
+  return old_top <= releasing_from && releasing_from < top ? EndOfHugePage(releasing_from) : 0;
+}
+
+size_t Region::BytesAhead() const {
+  const size_t edge = edge_;
+  return edge - std::min(edge, Top());
+}
+
+size_t Region::SurplusBytes() const {
+  const size_t edge = edge_;
+  return edge - std::min(edge, SurplusFrom());
+}
+
+bool Region::FaultStep() {
+  const size_t from = edge_;
+  if (from >= std::min(capacity_, Top() + Reserve())) return false;
+  const size_t to = RoundUpToStep(from + 1);
+  for (size_t page = from; page < to; page += kPageBytes) Touch(base_ + page);
+  RaiseEdge(to);
+  return true;
+}
+
+bool Region::ReleaseStep() {
+  size_t edge = edge_;
+  const size_t surplus_from = SurplusFrom();
+  if (edge <= surplus_from) return false;
+  const size_t from = std::max(surplus_from, EndOfHugePage(edge - 1) - kHugePageBytes);
+  releasing_from_ = from;
+  if (Top() <= from) {
+    madvise(base_ + from, edge - from, MADV_DONTNEED);
+    edge_.compare_exchange_strong(edge, from);
+    RaiseEdge(RoundUpToStep(Top()));
+  }
+  releasing_from_ = kNowhere;
+  return true;
+}
+
+size_t Region::RoundUpToStep(size_t offset) const {
+  return RoundUp(offset, offset > huge_from_ ? kHugePageBytes : kSmallStepBytes);
+}
+
+// Twice the reserve, so that a top that wavers does not fault and release the same pages.
+size_t Region::SurplusFrom() const { return RoundUpToStep(Top() + 2 * Reserve()); }
+
+void Region::RaiseEdge(size_t edge) {
+  size_t old_edge = edge_;
+  while (old_edge < edge && !edge_.compare_exchange_weak(old_edge, edge)) {
+  }
+}
+
+}  // namespace gimbal

@@ -1,0 +1,50 @@
+#include "store/memory_pool.h"
+
+#include "store/memory/pager.h"
+
+namespace gimbal {
+namespace {
+
+constexpr size_t kHeadroomShare = 64;
+
+// Below this, rounding each shard up to a huge page would overrun the headroom.
+constexpr size_t kHugePagesBudgetMin = 512 * kMiB;
+
+// Storing never fails, so a region has addresses for well over the budget. They cost nothing.
+constexpr size_t kSpareAddresses = 1024 * kMiB;
+
+}  // namespace
+
+MemoryPool::MemoryPool(size_t budget_bytes, Backing backing)
+    : budget_(budget_bytes), admitted_max_(budget_bytes - budget_bytes / kHeadroomShare) {
+  if (backing == Backing::kMapped) {
+    pager_ =
+        std::make_unique<Pager>(regions_, [this] { return budget_ - std::min(budget_, Used()); });
+  }
+}
+
+MemoryPool::~MemoryPool() = default;
+
+size_t MemoryPool::Returning() const {
+  size_t bytes = 0;
+  if (pager_) regions_.ForEach([&](const Region& region) { bytes += region.SurplusBytes(); });
+  return bytes;
+}
+
+bool MemoryPool::Warm() const { return !pager_ || pager_->Warm(); }
+
+Region& MemoryPool::AddRegion() {
+  return regions_.Add(budget_ + budget_ / 2 + kSpareAddresses,
+                      pager_ && budget_ >= kHugePagesBudgetMin);
+}
+
+size_t MemoryPool::SetTop(Region& region, size_t top) {
+  // A top within the first bytes is an empty arena's end mark, and is not worth showing.
+  const auto charge = [](size_t bytes) { return bytes - std::min(bytes, alignof(max_align_t)); };
+  used_.fetch_add(charge(top) - charge(region.Top()), std::memory_order_relaxed);
+  const size_t unusable_until = region.SetTop(top);
+  if (pager_) pager_->OnTopMoved(region);
+  return unusable_until;
+}
+
+}  // namespace gimbal

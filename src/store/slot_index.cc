@@ -1,0 +1,94 @@
+#include "store/slot_index.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace gimbal {
+namespace {
+
+// On average. The next table to split holds twice this, and takes some 10 us to rebuild.
+constexpr size_t kTableEntriesMax = 768;
+constexpr size_t kTableEntriesMin = kTableEntriesMax / 4;
+
+// The table that table `number` was split from.
+size_t ParentOf(size_t number) { return number - std::bit_floor(number); }
+
+}  // namespace
+
+void SlotIndex::Insert(uint32_t hash, Location location) {
+  if (tables_.Size() == 0) tables_.Append();
+  if (size_ >= tables_.Size() * kTableEntriesMax) SplitNext();
+  IndexTable& table = tables_[TableOf(hash)];
+  if (table.IsFull()) Replace(table, Build(table.Depth(), table.All()));
+  table.Insert({hash, location});
+  ++size_;
+}
+
+void SlotIndex::Erase(IndexEntry* entry) {
+  IndexTable& table = tables_[TableOf(entry->Hash())];
+  table.Erase(entry);
+  --size_;
+  expected_ = 0;
+  if (size_ == 0 && tables_.Size() == 1) {
+    FreeSome();
+  } else if (table.IsSparse()) {
+    Replace(table, Build(table.Depth(), table.All()));
+  } else if (tables_.Size() > 1 && size_ < tables_.Size() * kTableEntriesMin) {
+    JoinLast();
+  }
+}
+
+std::optional<uint32_t> SlotIndex::Scan(uint32_t from, size_t count,
+                                        absl::FunctionRef<void(Location)> visit) const {
+  constexpr uint64_t kHashes = uint64_t{1} << 32;
+  size_t visited = 0;
+  uint32_t last_hash = from;
+  for (uint64_t next = from; next < kHashes && size_ > 0;) {
+    const IndexTable& table = tables_[TableOf(static_cast<uint32_t>(next))];
+    for (const IndexEntry& entry : table.From(static_cast<uint32_t>(next))) {
+      if (entry.IsEmpty()) continue;
+      if (visited++ >= count && entry.Hash() != last_hash) return entry.Hash();
+      last_hash = entry.Hash();
+      visit(entry.Where());
+    }
+    next = (next | ((kHashes >> table.Depth()) - 1)) + 1;
+  }
+  return std::nullopt;
+}
+
+bool SlotIndex::FreeSome() {
+  if (tables_.Size() == 0) return false;
+  tables_.Back().Free(account_);
+  tables_.PopBack();
+  return true;
+}
+
+IndexTable SlotIndex::Build(int depth, IndexTable::Entries low, IndexTable::Entries high) {
+  const size_t expected = std::min(expected_ >> depth, 2 * kTableEntriesMax);
+  return IndexTable::Build(account_, depth, expected, low, high);
+}
+
+void SlotIndex::Replace(IndexTable& table, IndexTable with) {
+  table.Free(account_);
+  table = std::move(with);
+}
+
+void SlotIndex::SplitNext() {
+  IndexTable& upper = tables_.Append();
+  IndexTable& lower = tables_[ParentOf(tables_.Size() - 1)];
+  const int depth = lower.Depth() + 1;
+  const IndexTable::Entries all = lower.All();
+  const auto middle = std::ranges::find_if(all, [&](const IndexEntry& entry) {
+    return !entry.IsEmpty() && (entry.Hash() >> (32 - depth) & 1) != 0;
+  });
+  upper = Build(depth, {middle, all.end()});
+  Replace(lower, Build(depth, {all.begin(), middle}));
+}
+
+void SlotIndex::JoinLast() {
+  IndexTable& lower = tables_[ParentOf(tables_.Size() - 1)];
+  Replace(lower, Build(lower.Depth() - 1, lower.All(), tables_.Back().All()));
+  FreeSome();
+}
+
+}  // namespace gimbal

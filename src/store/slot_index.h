@@ -1,0 +1,76 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "store/account.h"
+#include "store/index_table.h"
+#include "store/paged_vector.h"
+
+namespace gimbal {
+
+// Maps the top 32 bits of a key's hash to locations. It is linear hashing whose buckets are whole
+// tables: it grows and shrinks by one table of a few kilobytes at a time, whatever its size.
+// See journal/the-index.md.
+class SlotIndex {
+ public:
+  explicit SlotIndex(Account& account) : account_(account) {}
+
+  // The first entry with this hash whose location `matches`, or null. It lasts until the next
+  // Insert() or Erase().
+  template <typename Matches>
+  IndexEntry* Find(uint32_t hash, Matches matches) const {
+    if (tables_.Size() == 0) return nullptr;
+    for (IndexEntry& entry : tables_[TableOf(hash)].From(hash)) {
+      if (entry.Hash() != hash || entry.IsEmpty()) break;
+      if (matches(entry.Where())) return &entry;
+    }
+    return nullptr;
+  }
+
+  void Prefetch(uint32_t hash) const {
+    if (tables_.Size() != 0) tables_[TableOf(hash)].Prefetch(hash);
+  }
+
+  void Insert(uint32_t hash, Location location);
+  void Erase(IndexEntry* entry);
+
+  void Expect(size_t entries) { expected_ = entries; }
+
+  // Visits about `count` entries in the order of their hashes, and never only some of those with
+  // one hash. Returns the next hash, if there is one.
+  std::optional<uint32_t> Scan(uint32_t from, size_t count,
+                               absl::FunctionRef<void(Location)> visit) const;
+
+  // Frees one table, after which the index is good for nothing else. False if none is left.
+  bool FreeSome();
+
+ private:
+  // Tables are numbered by the top bits of the hash read backwards, so that splitting one only
+  // ever adds a table at the end.
+  size_t TableOf(uint32_t hash) const {
+    uint32_t reversed = __builtin_bswap32(hash);
+    reversed = (reversed & 0x0F0F0F0F) << 4 | (reversed >> 4 & 0x0F0F0F0F);
+    reversed = (reversed & 0x33333333) << 2 | (reversed >> 2 & 0x33333333);
+    reversed = (reversed & 0x55555555) << 1 | (reversed >> 1 & 0x55555555);
+    const size_t round = std::bit_floor(tables_.Size());
+    const size_t table = reversed & (2 * round - 1);
+    return table < tables_.Size() ? table : table - round;
+  }
+
+  IndexTable Build(int depth, IndexTable::Entries low, IndexTable::Entries high = {});
+  void Replace(IndexTable& table, IndexTable with);
+  void SplitNext();
+  void JoinLast();
+
+  PagedVector<IndexTable> tables_;
+  Account& account_;
+  size_t size_ = 0;
+  size_t expected_ = 0;
+};
+
+}  // namespace gimbal

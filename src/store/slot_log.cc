@@ -1,0 +1,164 @@
+#include "store/slot_log.h"
+
+#include <cmath>
+#include <utility>
+
+namespace gimbal {
+namespace {
+
+// A slot of S bytes wastes half a head, and about 90 bytes for each segment. Heads of
+// sqrt(kHeadScale * S) bytes make the sum least.
+constexpr double kHeadScale = 384;
+
+// With the pool this close to full, heads are smaller still; the cleaner joins them up later.
+constexpr size_t kFrugalRoomShare = 16;
+constexpr size_t kFrugalHeadShare = 128;
+
+constexpr size_t kTinySegmentBytes = 2048;
+constexpr uint16_t kTinySegmentWaste = 24;  // Its header and padding.
+
+// A look at a segment that is passed over costs at most one cache miss.
+constexpr size_t kSegmentsSeenMax = 64;
+
+}  // namespace
+
+Location SlotLog::Append(const Record& record, Outlook outlook) {
+  const auto bytes = static_cast<uint32_t>(EncodedRecord::SizeOf(record));
+  if (bytes > head_room_) OpenHead(bytes, outlook);
+  Segment& head = segments_[head_];
+  const Location at{head_, head.size};
+  EncodedRecord::Write(record, head.block.Data() + head.size);
+  head.size += bytes;
+  head_room_ -= bytes;
+  end_ += bytes;
+  account_.Add(&Usage::log_bytes, bytes);
+  account_.Subtract(&Usage::loose_bytes, bytes);
+  if (record.IsTombstone()) {
+    head.tombstone_bytes += bytes;
+    tombstone_bytes_ += bytes;
+  } else if (record.expires_at != 0) {
+    head.earliest_expiry = std::min(head.earliest_expiry, record.expires_at);
+    earliest_expiry_ = std::min(earliest_expiry_, record.expires_at);
+  }
+  if (++head.records == kSegmentRecordsMax) SealHead();
+  return at;
+}
+
+void SlotLog::Kill(Location at) {
+  Segment& segment = segments_[at.segment];
+  const EncodedRecord record(BytesAt(at));
+  const auto bytes = static_cast<uint32_t>(record.Size());
+  const bool tombstone = record.Decode().IsTombstone();
+  if (tombstone) {
+    segment.tombstone_bytes -= bytes;
+    tombstone_bytes_ -= bytes;
+  }
+  if (!tombstone || KeepsTombstones()) account_.Add(&Usage::dead_bytes, bytes);
+  EncodedRecord::MarkDead(segment.block.Data() + at.offset);
+  segment.dead_bytes += bytes;
+  if (segment.dead_bytes == segment.size) Release(at.segment);
+}
+
+void SlotLog::KeepTombstones(bool keep) {
+  if (keep == KeepsTombstones()) return;
+  tombstones_from_ = keep ? end_ : kNoPosition;
+  account_.Add(&Usage::dead_bytes, keep ? -tombstone_bytes_ : tombstone_bytes_);
+}
+
+SlotLog::Victims SlotLog::PickVictims(WasteBar bar) {
+  Victims victims;
+  bool worthwhile = false;
+  size_t records = 0;
+  auto next = by_position_.lower_bound(cleaning_hand_);
+  for (size_t seen = 0; next != by_position_.end() && seen < kSegmentsSeenMax; ++next, ++seen) {
+    const Segment& segment = segments_[next->second];
+    const Usage usage = UsageOf(segment);
+    const bool wasteful = bar.IsMetBy(usage);
+    if (!wasteful && segment.size >= kTinySegmentBytes) continue;  // Tiny ones come along.
+    const size_t live_bytes = usage.log_bytes - usage.dead_bytes;
+    records += segment.records;
+    if (!victims.segments.empty() &&
+        (records > kSegmentRecordsMax || victims.live_bytes + live_bytes > kSegmentBytesMax)) {
+      break;
+    }
+    victims.segments.push_back(next->second);
+    victims.live_bytes += live_bytes;
+    worthwhile |= wasteful;
+  }
+  cleaning_hand_ = next == by_position_.end() ? 0 : next->first;
+  if (!worthwhile) return {};
+  if (victims.segments.back() == head_) SealHead();
+  return victims;
+}
+
+void SlotLog::SealHead() {
+  if (head_ == kNoSegment) return;
+  Segment& head = segments_[std::exchange(head_, kNoSegment)];
+  account_.Shrink(head.block, head.size);
+  account_.Subtract(&Usage::loose_bytes, std::exchange(head_room_, 0));
+}
+
+bool SlotLog::FreeSome() {
+  if (segments_.Size() == 0) return false;
+  Segment& segment = segments_.Back();
+  if (segment.block) by_position_.erase(segment.position);
+  account_.Free(segment.block);
+  segments_.PopBack();
+  return true;
+}
+
+void SlotLog::OpenHead(size_t record_bytes, Outlook outlook) {
+  SealHead();
+  const size_t wanted = HeadBytesFor(record_bytes, outlook);
+  head_ = TakeSegmentNumber();
+  Segment& head = segments_[head_];
+  head = {.block = account_.Allocate(std::max(record_bytes, wanted / 4), wanted), .position = end_};
+  head_room_ = static_cast<uint32_t>(std::min(wanted, head.block.Capacity()));
+  // What the cleaner makes never counts as tiny, or it could clean the same records for ever.
+  if (!outlook.exact && head_room_ < kTinySegmentBytes) head.loose_bytes = kTinySegmentWaste;
+  account_.Add(&Usage::loose_bytes, head_room_ + head.loose_bytes);
+  by_position_.emplace_hint(by_position_.end(), end_, head_);
+}
+
+size_t SlotLog::HeadBytesFor(size_t record_bytes, Outlook outlook) const {
+  size_t bytes = outlook.bytes;
+  if (!outlook.exact) {
+    const MemoryPool& pool = account_.Pool();
+    const size_t live_bytes = account_.Own().log_bytes - account_.Own().dead_bytes;
+    auto usual = static_cast<size_t>(std::sqrt(kHeadScale * static_cast<double>(live_bytes)));
+    if (pool.Room() < pool.Budget() / kFrugalRoomShare) {
+      usual = std::min(usual, live_bytes / kFrugalHeadShare);
+    }
+    // A slot's records tend to be alike, and then a multiple of one leaves nothing over.
+    bytes = std::max(bytes, usual - usual % record_bytes);
+  }
+  return std::max(record_bytes, std::min(bytes, kSegmentBytesMax));
+}
+
+uint32_t SlotLog::TakeSegmentNumber() {
+  if (first_unused_ != kNoSegment) {
+    return std::exchange(first_unused_, static_cast<uint32_t>(segments_[first_unused_].position));
+  }
+  CHECK(segments_.Size() < Location::kSegmentsMax);
+  segments_.Append();
+  return static_cast<uint32_t>(segments_.Size() - 1);
+}
+
+void SlotLog::Release(uint32_t number) {
+  if (number == head_) SealHead();
+  Segment& segment = segments_[number];
+  account_.Subtract(&Usage::log_bytes, segment.size);
+  account_.Subtract(&Usage::dead_bytes, segment.size);
+  account_.Subtract(&Usage::loose_bytes, segment.loose_bytes);
+  account_.Free(segment.block);
+  by_position_.erase(segment.position);
+  segment.position = std::exchange(first_unused_, number);
+}
+
+Usage SlotLog::UsageOf(const Segment& segment) const {
+  return {.log_bytes = segment.size,
+          .dead_bytes = segment.dead_bytes + (KeepsTombstones() ? 0 : segment.tombstone_bytes),
+          .loose_bytes = segment.loose_bytes};
+}
+
+}  // namespace gimbal

@@ -1,0 +1,142 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+#include <string>
+
+#include "store/account.h"
+#include "store/location.h"
+#include "store/paged_vector.h"
+#include "store/prefetch.h"
+#include "store/record_layout.h"
+
+namespace gimbal {
+
+// How wasteful a slot or a segment must be for the cleaner to take it.
+struct WasteBar {
+  double share;
+  bool counts_loose_bytes;
+
+  bool IsMetBy(const Usage& usage) const {
+    const size_t waste = usage.dead_bytes + (counts_loose_bytes ? usage.loose_bytes : 0);
+    return waste > 0 && static_cast<double>(waste) >= share * static_cast<double>(usage.log_bytes);
+  }
+};
+
+// One slot's records, in the order they were stored, cut into segments. Only the last segment, the
+// head, takes new ones. A position counts every byte that was ever appended.
+class SlotLog {
+ public:
+  // A segment is bounded in both bytes and records, so that it can be the unit of all background
+  // work. A larger record has a segment to itself.
+  static constexpr size_t kSegmentBytesMax = size_t{1} << Location::kOffsetBits;
+  static constexpr size_t kSegmentRecordsMax = 128;
+
+  // What the caller is about to append, this record included; it sizes a new head.
+  struct Outlook {
+    size_t bytes = 0;
+    bool exact = false;
+  };
+
+  struct Victims {
+    absl::InlinedVector<uint32_t, 16> segments;
+    size_t live_bytes = 0;
+  };
+
+  explicit SlotLog(Account& account) : account_(account) {}
+
+  const char* BytesAt(Location at) const { return segments_[at.segment].block.Data() + at.offset; }
+  Record Read(Location at) const { return EncodedRecord(BytesAt(at)).Decode(); }
+
+  Location Append(const Record& record, Outlook outlook);
+
+  // Marks the record dead, and frees its segment if it was the last alive there.
+  void Kill(Location at);
+
+  void KeepTombstones(bool keep);
+  bool KeepsTombstones() const { return tombstones_from_ != kNoPosition; }
+
+  // Whether this is a tombstone that is no longer kept, and only waits for the cleaner.
+  bool IsVoid(const Record& record, Location at) const {
+    return record.IsTombstone() && segments_[at.segment].position + at.offset < tombstones_from_;
+  }
+
+  // Visits the records of a segment that are not marked dead, as (record, location).
+  template <typename Visit>
+  void ForEachAlive(uint32_t segment, Visit visit) const {
+    const char* data = segments_[segment].block.Data();
+    const uint32_t size = segments_[segment].size;
+    PrefetchLines(data, std::min<size_t>(size, kPrefetchBytes) / kCacheLineBytes);
+    for (uint32_t offset = 0; offset < size;) {
+      // Each header tells where the next is; unaided, that is one cache miss after another.
+      if (offset + kPrefetchBytes < size) PrefetchLines(data + offset + kPrefetchBytes, 4);
+      const EncodedRecord record(data + offset);
+      if (!record.IsDead()) visit(record.Decode(), Location{segment, offset});
+      offset += static_cast<uint32_t>(record.Size());
+    }
+  }
+
+  // See SlotStore.
+  bool Export(uint64_t& position, size_t bytes_max, Version newer_than, std::string& out) const;
+  WallMs EarliestExpiry() const { return earliest_expiry_; }
+  void VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> visit);
+
+  // The next segments to clean, on a pass from the oldest to the newest; possibly none.
+  Victims PickVictims(WasteBar bar);
+  bool InCleaningPass() const { return cleaning_hand_ != 0; }
+
+  // Gives back the unfilled end of the head; the next record starts a new one.
+  void SealHead();
+
+  // Frees one segment, after which the log is good for nothing else. False if none is left.
+  bool FreeSome();
+
+ private:
+  static constexpr uint64_t kNoPosition = std::numeric_limits<uint64_t>::max();
+  static constexpr uint32_t kNoSegment = std::numeric_limits<uint32_t>::max();
+  static constexpr WallMs kNever = std::numeric_limits<WallMs>::max();
+  static constexpr size_t kPrefetchBytes = 2048;
+
+  struct Segment {
+    Block block;
+    uint64_t position = 0;  // While the segment is unused: the number of the next that is.
+    WallMs earliest_expiry = kNever;
+    uint32_t size = 0;
+    uint32_t dead_bytes = 0;
+    uint32_t tombstone_bytes = 0;
+    uint16_t records = 0;
+    uint16_t loose_bytes = 0;
+  };
+
+  void OpenHead(size_t record_bytes, Outlook outlook);
+  size_t HeadBytesFor(size_t record_bytes, Outlook outlook) const;
+  uint32_t TakeSegmentNumber();
+  void Release(uint32_t number);
+  Usage UsageOf(const Segment& segment) const;
+  void ExportSegment(uint32_t number, size_t from, size_t to, Version newer_than,
+                     std::string& out) const;
+
+  PagedVector<Segment> segments_;
+  Account& account_;
+  uint32_t head_ = kNoSegment;
+  uint32_t head_room_ = 0;
+  uint64_t end_ = 0;
+  uint64_t tombstones_from_ = kNoPosition;
+  size_t tombstone_bytes_ = 0;
+  uint32_t first_unused_ = kNoSegment;
+  absl::btree_map<uint64_t, uint32_t> by_position_;
+  uint64_t cleaning_hand_ = 0;
+
+  // Lower bounds: for the whole log, and for the part that this round of expiry has passed.
+  WallMs earliest_expiry_ = kNever;
+  WallMs earliest_expiry_in_round_ = kNever;
+  uint64_t expiry_hand_ = 0;
+};
+
+}  // namespace gimbal

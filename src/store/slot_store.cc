@@ -1,0 +1,183 @@
+#include "store/slot_store.h"
+
+#include <array>
+#include <limits>
+
+#include "store/store.h"
+
+namespace gimbal {
+namespace {
+
+// About as many cache misses as a core keeps in flight.
+constexpr size_t kPrefetchBatch = 16;
+
+uint32_t IndexHashOf(const Key& key) { return static_cast<uint32_t>(HashOf(key) >> 32); }
+
+bool IsUsers(const Record& record) {
+  return record.key.space == KeySpace::kUser && !record.IsTombstone();
+}
+
+}  // namespace
+
+SlotStore::SlotStore(Store& store, Account account)
+    : account_(account), index_(account_), log_(account_), store_(&store) {}
+
+SlotStore::~SlotStore() {
+  if (store_ != nullptr) store_->Forget(*this);
+  while (FreeSome()) {
+  }
+}
+
+std::optional<Record> SlotStore::Find(const Key& key) const {
+  const IndexEntry* entry = Lookup(key, IndexHashOf(key));
+  if (entry == nullptr) return std::nullopt;
+  const Record record = log_.Read(entry->Where());
+  if (log_.IsVoid(record, entry->Where())) return std::nullopt;
+  return record;
+}
+
+void SlotStore::PrefetchIndex(const Key& key) const {
+  index_.Prefetch(IndexHashOf(key));
+  PrefetchLines(&log_, 1);
+}
+
+void SlotStore::PrefetchRecord(const Key& key) const {
+  constexpr size_t kLines = 4;
+  index_.Find(IndexHashOf(key), [&](Location at) {
+    PrefetchLines(log_.BytesAt(at), kLines);
+    return true;
+  });
+}
+
+void SlotStore::Merge(const Record& record) { Merge(record, IndexHashOf(record.key), {}); }
+
+bool SlotStore::MergeRun(std::string_view run) {
+  struct Arrival {
+    const char* bytes;
+    uint32_t hash;
+  };
+  const char* end = run.data() + run.size();
+  for (size_t count = kPrefetchBatch; count == kPrefetchBatch;) {
+    std::array<Arrival, kPrefetchBatch> batch;  // NOLINT(*-member-init): filled as far as read.
+    for (count = 0; count < kPrefetchBatch; ++count) {
+      const char* bytes = run.data();
+      const std::optional<Record> record = TakeRecord(run);
+      if (!record) break;
+      batch[count] = {bytes, IndexHashOf(record->key)};
+      index_.Prefetch(batch[count].hash);
+    }
+    for (const auto [bytes, hash] : std::span(batch).first(count)) {
+      Merge(EncodedRecord(bytes).Decode(), hash, {.bytes = static_cast<size_t>(end - bytes)});
+    }
+  }
+  return run.empty();
+}
+
+void SlotStore::Erase(const Key& key) {
+  if (IndexEntry* entry = Lookup(key, IndexHashOf(key))) {
+    Retire(entry->Where());
+    index_.Erase(entry);
+  }
+}
+
+void SlotStore::KeepTombstones(bool keep) { log_.KeepTombstones(keep); }
+
+void SlotStore::Expect(size_t records) { index_.Expect(records); }
+
+bool SlotStore::Export(LogCursor& cursor, size_t bytes_max, Version newer_than,
+                       std::string& out) const {
+  auto position = static_cast<uint64_t>(cursor);
+  const bool done = log_.Export(position, bytes_max, newer_than, out);
+  cursor = LogCursor{position};
+  return done;
+}
+
+std::optional<uint32_t> SlotStore::Scan(uint32_t hash_from, size_t count,
+                                        absl::FunctionRef<void(const Record&)> visit) const {
+  return index_.Scan(hash_from, count, [&](Location at) {
+    if (const Record record = log_.Read(at); IsUsers(record)) visit(record);
+  });
+}
+
+void SlotStore::VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> visit) {
+  log_.VisitExpired(now, visit);
+}
+
+uint64_t SlotStore::Digest() const {
+  uint64_t digest = 0;
+  index_.Scan(0, std::numeric_limits<size_t>::max(), [&](Location at) {
+    const Record record = log_.Read(at);
+    if (IsUsers(record)) digest += HashOf({{log_.BytesAt(at), EncodedSize(record)}});
+  });
+  return digest;
+}
+
+IndexEntry* SlotStore::Lookup(const Key& key, uint32_t hash) const {
+  return index_.Find(hash, [&](Location at) { return log_.Read(at).key == key; });
+}
+
+// `record` may be a view of this very log, so the old record goes only after the new is stored.
+void SlotStore::Merge(const Record& record, uint32_t hash, SlotLog::Outlook outlook) {
+  IndexEntry* entry = Lookup(record.key, hash);
+  const bool stays = !record.IsTombstone() || log_.KeepsTombstones();
+  if (entry == nullptr) {
+    if (!stays) return;
+    Count(record, +1);
+    index_.Insert(hash, log_.Append(record, outlook));
+    return;
+  }
+  const Location old_at = entry->Where();
+  const Record old = log_.Read(old_at);
+  if (old.version >= record.version && !log_.IsVoid(old, old_at)) return;
+  if (stays) {
+    Count(record, +1);
+    entry->MoveTo(log_.Append(record, outlook));
+  } else {
+    index_.Erase(entry);
+  }
+  Retire(old_at);
+}
+
+void SlotStore::Retire(Location location) {
+  Count(log_.Read(location), -1);
+  log_.Kill(location);
+}
+
+void SlotStore::Count(const Record& record, int sign) {
+  if (!IsUsers(record)) return;
+  const auto times = static_cast<size_t>(sign);
+  account_.Add(&Usage::records, times);
+  key_value_bytes_ += times * (record.key.bytes.size() + record.value.size());
+}
+
+size_t SlotStore::Clean(WasteBar bar) {
+  struct Survivor {
+    Location at;
+    uint32_t hash;
+  };
+  const SlotLog::Victims victims = log_.PickVictims(bar);
+  absl::InlinedVector<Survivor, SlotLog::kSegmentRecordsMax> survivors;
+  for (const uint32_t segment : victims.segments) {
+    log_.ForEachAlive(segment, [&](const Record& record, Location at) {
+      survivors.push_back({at, IndexHashOf(record.key)});
+      index_.Prefetch(survivors.back().hash);
+    });
+  }
+  SlotLog::Outlook outlook{.bytes = victims.live_bytes, .exact = true};
+  for (const Survivor& survivor : survivors) {
+    IndexEntry* entry = index_.Find(survivor.hash, [&](Location at) { return at == survivor.at; });
+    const Record record = log_.Read(survivor.at);
+    if (log_.IsVoid(record, survivor.at)) {
+      index_.Erase(entry);
+    } else {
+      entry->MoveTo(log_.Append(record, outlook));
+      outlook.bytes -= EncodedRecord::SizeOf(record);
+    }
+    log_.Kill(survivor.at);
+  }
+  if (bar.counts_loose_bytes && !log_.InCleaningPass()) log_.SealHead();
+  constexpr size_t kBytesPerRecordCost = 512;
+  return survivors.size() + victims.live_bytes / kBytesPerRecordCost;
+}
+
+}  // namespace gimbal

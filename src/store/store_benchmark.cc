@@ -1,0 +1,177 @@
+// What the store costs: memory a record, overwrites near the budget, bulk speed, and its slices.
+// Each case runs once, at full size; the counters are the results.
+
+#include <benchmark/benchmark.h>
+#include <malloc.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+
+#include "store/store_testing.h"
+
+namespace gimbal {
+namespace {
+
+using Backing = MemoryPool::Backing;
+constexpr size_t kLargeBudget = 8192 * kMiB;
+constexpr size_t kChunkBytes = 64 * kKiB;
+
+double Seconds() {
+  return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
+
+template <typename A, typename B>
+double Ratio(A a, B b) {
+  return static_cast<double>(a) / static_cast<double>(b);
+}
+
+long FaultsOfThisThread() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_minflt;
+}
+
+// Counts calls by the microseconds they took.
+class Timings {
+ public:
+  template <typename Call>
+  void Time(Call call) {
+    const double start = Seconds();
+    call();
+    const double seconds = Seconds() - start;
+    total_seconds_ += seconds;
+    ++counts_[std::min(counts_.size() - 1, static_cast<size_t>(seconds * 1e6))];
+    ++calls_;
+  }
+
+  double TotalSeconds() const { return total_seconds_; }
+
+  void Report(benchmark::State& state, const std::string& name) const {
+    state.counters[name + "_us_p50"] = Quantile(0.5);
+    state.counters[name + "_us_p99.9"] = Quantile(0.999);
+    state.counters[name + "_us_max"] = Quantile(1);
+  }
+
+ private:
+  double Quantile(double share) const {
+    size_t micros = 0;
+    for (size_t seen = counts_[0]; Ratio(seen, calls_) < share;) seen += counts_[++micros];
+    return static_cast<double>(micros);
+  }
+
+  std::vector<size_t> counts_ = std::vector<size_t>(100'000);
+  size_t calls_ = 0;
+  double total_seconds_ = 0;
+};
+
+// Until reserves have shrunk and freed pages are gone.
+void Rest(const MemoryPool& pool) {
+  std::this_thread::sleep_for(700ms);
+  while (pool.Returning() > 0) std::this_thread::sleep_for(1ms);
+}
+
+void LoadAndFind(benchmark::State& state) {
+  constexpr uint64_t kCount = 10'000'000;
+  constexpr uint64_t kFinds = 2'000'000;
+  Timings writes;
+  malloc_trim(0);
+  const size_t before = ResidentBytes();
+  MemoryPool pool(kLargeBudget, Backing::kMapped);
+  NumberedRecords data(pool, state.range(0));
+  for (auto _ : state) {
+    for (uint64_t number = 0; number < kCount; ++number) writes.Time([&] { data.Write(number); });
+  }
+  Settle(data.store);
+  Rest(pool);
+  state.counters["overhead_bytes"] =
+      Ratio(ResidentBytes() - before, kCount) - NumberedRecords::kKeyValueBytes;
+  writes.Report(state, "write");
+
+  const double start = Seconds();
+  uint64_t number = 0;
+  for (uint64_t i = 0; i < kFinds; ++i) {  // Each depends on the last, so misses do not overlap.
+    const Record record = data.SlotOf(number)->Find(data.KeyOf(number)).value();
+    number = (static_cast<uint64_t>(record.version) * 2'654'435'761 + i) % kCount;
+  }
+  state.counters["find_ns"] = (Seconds() - start) * 1e9 / kFinds;
+}
+BENCHMARK(LoadAndFind)->ArgName("slots")->Arg(16384)->Arg(3000)->Arg(1)->Iterations(1);
+
+void Overwrite(benchmark::State& state) {
+  MemoryPool pool(state.range(0) * kMiB, Backing::kMapped);
+  NumberedRecords data(pool, state.range(1));
+  const uint64_t count = pool.Budget() * 85 / 100 / NumberedRecords::kKeyValueBytes;
+  data.Load(count);
+  std::mt19937_64 random(1);
+  Timings slices;
+  size_t room_min = pool.Room();
+  for (auto _ : state) {
+    for (uint64_t i = 0; i < count; ++i) {
+      data.Write(Draw(random, count, state.range(2) != 0));
+      room_min = std::min(room_min, pool.Room());
+      while (data.store.HasUrgentWork()) slices.Time([&] { data.store.Work(); });
+    }
+  }
+  state.counters["upkeep_us_per_write"] = Ratio(slices.TotalSeconds() * 1e6, count);
+  state.counters["room_min_KiB"] = Ratio(room_min, kKiB);
+  slices.Report(state, "slice");
+}
+BENCHMARK(Overwrite)
+    ->ArgNames({"MiB", "slots", "zipf"})
+    ->ArgsProduct({{64}, {10'000}, {0, 1}})
+    ->ArgsProduct({{512}, {3000, 1}, {0, 1}})
+    ->Iterations(1);
+
+// Copies every third slot to another pool, as a move does, and then discards them.
+void Move(benchmark::State& state) {
+  MemoryPool source_pool(kLargeBudget, Backing::kMapped);
+  MemoryPool target_pool(kLargeBudget, Backing::kMapped);
+  NumberedRecords source(source_pool, state.range(0));
+  NumberedRecords target(target_pool, state.range(0));
+  source.Load(10'000'000);
+  Settle(source.store);
+  Timings exports;
+  Timings merges;
+  Timings slices;
+  const long faults_before = FaultsOfThisThread();
+  const double copy_start = Seconds();
+  for (auto _ : state) {
+    std::string chunk;
+    for (size_t i = 0; i < source.slots.size(); i += 3) {
+      target.slots[i]->Expect(source.slots[i]->RecordCount());
+      LogCursor cursor{};
+      for (bool done = false; !done; chunk.clear()) {
+        exports.Time([&] { done = source.slots[i]->Export(cursor, kChunkBytes, {}, chunk); });
+        while (!target_pool.Warm()) std::this_thread::sleep_for(50us);
+        merges.Time([&] { target.slots[i]->MergeRun(chunk); });
+      }
+    }
+  }
+  const size_t records = target.store.RecordCount();
+  const double gigabytes = Ratio(records * NumberedRecords::kKeyValueBytes, 1e9);
+  state.counters["copy_GB/s"] = gigabytes / (Seconds() - copy_start);
+  state.counters["faults"] = static_cast<double>(FaultsOfThisThread() - faults_before);
+  state.counters["export_M/s"] = Ratio(records, 1e6) / exports.TotalSeconds();
+  state.counters["merge_M/s"] = Ratio(records, 1e6) / merges.TotalSeconds();
+  merges.Report(state, "merge");
+
+  Rest(target_pool);
+  const size_t resident = ResidentBytes();
+  const double free_start = Seconds();
+  for (size_t i = 0; i < source.slots.size(); i += 3) {
+    source.store.Discard(std::move(source.slots[i]));
+  }
+  while (source.store.HasWork()) slices.Time([&] { source.store.Work(); });
+  while (source_pool.Returning() > 0) std::this_thread::sleep_for(1ms);
+  state.counters["free_GB/s"] = gigabytes / (Seconds() - free_start);
+  state.counters["freed_bytes_per_record"] = Ratio(resident - ResidentBytes(), records);
+  slices.Report(state, "free_slice");
+}
+BENCHMARK(Move)->ArgName("slots")->Arg(16384)->Arg(60)->Iterations(1);
+
+}  // namespace
+}  // namespace gimbal
+
+BENCHMARK_MAIN();

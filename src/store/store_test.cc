@@ -1,0 +1,147 @@
+#include "store/store.h"
+
+#include <gtest/gtest.h>
+
+#include <chrono>
+#include <thread>
+#include <tuple>
+
+#include "store/store_testing.h"
+
+namespace gimbal {
+namespace {
+
+using Backing = MemoryPool::Backing;
+
+// Sanitizers keep memory of their own for every page that the program touches.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr bool kResidentSizeIsOurs = false;
+#else
+constexpr bool kResidentSizeIsOurs = true;
+#endif
+
+template <typename Condition>
+bool Eventually(Condition condition) {
+  const auto deadline = std::chrono::steady_clock::now() + 120s;
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(1ms);
+  }
+  return true;
+}
+
+TEST(StoreTest, EmptySlotsTakeNothing) {
+  MemoryPool pool(kMiB, Backing::kHeap);
+  NumberedRecords data(pool, 1000);
+  EXPECT_EQ(pool.Used(), 0U);
+  data.Load(2000);
+  for (uint64_t number = 0; number < 2000; ++number) data.SlotOf(number)->Erase(data.KeyOf(number));
+  EXPECT_EQ(pool.Used(), 0U);
+}
+
+TEST(StoreTest, AFullPoolStaysWithinItsBudgetAndComesToRest) {
+  MemoryPool pool(8 * kMiB, Backing::kHeap);
+  NumberedRecords data(pool, 100);
+  uint64_t count = 0;
+  for (; pool.Room() > 0; data.WorkWhileUrgent()) data.Write(count++);
+  EXPECT_GT(count * NumberedRecords::kKeyValueBytes, pool.Budget() * 87 / 100);
+  EXPECT_LE(pool.Used(), pool.Budget());
+  for (uint64_t number = 0; number < count; number += 20) {
+    data.SlotOf(number)->Erase(data.KeyOf(number));
+  }
+  data.WorkWhileUrgent();
+  EXPECT_GT(pool.Room(), pool.Budget() / 50);
+}
+
+// Slots, and whether keys are drawn by Zipf.
+class Overwrites : public testing::TestWithParam<std::tuple<size_t, bool>> {};
+INSTANTIATE_TEST_SUITE_P(Shapes, Overwrites,
+                         testing::Combine(testing::Values(1, 50, 1250), testing::Bool()));
+
+TEST_P(Overwrites, GoOnWith85PercentOfTheBudgetLive) {
+  const auto [slots, zipf] = GetParam();
+  MemoryPool pool(8 * kMiB, Backing::kHeap);
+  NumberedRecords data(pool, slots);
+  const uint64_t count = pool.Budget() * 85 / 100 / NumberedRecords::kKeyValueBytes;
+  data.Load(count);
+  std::mt19937_64 random(1);
+  for (uint64_t i = 0; i < 2 * count; ++i) {
+    ASSERT_GT(pool.Room(), 0U);
+    data.Write(Draw(random, count, zipf));
+    ASSERT_LE(pool.Used(), pool.Budget());
+    data.WorkWhileUrgent();
+  }
+  EXPECT_EQ(data.store.RecordCount(), count);
+}
+
+TEST(StoreTest, AShardCleansWhenAnotherNeedsTheRoom) {
+  MemoryPool pool(8 * kMiB, Backing::kHeap);
+  NumberedRecords idle(pool, 10);
+  NumberedRecords busy(pool, 10);
+  idle.Load(20'000);
+  for (uint64_t number = 0; number < 20'000; number += 12) idle.Write(number);
+  Settle(idle.store);
+  for (uint64_t number = 0; pool.Room() > 0; ++number) busy.Write(number);
+  EXPECT_GT(idle.WorkWhileUrgent(), 0U);
+  EXPECT_GT(pool.Room(), 200 * kKiB);
+}
+
+TEST(StoreTest, ResidentMemoryFollowsTheData) {
+  if (!kResidentSizeIsOurs) GTEST_SKIP();
+  constexpr uint64_t kCount = 600'000;
+  constexpr size_t kReserveBytes = 8 * kMiB;
+  const size_t before = ResidentBytes();
+  MemoryPool pool(1024 * kMiB, Backing::kMapped);
+  NumberedRecords data(pool, 1000);
+  const auto falls_to = [&](size_t bytes_per_record) {
+    Settle(data.store);
+    const size_t limit = data.store.RecordCount() * bytes_per_record + kReserveBytes;
+    return Eventually([&] { return ResidentBytes() < before + limit && pool.Returning() == 0; });
+  };
+  data.Load(kCount);
+  EXPECT_TRUE(falls_to(220 + 48));
+
+  for (size_t i = 0; i < data.slots.size(); i += 3) data.store.Discard(std::move(data.slots[i]));
+  EXPECT_GT(data.store.DiscardedBytesLeft(), kCount / 4 * 220);
+  EXPECT_TRUE(falls_to(220 + 48));
+  EXPECT_EQ(data.store.DiscardedBytesLeft(), 0U);
+
+  for (uint64_t number = 0; number < kCount; ++number) {
+    if (number % 4 != 0 && data.SlotOf(number)) data.SlotOf(number)->Erase(data.KeyOf(number));
+  }
+  EXPECT_TRUE(falls_to(220 + 100));
+}
+
+TEST(StoreTest, AskingWarmsThePool) {
+  MemoryPool pool(64 * kMiB, Backing::kMapped);
+  const Store store(pool);
+  EXPECT_FALSE(pool.Warm());
+  EXPECT_TRUE(Eventually([&] { return pool.Warm(); }));
+}
+
+// Each shard's top runs up and down through the pages that the pager is giving back.
+TEST(StoreTest, ShardsLoseNothingToThePager) {
+  MemoryPool pool(1024 * kMiB, Backing::kMapped);
+  const auto churn = [&](char filler) {
+    Store store(pool);
+    const std::string value(300 * kKiB, filler);
+    for (int round = 0; round < 200; ++round) {
+      std::unique_ptr<SlotStore> slot = store.Create();
+      for (uint64_t i = 1; i <= 40; ++i) {
+        slot->Merge({.key = {std::to_string(i)}, .value = value, .version = Version{i}});
+      }
+      store.Work();
+      slot->Scan(0, 40, [&](const Record& record) { ASSERT_TRUE(record.value == value); });
+      store.Discard(std::move(slot));
+      Settle(store);
+      std::this_thread::sleep_for(round % 20 * 100us);
+    }
+  };
+  std::thread other(churn, 'a');
+  churn('b');
+  other.join();
+  EXPECT_EQ(pool.Used(), 0U);
+}
+
+}  // namespace
+}  // namespace gimbal

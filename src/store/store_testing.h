@@ -1,0 +1,86 @@
+#pragma once
+
+// What the store's tests and its benchmark share.
+
+#include <unistd.h>
+
+#include <cmath>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <fstream>
+#include <memory>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "store/store.h"
+
+namespace gimbal {
+
+inline size_t ResidentBytes() {
+  size_t mapped_pages = 0;
+  size_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  return resident_pages * static_cast<size_t>(getpagesize());
+}
+
+inline void Settle(Store& store) {
+  while (store.HasWork()) store.Work();
+}
+
+// Draws numbers below `count`: uniformly, or with the chance of n near 1/n, as Zipf 1.0 does.
+inline uint64_t Draw(std::mt19937_64& random, uint64_t count, bool zipf) {
+  if (!zipf) return random() % count;
+  const double exponent = std::uniform_real_distribution<>()(random);
+  return static_cast<uint64_t>(std::pow(static_cast<double>(count), exponent)) - 1;
+}
+
+// A shard's worth of numbered records, of 20 + 200 bytes, scattered over its slots.
+class NumberedRecords {
+ public:
+  static constexpr size_t kKeyValueBytes = 220;
+
+  NumberedRecords(MemoryPool& pool, size_t slot_count) : store(pool) {
+    for (size_t i = 0; i < slot_count; ++i) slots.push_back(store.Create());
+  }
+
+  // Lasts until the next call.
+  Key KeyOf(uint64_t number) {
+    std::memcpy(key_.data(), &number, sizeof number);
+    return {key_};
+  }
+
+  std::unique_ptr<SlotStore>& SlotOf(uint64_t number) {
+    return slots[HashOf({{reinterpret_cast<const char*>(&number), sizeof number}}) % slots.size()];
+  }
+
+  void Write(uint64_t number) {
+    version_ = Next(version_);
+    SlotOf(number)->Merge({.key = KeyOf(number), .value = value_, .version = version_});
+  }
+
+  // As a shard that is never idle does. Returns the number of slices.
+  size_t WorkWhileUrgent() {
+    size_t slices = 0;
+    for (; store.HasUrgentWork(); ++slices) store.Work();
+    return slices;
+  }
+
+  void Load(uint64_t count) {
+    for (uint64_t number = 0; number < count; ++number) {
+      Write(number);
+      WorkWhileUrgent();
+    }
+  }
+
+  Store store;
+  std::vector<std::unique_ptr<SlotStore>> slots;
+
+ private:
+  std::string key_ = std::string(20, 'k');
+  std::string value_ = std::string(kKeyValueBytes - 20, 'v');
+  Version version_{};
+};
+
+}  // namespace gimbal
