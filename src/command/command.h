@@ -25,6 +25,8 @@ struct ClientState {
   std::string name;
   std::string library_name;
   std::string library_version;
+  // Has sent a bare INFO since its last CLUSTER SLOTS, which is how old redis-py shows itself.
+  bool asked_info = false;
 };
 
 struct NodeFacts {

@@ -15,7 +15,17 @@ std::string ClientNodeId(NodeId node);
 // Thousands of clients ask at once after a change, so each reply is made once for each map.
 class MapReplies {
  public:
-  enum class Kind : uint8_t { kSlots, kShards, kNodes, kInfo, kGimbal, kCount };
+  enum class Kind : uint8_t {
+    kSlots,
+    // Before the real entries, each owner once with an empty range.
+    kSlotsOwnersFirst,
+    kSlotsOwnersOnly,
+    kShards,
+    kNodes,
+    kInfo,
+    kGimbal,
+    kCount,
+  };
 
   explicit MapReplies(const NodeView& node) : node_(node) {}
 
