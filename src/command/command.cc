@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "command/arguments.h"
+#include "command/multi/multi.h"
 #include "command/node/map_replies.h"
 #include "command/table.h"
 #include "command/unsupported.h"
@@ -64,14 +65,7 @@ std::optional<Slot> SlotOfKeys(KeyPositions keys, Args args, Reply& reply) {
   return slot;
 }
 
-}  // namespace
-
-Commands::Commands(NodeView& node)
-    : node_(node), map_replies_(std::make_unique<MapReplies>(node)) {}
-
-Commands::~Commands() = default;
-
-Route Commands::Resolve(Args args, Reply& reply) {
+Route Check(Args args, Reply& reply) {
   const Command* command = Identify(args, reply);
   if (command == nullptr) return {};
   Route route{.command = command, .writes = command->access == Access::kWrite};
@@ -85,16 +79,65 @@ Route Commands::Resolve(Args args, Reply& reply) {
       return {};
     }
   }
+  if (command->on_slot == nullptr) route.slot.reset();
   return route;
 }
 
-void Commands::RunOnSlot(const Command& command, Args args, Transaction& transaction,
-                         Reply& reply) {
-  command.on_slot(args, transaction, reply);
+}  // namespace
+
+std::string_view NameOf(const Command& command) { return command.name; }
+
+Commands::Commands(NodeView& node)
+    : node_(node), map_replies_(std::make_unique<MapReplies>(node)) {}
+
+Commands::~Commands() = default;
+
+Route Commands::Resolve(Args& args, ClientState& client, Reply& reply) {
+  const Route route = Check(args, reply);
+  if (route.command == nullptr) {
+    client.multi.refused |= client.multi.open;
+  } else if (client.multi.open || route.command->in_multi == InMulti::kExecutes) {
+    return ResolveForTransaction(route, args, client, reply);
+  }
+  return route;
+}
+
+Route Commands::ResolveForTransaction(const Route& route, Args& args, ClientState& client,
+                                      Reply& reply) {
+  const Command& command = *route.command;
+  switch (command.in_multi) {
+    case InMulti::kRunsAtOnce:
+      return route;
+    case InMulti::kExecutes: {
+      const Route exec = PrepareExec(command, client.multi, exec_request_, reply);
+      exec_args_.assign(exec_request_.begin(), exec_request_.end());
+      args = exec_args_;
+      return exec;
+    }
+    case InMulti::kQueued:
+      QueueRequest(route, args, client.multi, reply);
+      break;
+    case InMulti::kAnsweredAhead: {
+      std::string result;
+      RunOnNode(command, args, client, result);
+      QueueResult(result, client.multi, reply);
+      break;
+    }
+    case InMulti::kRefused:
+      client.multi.refused = true;
+      reply.Error("ERR Command not allowed inside a transaction");
+      break;
+  }
+  return {};
+}
+
+void Commands::RunOnSlot(const Route& route, Args args, Transaction& transaction, Reply& reply) {
+  if (route.procedure != nullptr) return route.procedure->RunStep(*route.slot, transaction);
+  route.command->on_slot(args, transaction, reply);
 }
 
 void Commands::RunOnNode(const Command& command, Args args, ClientState& client, std::string& out) {
-  NodeCall call{args, node_, client, *map_replies_, Reply(out, client.protocol)};
+  NodeCall call{args, node_, client, *map_replies_, slow_log_, Reply(out, client.protocol)};
   command.on_node(call);
 }
 

@@ -6,8 +6,12 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/slot.h"
+#include "command/multi/multi_state.h"
+#include "command/node/slow_log.h"
+#include "command/procedure.h"
 #include "command/reply.h"
 #include "command/request_parser.h"
 #include "tablet/transaction.h"
@@ -27,6 +31,9 @@ struct ClientState {
   std::string library_version;
   // Has sent a bare INFO since its last CLUSTER SLOTS, which is how old redis-py shows itself.
   bool asked_info = false;
+  MultiState multi;
+  // Left by a command instead of a reply, for the shard to run and then reset.
+  std::unique_ptr<Procedure> procedure;
 };
 
 struct NodeFacts {
@@ -52,15 +59,21 @@ class NodeView {
 
 // A row of the command table.
 struct Command;
+std::string_view NameOf(const Command& command);
+
 class MapReplies;
 
 // What a shard must know to route a request.
 struct Route {
-  // Null if the request was refused, and the error written.
+  // Null if the request needs no running, and its reply has been written; or for a step.
   const Command* command = nullptr;
   // Empty for a command without keys.
   std::optional<Slot> slot;
   bool writes = false;
+  // An EXEC after WATCH, which can succeed only on this connection.
+  bool watches = false;
+  // For a step of a procedure, which writes no reply.
+  Procedure* procedure = nullptr;
 };
 
 // Runs requests for one shard, and keeps what they share, such as the cached map replies.
@@ -70,16 +83,24 @@ class Commands {
   ~Commands();
 
   // Finds the command and checks its arity and its keys: their size, and that they share a slot.
-  static Route Resolve(Args args, Reply& reply);
+  // Inside MULTI it queues the request; for EXEC it replaces `args`, until the next call.
+  Route Resolve(Args& args, ClientState& client, Reply& reply);
 
   // For a route with a slot. Writes exactly one reply.
-  static void RunOnSlot(const Command& command, Args args, Transaction& transaction, Reply& reply);
+  static void RunOnSlot(const Route& route, Args args, Transaction& transaction, Reply& reply);
 
-  // For a route without. Appends exactly one reply to `out`.
+  // For a route without. Appends exactly one reply to `out`, or leaves a procedure.
   void RunOnNode(const Command& command, Args args, ClientState& client, std::string& out);
 
+  SlowLog& slow_log() { return slow_log_; }
+
  private:
+  Route ResolveForTransaction(const Route& route, Args& args, ClientState& client, Reply& reply);
+
   NodeView& node_;
+  SlowLog slow_log_;
+  std::vector<std::string> exec_request_;
+  std::vector<std::string_view> exec_args_;
   std::unique_ptr<MapReplies> map_replies_;
 };
 

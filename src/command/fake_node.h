@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "command/command.h"
+#include "tablet/deletion_counts.h"
 
 namespace gimbal {
 
@@ -34,18 +35,18 @@ class FakeNode : public NodeView, private Transaction {
   std::string Run(Args args) {
     std::string out;
     Reply reply(out, client.protocol);
-    const Route route = Commands::Resolve(args, reply);
-    if (route.command == nullptr) return out;
-    if (!route.slot) {
+    const Route route = commands_.Resolve(args, client, reply);
+    if (route.slot) {
+      RunOnSlot(route, args, reply);
+    } else if (route.command != nullptr) {
       commands_.RunOnNode(*route.command, args, client, out);
-      return out;
     }
-    Commands::RunOnSlot(*route.command, args, *this, reply);
-    if (std::exchange(wrote_, false)) {
-      CHECK(route.writes && (out.front() != '-' || out.starts_with("-CONFLICT")));
-      ++commits;
+    while (Procedure* procedure = client.procedure.get()) {
+      const std::vector<Slot> slots = procedure->NextRound({}, reply);
+      for (const Slot slot : slots)
+        RunOnSlot({.slot = slot, .writes = true, .procedure = procedure}, {}, reply);
+      if (slots.empty()) client.procedure.reset();
     }
-    replaced_.clear();
     return out;
   }
 
@@ -58,6 +59,18 @@ class FakeNode : public NodeView, private Transaction {
     Record record;
   };
   using Records = std::map<std::pair<KeySpace, std::string>, Stored>;
+
+  void RunOnSlot(const Route& route, Args args, Reply& reply) {
+    slot_ = *route.slot;
+    Commands::RunOnSlot(route, args, *this, reply);
+    if (!undo_.empty()) {
+      CHECK(route.writes &&
+            (!reply.Written().starts_with('-') || reply.Written().starts_with("-CONFLICT")));
+      ++commits;
+    }
+    undo_.clear();
+    written_bytes_ = 0;
+  }
 
   NodeId Self() const override { return {server.id, 0}; }
   const ServerInfo& Server() const override { return server; }
@@ -74,17 +87,50 @@ class FakeNode : public NodeView, private Transaction {
     return found->second.record;
   }
 
+  uint64_t StampOf(const Key& key) override {
+    const std::optional<Record> record = Get(key);
+    return record ? static_cast<uint64_t>(record->version) : ~deletions_.Of(key);
+  }
+
+  std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
+                               absl::FunctionRef<void(const Record&)> visit) override {
+    std::multimap<uint32_t, Record> by_hash;
+    for (const auto& [name, stored] : records_) {
+      const Record& record = stored.record;
+      if (name.first == KeySpace::kUser && SlotOfKey(name.second) == slot_ &&
+          !record.ExpiredAt(now)) {
+        by_hash.emplace(HashOf(record.key) >> 32, record);
+      }
+    }
+    for (auto at = by_hash.lower_bound(hash_from); at != by_hash.end(); ++at) {
+      if (count-- == 0) return at->first;
+      visit(at->second);
+    }
+    return std::nullopt;
+  }
+
   void Put(const Key& key, ValueType type, std::string_view value, WallMs expires_at) override {
     CHECK(key.bytes.size() <= kKeyBytesMax && value.size() <= kValueBytesMax);
     Delete(key);
     auto& [name, stored] = *records_.try_emplace({key.space, std::string(key.bytes)}).first;
     stored.value = value;
+    written_bytes_ += value.size();
     stored.record = {{name.second, key.space}, stored.value, WriteVersion(), type, expires_at};
   }
 
   void Delete(const Key& key) override {
-    wrote_ = true;
-    replaced_.push_back(records_.extract({key.space, std::string(key.bytes)}));
+    deletions_.Add(key);
+    const Records::key_type name(key.space, key.bytes);
+    undo_.emplace_back(name, records_.extract(name));
+  }
+
+  size_t WrittenBytes() const override { return written_bytes_; }
+
+  void DiscardWrites() override {
+    for (; !undo_.empty(); undo_.pop_back()) {
+      records_.erase(undo_.back().first);
+      records_.insert(std::move(undo_.back().second));
+    }
   }
 
   Version WriteVersion() const override { return Version{static_cast<uint64_t>(commits) + 1}; }
@@ -92,9 +138,11 @@ class FakeNode : public NodeView, private Transaction {
 
   Commands commands_{*this};
   Records records_;
-  // Views must last until the transaction ends.
-  std::vector<Records::node_type> replaced_;
-  bool wrote_ = false;
+  DeletionCounts deletions_;
+  Slot slot_ = 0;
+  // What each write replaced, which also keeps views alive until the transaction ends.
+  std::vector<std::pair<Records::key_type, Records::node_type>> undo_;
+  size_t written_bytes_ = 0;
 };
 
 }  // namespace gimbal

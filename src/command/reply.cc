@@ -54,10 +54,14 @@ void Reply::Map(size_t pairs) {
   Header('%', static_cast<int64_t>(pairs));
 }
 
+void Reply::ReplaceWithError(std::string_view text) {
+  out_.resize(start_);
+  Error(text);
+}
+
 bool Reply::RefuseIfTooLarge() {
   if (Written().size() <= kReplyBytesMax) return false;
-  out_.resize(start_);
-  Error("ERR the reply would exceed 64 MiB");
+  ReplaceWithError("ERR the reply would exceed 64 MiB");
   return true;
 }
 

@@ -38,7 +38,8 @@ class Reply {
   Protocol protocol() const { return protocol_; }
   // All that this Reply has appended.
   std::string_view Written() const { return std::string_view(out_).substr(start_); }
-  // If that exceeds kReplyBytesMax, replaces it with an error and returns true.
+  void ReplaceWithError(std::string_view text);
+  // If what is written exceeds kReplyBytesMax, replaces it with an error and returns true.
   bool RefuseIfTooLarge();
   // Continues the same output, for an element that may have to be refused on its own.
   Reply Nested() const { return Reply(out_, protocol_); }

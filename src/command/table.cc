@@ -1,6 +1,7 @@
 #include "command/table.h"
 
 #include "command/data/handlers.h"
+#include "command/multi/multi.h"
 #include "command/node/handlers.h"
 
 namespace gimbal {
@@ -28,6 +29,7 @@ constexpr Command OnSlot(std::string_view usage, int arity, KeyPositions keys, S
                          std::string_view summary, std::string_view difference) {
   Command command = Row(usage, arity, summary, difference);
   command.access = access;
+  command.in_multi = InMulti::kQueued;
   command.keys = keys;
   command.on_slot = handler;
   return command;
@@ -52,6 +54,17 @@ constexpr Command Node(std::string_view usage, int arity, NodeHandler* handler,
 
 constexpr Command Family(std::string_view name, std::string_view summary) {
   return Row(name, -2, summary, {});
+}
+
+constexpr Command After(InMulti in_multi, Command command) {
+  command.in_multi = in_multi;
+  return command;
+}
+
+// For clients to route by, though the command does not simply run on their slot.
+constexpr Command WithKeys(KeyPositions keys, Command command) {
+  command.keys = keys;
+  return command;
 }
 
 constexpr std::string_view kOwn = "Gimbal's own.";
@@ -123,14 +136,36 @@ constexpr Command kKeys[] = {
     Read("pexpiretime key", 2, kOneKey, h::PExpireTime, "The same in milliseconds."),
 };
 
+constexpr Command kTransactions[] = {
+    After(InMulti::kRunsAtOnce,
+          Node("multi", 1, h::Multi, "Starts queuing commands.",
+               "Of the commands without keys, only PING, ECHO, SELECT and UNWATCH may be queued.")),
+    After(InMulti::kExecutes,
+          OnSlot<Access::kNone>(
+              "exec", 1, {}, h::Exec,
+              "Runs the queued commands atomically, with one version for all their writes.",
+              "All keys, watched ones too, must be in one slot. Sends and writes at most 8 MiB. "
+              "MOVED and OOM come here, not as commands are queued; after WATCH, nil comes instead "
+              "of MOVED.")),
+    After(InMulti::kRunsAtOnce,
+          Node("discard", 1, h::Discard, "Forgets the queued commands and the watches.")),
+    After(InMulti::kRunsAtOnce,
+          WithKeys(kAllKeys,
+                   Node("watch key...", -2, h::Watch, "Makes EXEC fail if a key is written first.",
+                        "Watching an absent key also fails if its tablet changes members, or "
+                        "rarely if another key is deleted."))),
+    After(InMulti::kAnsweredAhead, Node("unwatch", 1, h::Unwatch, "Forgets the watches.")),
+};
+
 constexpr Command kConnection[] = {
     Node("hello [2|3 [AUTH user password] [SETNAME name]]", -1, h::Hello,
          "Chooses the protocol and describes the server."),
     Node("auth [user] password", -2, h::Auth, "Authenticates.", "The only user is `default`."),
-    Node("ping [message]", -1, h::Ping, "Returns PONG, or the message."),
-    Node("echo message", 2, h::Echo, "Returns the message."),
-    Node("select 0", 2, h::Select, "Accepts the only database."),
-    Node("quit", -1, h::Quit, "Closes the connection."),
+    After(InMulti::kAnsweredAhead,
+          Node("ping [message]", -1, h::Ping, "Returns PONG, or the message.")),
+    After(InMulti::kAnsweredAhead, Node("echo message", 2, h::Echo, "Returns the message.")),
+    After(InMulti::kAnsweredAhead, Node("select 0", 2, h::Select, "Accepts the only database.")),
+    After(InMulti::kRunsAtOnce, Node("quit", -1, h::Quit, "Closes the connection.")),
     Family("client", "Describes this connection."),
     Node("client|id", 2, h::ClientId, "Returns the connection's number."),
     Node("client|getname", 2, h::ClientGetName, "Returns the connection's name."),
@@ -173,6 +208,23 @@ constexpr Command kServer[] = {
          "Has fewer fields. Memory is the whole server's; keys that expire are not counted apart."),
     Node("dbsize", 1, h::DbSize, "Counts the keys in the slots that this node owns.",
          "During a move, counts only those that have arrived."),
+    Node("scan cursor [MATCH pattern] [COUNT n] [TYPE type]", -2, h::Scan,
+         "Lists the keys in the slots that this node owns. Waits for a slot that is filling, and "
+         "misses nothing in it.",
+         "COUNT stops at 1,000 and a pattern at 1 KiB. As in Redis, a scan of every node can miss "
+         "a slot that changes owner during it."),
+    Node("flushall [SYNC|ASYNC]", -1, h::FlushAll,
+         "Deletes the keys in the slots that this node owns.",
+         "Not atomic: it deletes a few thousand at a time, and replies when done, however long "
+         "that takes. A move or a fault can end it with UNCERTAIN."),
+    Node("flushdb [SYNC|ASYNC]", -1, h::FlushAll, "The same as FLUSHALL."),
+    Family("slowlog", "Shows slow requests."),
+    Node("slowlog|get [count]", -2, h::SlowLogGet,
+         "Lists the latest requests that waited 10 ms or more.",
+         "Measures waiting for commits, pulls and handovers, not running. Gives the slot instead "
+         "of the arguments, and no address."),
+    Node("slowlog|len", 2, h::SlowLogLen, "Counts them, up to 128."),
+    Node("slowlog|reset", 2, h::SlowLogReset, "Forgets them."),
     Family("config", "Shows settings."),
     Node("config|get pattern...", -3, h::ConfigGet, "Returns settings.",
          "Only the few that tools ask for."),
@@ -192,6 +244,7 @@ constexpr CommandGroup kGroups[] = {
     {"version", "Versioned commands", kVersions},
     {"hash", "Hashes", kHashes},
     {"generic", "Keys", kKeys},
+    {"transactions", "Transactions", kTransactions},
     {"connection", "Connections", kConnection},
     {"cluster", "The cluster", kCluster},
     {"server", "The server", kServer},

@@ -17,6 +17,7 @@ struct NodeCall {
   NodeView& node;
   ClientState& client;
   MapReplies& map_replies;
+  SlowLog& slow_log;
   Reply reply;
 };
 
@@ -25,6 +26,16 @@ using SlotHandler = void(Args args, Transaction& transaction, Reply& reply);
 using NodeHandler = void(NodeCall& call);
 
 enum class Access : uint8_t { kNone, kRead, kWrite };
+
+// What becomes of the command after MULTI.
+enum class InMulti : uint8_t {
+  kRefused,
+  kQueued,
+  // It has no effects, so it runs as it is queued and its reply is kept.
+  kAnsweredAhead,
+  kRunsAtOnce,
+  kExecutes,
+};
 
 // Which arguments are keys, as COMMAND reports it: `last` is -1 for "to the end".
 struct KeyPositions {
@@ -43,6 +54,7 @@ struct Command {
   // Counts the name; -n means n or more.
   int arity = 0;
   Access access = Access::kNone;
+  InMulti in_multi = InMulti::kRefused;
   KeyPositions keys;
   // At most one is set; none for a command that only has subcommands.
   SlotHandler* on_slot = nullptr;

@@ -68,7 +68,7 @@ void Executor::Execute(const Call& call, Args args, View view, std::string& out)
   const SlotState& state = tablets_.slots()[slot];
   Reply reply(out, call.protocol);
   transaction_.Begin(*state.replica, slot, *state.copy, view);
-  Commands::RunOnSlot(*call.route.command, args, transaction_, reply);
+  Commands::RunOnSlot(call.route, args, transaction_, reply);
 }
 
 Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows_pending,
@@ -92,6 +92,7 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
     out.resize(begin);
     Execute(call, args, View::kLatest, out);
   }
+  if (transaction_.missed_slot()) return Hold(slot);
   if (!transaction_.missed().empty()) return PullMissedKeys(slot);
   ++(transaction_.wrote() ? state.writes : state.reads);
   if (!transaction_.wrote()) return FinishRead(replica, slot);
@@ -102,7 +103,7 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
     return RedirectTo(replica.members().front(), slot, reply);
   }
   auto& owner = static_cast<Owner&>(replica);
-  if (!transaction_.OnlyDeletes() && !owner.HasRoomFor(transaction_.written_bytes())) {
+  if (!transaction_.OnlyDeletes() && !owner.HasRoomFor(transaction_.WrittenBytes())) {
     out.resize(begin);
     reply.Error("OOM command not allowed: a server that holds this key is at its memory limit");
     return {};
@@ -154,6 +155,11 @@ Executor::Result Executor::Redirect(const Call& call, Reply& reply) {
   if (Includes(tablet->members, context_.self)) {
     const bool will_serve = call.backups_may_read && !call.route.writes;
     if (will_serve || tablets_.peers().IsSilent(tablet->Owner())) return Hold(slot);
+  }
+  if (call.route.watches) {
+    // A client would follow a redirect without its watches. Told of a change, it starts over.
+    reply.NilArray();
+    return {};
   }
   return RedirectTo(tablet->Owner(), slot, reply);
 }

@@ -17,7 +17,10 @@ void ReplyTryAgain(Reply& reply, std::string_view why);
 class Executor {
  public:
   Executor(Context& context, Tablets& tablets, const Waitlist& waitlist)
-      : context_(context), tablets_(tablets), waitlist_(waitlist), transaction_(context.clock) {}
+      : context_(context),
+        tablets_(tablets),
+        waitlist_(waitlist),
+        transaction_(context.clock, tablets.slots().deletions()) {}
 
   struct Result {
     Wait wait;

@@ -12,7 +12,9 @@ namespace gimbal {
 class Expirer {
  public:
   Expirer(Context& context, Tablets& tablets)
-      : context_(context), tablets_(tablets), transaction_(context.clock) {}
+      : context_(context),
+        tablets_(tablets),
+        transaction_(context.clock, tablets.slots().deletions()) {}
 
   // Grants the slots to look at in the coming interval.
   void Advance(Instant now);

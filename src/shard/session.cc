@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/marks.h"
+#include "wire/timing.h"
 
 namespace gimbal {
 namespace {
@@ -36,7 +37,7 @@ Session::~Session() {
 }
 
 bool Session::Ready() const {
-  return !client_.quit && queue_.size() < kQueuedRequestsMax &&
+  return !client_.quit && !client_.procedure && queue_.size() < kQueuedRequestsMax &&
          queued_bytes_ + link_.Output().size() < kBufferedBytesMax;
 }
 
@@ -61,11 +62,12 @@ void Session::Dispatch(Args args) {
   std::string& out = NextReply();
   const size_t begin = out.size();
   Reply reply(out, client_.protocol);
-  const Call call{Commands::Resolve(args, reply), client_.protocol, client_.read_only};
+  const Call call{services_.commands.Resolve(args, client_, reply), client_.protocol,
+                  client_.read_only};
   if (call.route.command == nullptr) return QueueAnswered();
   if (!call.route.slot) {
     services_.commands.RunOnNode(*call.route.command, args, client_, out);
-    return QueueAnswered();
+    return client_.procedure ? AdvanceProcedure() : QueueAnswered();
   }
   if (held_ > 0 && MustFollowHeld(call, nullptr)) {
     Mark("request.followed_a_held_one");
@@ -78,6 +80,25 @@ void Session::Dispatch(Args args) {
   std::string withheld = out.substr(begin);
   out.resize(begin);
   QueueWaiting(call, args, result, std::move(withheld));
+}
+
+void Session::AdvanceProcedure() {
+  while (client_.procedure && queue_.empty()) {
+    Reply reply(link_.Output(), client_.protocol);
+    const std::vector<Slot> slots = client_.procedure->NextRound(std::exchange(round_, {}), reply);
+    if (slots.empty()) client_.procedure.reset();
+    for (const Slot slot : slots) RunStep(slot);
+  }
+}
+
+void Session::RunStep(Slot slot) {
+  const Call call{{.slot = slot, .writes = true, .procedure = client_.procedure.get()}};
+  std::string error;
+  const auto result = services_.executor.Run(call, {}, false, error);
+  if (!error.empty()) round_.error = std::move(error);
+  if (result.wait.what == Wait::For::kNothing) return;
+  round_.waited = true;
+  QueueWaiting(call, {}, result, {});
 }
 
 void Session::QueueAnswered() {
@@ -115,7 +136,16 @@ void Session::SetState(Request& request, State state) {
     ++awaiting_commit_;
   } else {
     services_.waitlist.Leave(request);
+    NoteIfSlow(request);
   }
+}
+
+void Session::NoteIfSlow(const Request& request) {
+  const Duration waited = services_.clock.Now() - (request.deadline - kHoldMax);
+  const Route& route = request.call.route;
+  if (waited < SlowLog::kThreshold || route.command == nullptr) return;
+  services_.commands.slow_log().Add(
+      {services_.clock.WallNow(), waited, NameOf(*route.command), *route.slot, client_.name});
 }
 
 void Session::Recount(Request& request) {
@@ -164,11 +194,16 @@ void Session::Resume() {
   if (queue_.empty() || queue_.front().state != State::kAnswered) return;
   while (!queue_.empty() && queue_.front().state == State::kAnswered) {
     Request& request = queue_.front();
-    link_.Output() += request.reply;
+    if (request.call.route.procedure == nullptr) {
+      link_.Output() += request.reply;
+    } else if (!request.reply.empty()) {
+      round_.error = request.reply;
+    }
     request.reply.clear();
     Recount(request);
     queue_.pop_front();
   }
+  AdvanceProcedure();
   link_.Wake();
 }
 

@@ -73,6 +73,9 @@ class Session {
   void Resume();
 
   void Dispatch(Args args);
+  // Runs the rounds of the client's procedure, if it has one, for as long as nothing is waiting.
+  void AdvanceProcedure();
+  void RunStep(Slot slot);
   // Where the reply of a request that has just arrived should be written.
   std::string& NextReply() { return queue_.empty() ? link_.Output() : early_reply_; }
   void QueueAnswered();
@@ -82,6 +85,7 @@ class Session {
   bool MustFollowHeld(const Call& call, const Request* self) const;
   void Advance(Request& request, const Executor::Result& result);
   void SetState(Request& request, Request::State state);
+  void NoteIfSlow(const Request& request);
   void Recount(Request& request);
 
   SessionServices& services_;
@@ -91,6 +95,7 @@ class Session {
   // From the oldest request that is not in the output yet.
   std::list<Request> queue_;
   std::string early_reply_;
+  Procedure::RoundOutcome round_;
   size_t held_ = 0;
   size_t awaiting_commit_ = 0;
   size_t queued_bytes_ = 0;

@@ -8,6 +8,7 @@
 #include "base/slot.h"
 #include "tablet/context.h"
 #include "tablet/copy.h"
+#include "tablet/deletion_counts.h"
 
 namespace gimbal {
 
@@ -34,6 +35,8 @@ class SlotTable {
   SlotState& operator[](Slot slot) { return slots_[slot]; }
   const SlotState& operator[](Slot slot) const { return slots_[slot]; }
 
+  DeletionCounts& deletions() { return deletions_; }
+
   // An empty copy that follows the log from `commit`; any present one becomes its `older`.
   Copy& StartCopy(Slot slot, Version commit);
 
@@ -54,6 +57,7 @@ class SlotTable {
 
   Context& context_;
   std::vector<SlotState> slots_;
+  DeletionCounts deletions_;
   uint64_t copies_made_ = 0;
   // Holds no range twice, and drains far faster than maps change.
   std::deque<SlotRange> to_free_;

@@ -20,7 +20,11 @@ void SlotTransaction::Begin(const Replica& replica, Slot slot, const Copy& copy,
   now_ = 0;
   missed_.clear();
   depends_on_ = {};
-  if (writes_.empty()) return;
+  missed_slot_ = false;
+  if (wrote()) DiscardWrites();
+}
+
+void SlotTransaction::DiscardWrites() {
   latest_write_.clear();
   writes_.clear();
   written_bytes_ = 0;
@@ -61,6 +65,45 @@ std::optional<Record> SlotTransaction::Get(const Key& key) {
   return std::nullopt;
 }
 
+uint64_t SlotTransaction::StampOf(const Key& key) {
+  if (const std::optional<Record> record = Get(key)) return static_cast<uint64_t>(record->version);
+  // Within one epoch, every deletion in the slot is made by this shard.
+  constexpr uint64_t kAbsent = uint64_t{1} << 63;
+  return kAbsent | static_cast<uint64_t>(replica_->ref().epoch) << 32 | deletions_.Of(key);
+}
+
+std::optional<uint32_t> SlotTransaction::Scan(uint32_t hash_from, size_t count,
+                                              absl::FunctionRef<void(const Record&)> visit) {
+  if (!copy_->IsComplete()) {
+    missed_slot_ = true;
+    return hash_from;
+  }
+  std::vector<Key> keys;
+  const std::optional<uint32_t> next = copy_->records->Scan(
+      hash_from, count, [&](const Record& record) { keys.push_back(record.key); });
+  if (view_ == View::kLatest) AddPendingKeys(hash_from, next ? *next : uint64_t{1} << 32, keys);
+  for (const Key& key : keys) {
+    if (const std::optional<Record> record = Get(key)) visit(*record);
+  }
+  return next;
+}
+
+void SlotTransaction::AddPendingKeys(uint64_t from, uint64_t end, std::vector<Key>& keys) const {
+  for (const Entry& entry : replica_->log().entries()) {
+    if (entry.slot != slot_) continue;
+    std::string_view run = entry.records;
+    while (const std::optional<Record> record = TakeRecord(run)) {
+      const Key& key = record->key;
+      const uint64_t hash = HashOf(key) >> 32;
+      if (key.space == KeySpace::kUser && from <= hash && hash < end &&
+          !copy_->records->Find(key) &&
+          replica_->log().Find(slot_, key)->version == record->version) {
+        keys.push_back(key);
+      }
+    }
+  }
+}
+
 void SlotTransaction::Put(const Key& key, ValueType type, std::string_view value,
                           WallMs expires_at) {
   stored_ |= key.space == KeySpace::kUser;
@@ -69,6 +112,7 @@ void SlotTransaction::Put(const Key& key, ValueType type, std::string_view value
 
 void SlotTransaction::Delete(const Key& key) {
   deleted_ = true;
+  deletions_.Add(key);
   Write({.key = key, .version = WriteVersion(), .type = ValueType::kTombstone});
 }
 

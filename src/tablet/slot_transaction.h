@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "tablet/deletion_counts.h"
 #include "tablet/replica.h"
 #include "tablet/transaction.h"
 
@@ -22,13 +23,19 @@ class SlotTransaction final : public Transaction {
     kLatest,
   };
 
-  explicit SlotTransaction(const Clock& clock) : clock_(clock) {}
+  SlotTransaction(const Clock& clock, DeletionCounts& deletions)
+      : clock_(clock), deletions_(deletions) {}
 
   void Begin(const Replica& replica, Slot slot, const Copy& copy, View view);
 
   std::optional<Record> Get(const Key& key) override;
+  uint64_t StampOf(const Key& key) override;
+  std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
+                               absl::FunctionRef<void(const Record&)> visit) override;
   void Put(const Key& key, ValueType type, std::string_view value, WallMs expires_at) override;
   void Delete(const Key& key) override;
+  size_t WrittenBytes() const override { return written_bytes_; }
+  void DiscardWrites() override;
   Version WriteVersion() const override { return Next(replica_->last()); }
   WallMs Now() const override;
 
@@ -38,6 +45,8 @@ class SlotTransaction final : public Transaction {
     KeySpace space;
   };
   const std::vector<MissedKey>& missed() const { return missed_; }
+  // Nor does it if it scanned a slot that is still filling.
+  bool missed_slot() const { return missed_slot_; }
 
   // The newest pending entry that it read, if any.
   Version depends_on() const { return depends_on_; }
@@ -46,7 +55,6 @@ class SlotTransaction final : public Transaction {
   bool wrote() const { return !writes_.empty(); }
   // Allowed even when memory is full.
   bool OnlyDeletes() const { return deleted_ && !stored_; }
-  size_t written_bytes() const { return written_bytes_; }
   Entry TakeEntry();
 
  private:
@@ -55,9 +63,12 @@ class SlotTransaction final : public Transaction {
   };
 
   std::optional<Record> Find(const Key& key);
+  // Those that only pending entries have, with hashes from `from` up to `end`.
+  void AddPendingKeys(uint64_t from, uint64_t end, std::vector<Key>& keys) const;
   void Write(const Record& record);
 
   const Clock& clock_;
+  DeletionCounts& deletions_;
   const Replica* replica_ = nullptr;
   const Copy* copy_ = nullptr;
   Slot slot_ = 0;
@@ -66,6 +77,7 @@ class SlotTransaction final : public Transaction {
   mutable WallMs now_ = 0;
 
   std::vector<MissedKey> missed_;
+  bool missed_slot_ = false;
   Version depends_on_{};
   // One encoded record each. Overwritten ones stay, since views of them may be in use.
   std::vector<std::string> writes_;

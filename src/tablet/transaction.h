@@ -1,5 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <string_view>
 
@@ -21,9 +25,22 @@ class Transaction {
   // The view lasts until the transaction ends.
   virtual std::optional<Record> Get(const Key& key) = 0;
 
+  // Equal at two moments only if the key was not written in between, even if it is absent at both.
+  // For an absent key it may differ although it was not.
+  virtual uint64_t StampOf(const Key& key) = 0;
+
+  // As SlotStore::Scan(), with the records that Get() would give; `visit` may write. This needs the
+  // whole slot to have arrived.
+  virtual std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
+                                       absl::FunctionRef<void(const Record&)> visit) = 0;
+
   // Both copy their arguments. Sizes must be within the limits in store/record.h.
   virtual void Put(const Key& key, ValueType type, std::string_view value, WallMs expires_at) = 0;
   virtual void Delete(const Key& key) = 0;
+
+  virtual size_t WrittenBytes() const = 0;
+  // Ends the views that Get() gave.
+  virtual void DiscardWrites() = 0;
 
   // The version that this transaction's writes will have.
   virtual Version WriteVersion() const = 0;

@@ -22,6 +22,12 @@ NodeHandler GimbalMap, GimbalDigest;
 // server.cc
 NodeHandler Info, ConfigGet, DbSize;
 
+// sweeps.cc
+NodeHandler Scan, FlushAll;
+
+// slow_log.cc
+NodeHandler SlowLogGet, SlowLogLen, SlowLogReset;
+
 // introspection.cc
 NodeHandler CommandInfo, CommandCount, CommandList, CommandDocs, CommandGetKeys;
 

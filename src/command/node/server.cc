@@ -48,6 +48,8 @@ Settings ConfigSettings(const NodeView& node) {
       {"port", std::to_string(node.Server().ClientPort(node.Self().shard))},
       {"proto-max-bulk-len", std::to_string(kValueBytesMax)},
       {"save", ""},
+      {"slowlog-log-slower-than", std::to_string(SlowLog::kThreshold / 1us)},
+      {"slowlog-max-len", std::to_string(SlowLog::kEntriesMax)},
       {"timeout", "0"},
   };
 }

@@ -1,0 +1,130 @@
+#include "command/multi/multi.h"
+
+#include <array>
+#include <utility>
+
+#include "base/check.h"
+#include "command/arguments.h"
+
+namespace gimbal {
+namespace {
+
+constexpr std::string_view kTooLarge = "ERR a transaction may send 8 MiB and write 8 MiB";
+
+// The request made by PrepareExec(): its name, these two, then the watched keys and stamps.
+constexpr size_t kCountArgument = 1;
+constexpr size_t kQueuedArgument = 2;
+constexpr size_t kWatchedArguments = 3;
+
+void Queue(Args args, MultiState& multi, Reply& reply) {
+  Reply encoder(multi.queued, Protocol::kResp2);
+  encoder.Array(args.size());
+  for (const std::string_view argument : args) encoder.Bulk(argument);
+  ++multi.queued_count;
+  if (multi.queued.size() <= kRequestBytesMax) return reply.Simple("QUEUED");
+  multi.refused = true;
+  multi.queued = {};
+  reply.Error(kTooLarge);
+}
+
+// Calls `run` with each queued request, until it returns false.
+template <typename Run>
+void ForEachQueued(std::string_view queued, Run run) {
+  RequestParser parser;
+  while (!queued.empty()) {
+    CHECK(parser.Parse(queued) == RequestParser::Status::kRequest);
+    if (!run(parser.args())) return;
+  }
+}
+
+bool IsUnchanged(Args watched, Transaction& transaction) {
+  bool unchanged = true;
+  // Looks at them all, so that those which have not arrived are pulled together.
+  for (size_t i = 0; i < watched.size(); i += 2) {
+    unchanged &= ParseInteger<uint64_t>(watched[i + 1]) == transaction.StampOf({watched[i]});
+  }
+  return unchanged;
+}
+
+}  // namespace
+
+void QueueRequest(const Route& route, Args args, MultiState& multi, Reply& reply) {
+  multi.AddSlot(*route.slot);
+  multi.writes |= route.writes;
+  Queue(args, multi, reply);
+}
+
+void QueueResult(std::string_view result, MultiState& multi, Reply& reply) {
+  Queue(std::array<std::string_view, 2>{"", result}, multi, reply);
+}
+
+Route PrepareExec(const Command& exec, MultiState& multi, std::vector<std::string>& request,
+                  Reply& reply) {
+  if (!multi.open) {
+    reply.Error("ERR EXEC without MULTI");
+    return {};
+  }
+  MultiState ended = std::exchange(multi, {});
+  if (ended.refused) {
+    reply.Error("EXECABORT Transaction discarded because of previous errors.");
+  } else if (ended.cross_slot) {
+    reply.Error(kCrossSlot);
+  } else if (ended.watch_failed) {
+    reply.NilArray();
+  } else if (!ended.slot) {
+    reply.Array(ended.queued_count);
+    ForEachQueued(ended.queued, [&](Args args) {
+      reply.Raw(args[1]);
+      return true;
+    });
+  } else {
+    const bool watches = !ended.watched.empty();
+    request = {std::string(exec.name), std::to_string(ended.queued_count)};
+    request.push_back(std::move(ended.queued));
+    std::ranges::move(ended.watched, std::back_inserter(request));
+    // Stamps mean something only at the owner, against its whole log.
+    return {.command = &exec,
+            .slot = ended.slot,
+            .writes = ended.writes || watches,
+            .watches = watches};
+  }
+  return {};
+}
+
+namespace handlers {
+
+void Multi(NodeCall& call) {
+  if (std::exchange(call.client.multi.open, true))
+    return call.reply.Error("ERR MULTI calls can not be nested");
+  call.reply.Ok();
+}
+
+void Discard(NodeCall& call) {
+  if (!call.client.multi.open) return call.reply.Error("ERR DISCARD without MULTI");
+  call.client.multi = {};
+  call.reply.Ok();
+}
+
+void Exec(Args args, Transaction& transaction, Reply& reply) {
+  if (!IsUnchanged(args.subspan(kWatchedArguments), transaction)) return reply.NilArray();
+  reply.Array(*ParseInteger<size_t>(args[kCountArgument]));
+  ForEachQueued(args[kQueuedArgument], [&](Args request) {
+    Reply element = reply.Nested();
+    if (request[0].empty()) {
+      element.Raw(request[1]);
+    } else {
+      FindCommand(request[0])->on_slot(request, transaction, element);
+    }
+    // A short request can rewrite a large record, and all of it goes into one log entry.
+    if (transaction.WrittenBytes() > kRequestBytesMax) {
+      reply.ReplaceWithError(kTooLarge);
+    } else if (!reply.RefuseIfTooLarge()) {
+      return true;
+    }
+    transaction.DiscardWrites();
+    return false;
+  });
+}
+
+}  // namespace handlers
+}  // namespace gimbal

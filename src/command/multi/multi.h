@@ -1,0 +1,28 @@
+#pragma once
+
+// MULTI gathers requests, and EXEC turns them into one request that carries them all. The shard
+// holds, repeats and commits that like any other, so a transaction is one log entry.
+
+#include <string>
+#include <vector>
+
+#include "command/table.h"
+
+namespace gimbal {
+
+// Both write the reply. The second is for a command whose `result` is known before EXEC.
+void QueueRequest(const Route& route, Args args, MultiState& multi, Reply& reply);
+void QueueResult(std::string_view result, MultiState& multi, Reply& reply);
+
+// Ends the transaction. Returns the route of the request that is put in `request`, or replies.
+Route PrepareExec(const Command& exec, MultiState& multi, std::vector<std::string>& request,
+                  Reply& reply);
+
+namespace handlers {
+
+NodeHandler Multi, Discard, Watch, Unwatch;
+// Takes the request that PrepareExec() made.
+SlotHandler Exec;
+
+}  // namespace handlers
+}  // namespace gimbal

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/slot.h"
+
+namespace gimbal {
+
+// What a connection has gathered for its next EXEC.
+struct MultiState {
+  // Between MULTI and EXEC or DISCARD.
+  bool open = false;
+  // A request was refused while open, so EXEC will be.
+  bool refused = false;
+  // A WATCH failed, so EXEC behaves as if a key had changed.
+  bool watch_failed = false;
+
+  // Of the keys watched and queued.
+  std::optional<Slot> slot;
+  bool cross_slot = false;
+  bool writes = false;
+
+  // Requests in RESP. One with an empty name carries a reply that is known already.
+  std::string queued;
+  size_t queued_count = 0;
+
+  // Each key, then its stamp.
+  std::vector<std::string> watched;
+  size_t watched_bytes = 0;
+
+  void AddSlot(Slot added) { cross_slot |= slot.emplace(slot.value_or(added)) != added; }
+};
+
+}  // namespace gimbal

@@ -1,0 +1,58 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "command/fake_node.h"
+
+namespace gimbal {
+namespace {
+
+using testing::EndsWith;
+using testing::HasSubstr;
+
+TEST(Multi, CommitsOnceAndSeesItsOwnWrites) {
+  FakeNode node;
+  EXPECT_EQ(node("multi\nsetv k 1 once 1 1\nping\nincr k\nhget k f"),
+            "+OK\r\n+QUEUED\r\n+QUEUED\r\n+QUEUED\r\n+QUEUED\r\n");
+  EXPECT_EQ(node.commits, 0);
+  EXPECT_THAT(node("exec"), testing::StartsWith("*4\r\n:1\r\n+PONG\r\n:2\r\n-WRONGTYPE"));
+  EXPECT_EQ(node.commits, 1);
+  EXPECT_EQ(node("setv k 1 once 1 1\nget k"), ":1\r\n$1\r\n2\r\n");
+}
+
+TEST(Multi, RefusesWhatItCannotDoAtomically) {
+  FakeNode node;
+  EXPECT_THAT(node("multi\nset a 1\nset b 1\nexec"), HasSubstr("+QUEUED\r\n-CROSSSLOT"));
+  EXPECT_THAT(node("watch a\nmulti\nset b 1\nexec"), HasSubstr("+QUEUED\r\n-CROSSSLOT"));
+  EXPECT_THAT(node("multi\nset a 1\nflushall\nexec"),
+              HasSubstr("inside a transaction\r\n-EXECABORT"));
+  EXPECT_EQ(node.commits, 0);
+}
+
+TEST(Multi, WritesNothingIfItWouldWriteTooMuch) {
+  FakeNode node;
+  node.Run(std::vector<std::string_view>{"set", "k", std::string(1'000'000, 'v')});
+  node("multi");
+  for (int i = 0; i < 9; ++i) node("append k x");
+  EXPECT_THAT(node("exec"), testing::StartsWith("-ERR a transaction may"));
+  EXPECT_EQ(node("strlen k"), ":1000000\r\n");
+}
+
+TEST(Multi, QueuesABoundedAmount) {
+  FakeNode node;
+  node("multi");
+  const std::string value(1'000'000, 'v');
+  for (int i = 0; i < 9; ++i) node.Run(std::vector<std::string_view>{"echo", value});
+  EXPECT_THAT(node("exec"), testing::StartsWith("-EXECABORT"));
+}
+
+TEST(Watch, NoticesAKeyThatCameAndWentOrExpired) {
+  FakeNode node;
+  EXPECT_THAT(node("watch k\nset k v\ndel k\nmulti\nexec"), EndsWith("*-1\r\n"));
+  EXPECT_THAT(node("watch k\nset other v\ndel other\nmulti\nexec"), EndsWith("*0\r\n"));
+  node("set k v px 5\nwatch k");
+  node.now += 5;
+  EXPECT_THAT(node("multi\nexec"), EndsWith("*-1\r\n"));
+}
+
+}  // namespace
+}  // namespace gimbal

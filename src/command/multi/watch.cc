@@ -1,0 +1,67 @@
+#include <memory>
+#include <utility>
+
+#include "command/multi/multi.h"
+
+namespace gimbal::handlers {
+namespace {
+
+// Kept for as long as the connection likes, and all looked up by one EXEC.
+constexpr size_t kWatchedBytesMax = size_t{1} * 1024 * 1024;
+constexpr size_t kBytesPerWatch = 2 * sizeof(std::string);
+
+// Notes the keys' stamps, once the shard has vouched for reading them.
+class WatchKeys final : public Procedure {
+ public:
+  WatchKeys(Args keys, MultiState& multi) : keys_(keys.begin(), keys.end()), multi_(multi) {}
+
+  std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) override {
+    const Slot slot = SlotOfKey(keys_.front());
+    if (!std::exchange(begun_, true)) return {slot};
+    if (!last.error.empty()) {
+      // After a redirect the client watches elsewhere. Otherwise it may have sent EXEC already.
+      multi_.watch_failed |= !last.error.starts_with("-MOVED");
+      reply.Raw(last.error);
+      return {};
+    }
+    multi_.AddSlot(slot);
+    for (size_t i = 0; i < keys_.size(); ++i) {
+      multi_.watched.push_back(std::move(keys_[i]));
+      multi_.watched.push_back(std::to_string(stamps_[i]));
+    }
+    reply.Ok();
+    return {};
+  }
+
+  void RunStep(Slot /*slot*/, Transaction& transaction) override {
+    stamps_.clear();
+    for (const std::string& key : keys_) stamps_.push_back(transaction.StampOf({key}));
+  }
+
+ private:
+  std::vector<std::string> keys_;
+  MultiState& multi_;
+  std::vector<uint64_t> stamps_;
+  bool begun_ = false;
+};
+
+}  // namespace
+
+void Watch(NodeCall& call) {
+  MultiState& multi = call.client.multi;
+  if (multi.open) return call.reply.Error("ERR WATCH inside MULTI is not allowed");
+  const Args keys = call.args.subspan(1);
+  for (const std::string_view key : keys) multi.watched_bytes += key.size() + kBytesPerWatch;
+  if (multi.watched_bytes > kWatchedBytesMax) {
+    multi.watch_failed = true;
+    return call.reply.Error("ERR too many keys are watched");
+  }
+  call.client.procedure = std::make_unique<WatchKeys>(keys, multi);
+}
+
+void Unwatch(NodeCall& call) {
+  if (!call.client.multi.open) call.client.multi = {};
+  call.reply.Ok();
+}
+
+}  // namespace gimbal::handlers

@@ -1,0 +1,191 @@
+// SCAN and FLUSHALL: the commands that go through every slot that the node owns.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <utility>
+
+#include "command/arguments.h"
+#include "command/data/values.h"
+#include "command/glob.h"
+#include "command/node/handlers.h"
+
+namespace gimbal::handlers {
+namespace {
+
+// The first slot from `from` on that the node owns, or kSlotCount.
+size_t NextOwnedSlot(const NodeView& node, size_t from) {
+  if (from >= kSlotCount) return kSlotCount;
+  for (const Tablet& tablet : node.Map().Overlapping({static_cast<Slot>(from), kAllSlots.last})) {
+    if (tablet.Owner() == node.Self()) return std::max<size_t>(from, tablet.slots.first);
+  }
+  return kSlotCount;
+}
+
+// Other requests wait while one SCAN runs, and these bound its work.
+constexpr size_t kScanKeysMax = 1000;
+constexpr size_t kScanSlotsMax = 512;
+constexpr size_t kPatternBytesMax = 1024;
+
+struct ScanOptions {
+  std::string pattern = "*";
+  std::optional<std::string> type;
+  size_t count = 10;
+};
+
+// A place in the scan is (slot << 32 | the hash to go on from), the same on every server. The
+// cursor is one more than that, since 0 must mean the end even when nothing has been visited.
+class ScanKeys final : public Procedure {
+ public:
+  ScanKeys(const NodeView& node, uint64_t cursor, ScanOptions options)
+      : node_(node), options_(std::move(options)), place_(cursor == 0 ? 0 : cursor - 1) {}
+
+  std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) override {
+    if (last.error.starts_with("-CLUSTERDOWN")) {
+      reply.Raw(last.error);
+      return {};
+    }
+    if (steps_ > 0 && last.error.empty()) AcceptStep();
+    const size_t slot = NextOwnedSlot(node_, place_ >> 32);
+    place_ = std::max(place_, uint64_t{slot} << 32);
+    // After a wait or a refusal, what has been found goes back, and the client asks again.
+    const bool go_on =
+        !last.waited && last.error.empty() && visited_ < options_.count && steps_++ < kScanSlotsMax;
+    if (go_on && slot < kSlotCount) return {static_cast<Slot>(slot)};
+    reply.Array(2);
+    reply.Bulk(std::to_string(slot < kSlotCount ? place_ + 1 : 0));
+    reply.Array(keys_.size());
+    for (const std::string& key : keys_) reply.Bulk(key);
+    return {};
+  }
+
+  void RunStep(Slot slot, Transaction& transaction) override {
+    step_ = {};
+    const std::optional<uint32_t> next = transaction.Scan(
+        static_cast<uint32_t>(place_), options_.count - visited_, [&](const Record& record) {
+          ++step_.visited;
+          if (Wants(record)) step_.keys.emplace_back(record.key.bytes);
+        });
+    step_.next_place = (uint64_t{slot} << 32) + (next ? *next : uint64_t{1} << 32);
+  }
+
+ private:
+  struct Step {
+    std::vector<std::string> keys;
+    size_t visited = 0;
+    uint64_t next_place = 0;
+  };
+
+  bool Wants(const Record& record) const {
+    return (!options_.type || IsWord(*options_.type, TypeName(record.type))) &&
+           GlobMatches(options_.pattern, record.key.bytes);
+  }
+
+  void AcceptStep() {
+    std::ranges::move(step_.keys, std::back_inserter(keys_));
+    visited_ += step_.visited;
+    place_ = step_.next_place;
+  }
+
+  const NodeView& node_;
+  ScanOptions options_;
+  uint64_t place_;
+  std::vector<std::string> keys_;
+  size_t visited_ = 0;
+  size_t steps_ = 0;
+  Step step_;
+};
+
+// Returns the error, if there is one.
+std::string_view ParseScanOptions(Args words, ScanOptions& options) {
+  if (words.size() % 2 != 0) return kSyntaxError;
+  for (size_t i = 0; i < words.size(); i += 2) {
+    if (IsWord(words[i], "match")) {
+      if (words[i + 1].size() > kPatternBytesMax) return "ERR a pattern may have 1024 bytes";
+      options.pattern = words[i + 1];
+    } else if (IsWord(words[i], "type")) {
+      options.type = words[i + 1];
+    } else if (IsWord(words[i], "count")) {
+      const std::optional<int64_t> count = ParseInteger(words[i + 1]);
+      if (!count) return kNotAnInteger;
+      if (*count < 1) return kSyntaxError;
+      options.count = std::min<size_t>(*count, kScanKeysMax);
+    } else {
+      return kSyntaxError;
+    }
+  }
+  return {};
+}
+
+// Enough for each round trip to the backups to carry a few thousand deletions.
+constexpr size_t kFlushSlotsPerRound = 64;
+constexpr size_t kFlushKeysPerRound = 2048;
+
+// Logs a deletion for every key, so that a flush is as safe across moves and crashes as DEL is.
+class FlushSlots final : public Procedure {
+ public:
+  explicit FlushSlots(const NodeView& node) {
+    for (size_t slot = NextOwnedSlot(node, 0); slot < kSlotCount;
+         slot = NextOwnedSlot(node, slot + 1)) {
+      waiting_.push_back(static_cast<Slot>(slot));
+    }
+  }
+
+  std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) override {
+    if (!last.error.empty()) {
+      const std::string_view why = std::string_view(last.error).substr(1, last.error.size() - 3);
+      reply.Error(fmt::format("UNCERTAIN only some keys may have been deleted: {}", why));
+      return {};
+    }
+    std::erase_if(active_, [](const auto& entry) { return !entry.second.next; });
+    for (; active_.size() < kFlushSlotsPerRound && !waiting_.empty(); waiting_.pop_back()) {
+      active_[waiting_.back()].next = 0;
+    }
+    std::vector<Slot> round;
+    for (auto& [slot, progress] : active_) {
+      progress.from = *progress.next;
+      round.push_back(slot);
+    }
+    if (round.empty()) reply.Ok();
+    return round;
+  }
+
+  void RunStep(Slot slot, Transaction& transaction) override {
+    Progress& progress = active_.at(slot);
+    progress.next = transaction.Scan(progress.from, kFlushKeysPerRound / active_.size(),
+                                     [&](const Record& record) { transaction.Delete(record.key); });
+  }
+
+ private:
+  struct Progress {
+    uint32_t from = 0;
+    std::optional<uint32_t> next;
+  };
+
+  std::vector<Slot> waiting_;
+  std::map<Slot, Progress> active_;
+};
+
+}  // namespace
+
+void Scan(NodeCall& call) {
+  const std::optional<uint64_t> cursor = ParseInteger<uint64_t>(call.args[1]);
+  if (!cursor) return call.reply.Error("ERR invalid cursor");
+  ScanOptions options;
+  const std::string_view error = ParseScanOptions(call.args.subspan(2), options);
+  if (!error.empty()) return call.reply.Error(error);
+  call.client.procedure = std::make_unique<ScanKeys>(call.node, *cursor, std::move(options));
+}
+
+void FlushAll(NodeCall& call) {
+  const Args args = call.args;
+  if (args.size() > 2 ||
+      (args.size() == 2 && !IsWord(args[1], "sync") && !IsWord(args[1], "async"))) {
+    return call.reply.Error(kSyntaxError);
+  }
+  call.client.procedure = std::make_unique<FlushSlots>(call.node);
+}
+
+}  // namespace gimbal::handlers
