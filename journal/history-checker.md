@@ -1,0 +1,55 @@
+# The history checker
+
+**Problem.** Linearizability is checked by search, which is exponential in concurrency. A write of unknown outcome may
+take effect at any later time, so it is concurrent with the whole rest of the run, and a fault test makes hundreds.
+Dropping such writes, or closing them after a timeout, is fast and wrong: it reports violations that are not there.
+The same code also has to judge every simulator seed, so it may cost only milliseconds.
+
+**Choice.** One depth-first search for each key, over a model that has values, versions, conditions and expiry together
+(`src/check/key_model.h`). Operations are ordered as late as possible, in order of completion, which is nearly the order a
+real server used. Debian packages no linearizability checker for C++ that we know of, and a general one could not use the
+shortcuts below. Keeping every reachable state instead would stream, but pays for every order of the writes that pile up
+during a failover even when the history is sound; we did not build it.
+
+Four shortcuts, each exact:
+
+1. Every write has its own value. An unknown write that somebody read did happen, before that read ended.
+2. Unknown writes that nobody read are alike, kind by kind. The search counts them instead of choosing among them.
+3. A dead end also rules out every point that differs only in having used more unknown writes, or a higher version.
+4. A branch ends as soon as an open read's value or version is gone for good.
+
+Measured at dd54c27, one run each, on a machine with a load of about 8 on 32 cores. *Stale* is one key with 6,000 known
+operations, 600 unknown writes and a stale read at the very end, so the search has to exhaust everything. *Sound* is 200
+histories of 2,000 requests, 3% of them unanswered, including making them.
+
+| search | stale | sound |
+|---|---|---|
+| as it is | 8 ms | 981 ms |
+| without 2 | gave up after 16 s | 996 ms |
+| without 3 | stopped after 60 s | not reached |
+| without 4 | 12 ms | 1,016 ms |
+
+We expected 4 to matter most. It shows no gain in these two, which have at most a few operations open on a key; it is
+there for the pile-up behind a failover, which they do not have. Run 3 also shows that the budget bounds steps, not seconds.
+
+Four recorders at 25,000 requests a second each for 50 s, against one Redis, made 5.2 million operations (415 MB).
+Judging took 4.5 s and 330 MB; with 2 ms of clock uncertainty, 5.2 s and 368 MB. Memory stays there for longer runs,
+because recordings are judged a few ranges of slots at a time, and hot keys are replaced every ten seconds.
+
+**Why believe it.** It agrees with brute force on 300,000 random small histories. That shares the model, so the model is
+checked apart: by stories, and by a toy store that shares no code with it, sound and with five planted bugs. It passes Redis
+Cluster without faults, and catches it losing writes in a partition (130 keys in the first run). A search that gives up is
+reported as a failure, never as a pass.
+
+**Naming the broken promise.** One search covers three. If the history passes with versions ignored, versions are to blame.
+Otherwise, if the writes and the final read-back alone have no order, a write was lost. Otherwise a read was wrong.
+
+**The recorder** has its own small client, since a library's resending hides what has to be seen. It is open loop: closed-loop
+clients would all end up stuck on the paused server, just when the others need watching. A tenth of its requests follow a
+map up to ten seconds old.
+
+**The network** for fault tests is routed, not bridged. On a bridge each host needs a neighbour entry for every other, and the
+kernel's limit of 1,024 is shared by all namespaces, so a few clusters side by side could exhaust it.
+
+**Limits.** Keys are judged one at a time, which is all that is promised. The order of pipelined requests on one connection is not
+judged. Unavailability is what clients saw, so its resolution is the gap between requests to a range.
