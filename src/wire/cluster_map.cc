@@ -59,10 +59,19 @@ std::span<const Tablet> ClusterMap::Overlapping(SlotRange slots) const {
 
 bool ClusterMap::Apply(const MapUpdate& update) {
   const bool snapshot = update.from == 0;
-  if (update.to <= version_ || (!snapshot && update.from != version_)) return false;
+  if (update.to <= version_ || update.from > version_) return false;
   if (version_ != 0 && update.cluster != cluster_) return false;
 
-  if (!update.tablets.empty()) {
+  const auto keeps_its_slots = [&](const Tablet& tablet) {
+    const Tablet* old = FindTablet(tablet.slots.first);
+    return old != nullptr && old->slots == tablet.slots;
+  };
+  if (std::ranges::all_of(update.tablets, keeps_its_slots)) {
+    // Most updates; this way their cost does not grow with the map.
+    for (const Tablet& tablet : update.tablets) {
+      tablets_[FindTablet(tablet.slots.first) - tablets_.data()] = tablet;
+    }
+  } else {
     const auto laid = Overlay(snapshot ? std::span<const Tablet>() : tablets_, update.tablets);
     if (!CoverEverySlotOnce(laid)) return false;
     std::vector<Tablet> tablets;

@@ -98,7 +98,8 @@ struct Tablet {
 // Counts the changes to the map, from 0 for an empty one, across coordinators.
 using MapVersion = uint64_t;
 
-// The difference between two maps. From version 0 it is a snapshot, which replaces any older map.
+// All that changed between two maps, as it is in the later one; so it also serves any map in
+// between. From version 0 it is a snapshot, which replaces any older map.
 struct MapUpdate {
   // Drawn when the map is first written, so that another cluster's map is never taken for ours.
   uint64_t cluster = 0;

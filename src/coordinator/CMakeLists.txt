@@ -1,0 +1,1 @@
+gimbal_layer(coordinator gimbal_wire)

@@ -1,0 +1,22 @@
+#include "coordinator/admin.h"
+
+#include <array>
+
+namespace gimbal {
+
+std::string_view NameOf(ServerState state) {
+  constexpr std::array kNames = {"up", "down", "draining"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+std::string_view NameOf(TabletState state) {
+  constexpr std::array kNames = {"ok", "moving", "repairing", "unavailable"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+std::string_view NameOf(MoveState state) {
+  constexpr std::array kNames = {"running", "done", "overtaken"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+}  // namespace gimbal

@@ -1,0 +1,147 @@
+#include "coordinator/coordinator.h"
+
+#include <optional>
+#include <utility>
+
+#include "coordinator/ledger/election.h"
+#include "coordinator/term.h"
+#include "coordinator/watch/senses.h"
+
+namespace gimbal {
+namespace {
+
+// News is acted on at once; but a round of decisions looks at every tablet, so in a large cluster
+// the rounds are spaced to leave most of the core for reports.
+constexpr Duration kRestPerTablet = 4us;
+
+}  // namespace
+
+class Coordinator::Parts {
+ public:
+  Parts(CoordinatorConfig config, const Clock& clock, Outbox& outbox, MetaStore& store)
+      : config(std::move(config)),
+        outbox(outbox),
+        store(store),
+        senses(clock),
+        election(this->config, senses.clock, store, senses.events),
+        next_round(clock.Now()) {}
+
+  const ClusterMap& map() const { return term ? term->ledger().map() : last_map; }
+
+  // A standby cannot tell, and listens to all.
+  bool IsStray(ServerId id) const {
+    const Reports::Server* server = senses.reports.Find(id);
+    return server == nullptr || (term && IsForeign(*server, map()));
+  }
+
+  void OnReport(NodeId from, const Report& report) {
+    if (!senses.reports.Take(from, report)) return;
+    if (IsStray(from.server)) return;
+    senses.links.Take(from, report.silent);
+    if (!term || !term->amnesia().empty()) return;
+
+    if (report.map_version <= map().version()) {
+      term->publisher().CatchUp(from, report.map_version);
+    }
+    const bool news = !report.replicas.empty() || !report.silent.empty() ||
+                      !map().IsLive(from.server) || report.map_version > map().version();
+    if (news) Hurry();
+  }
+
+  void Hurry() {
+    const Duration rest = kRestPerTablet * map().tablets().size();
+    next_round = std::min(next_round, last_round + rest);
+  }
+
+  void Round() {
+    senses.reports.ForgetTheLongGone();
+    senses.links.Review();
+    heard = senses.reports.CountHeard();
+    if (term) term->Decide();
+    last_round = senses.real_clock.Now();
+    next_round = last_round + kCoordinatorTick;
+  }
+
+  void StepDown() {
+    senses.events.Add("election", "{} steps down: {}", config.name, term->ledger().why_ended());
+    last_map = term->ledger().map();
+    std::exchange(term, nullptr)->Abandon();
+  }
+
+  void StandBy() {
+    const std::optional<Recorded> won = election.Advance(heard);
+    if (!won) return;
+    senses.events.Add("election", "{} is active in term {}", config.name, won->head.term);
+    term = std::make_unique<Term>(config, senses, outbox, store, *won);
+    Round();
+  }
+
+  const CoordinatorConfig config;
+  Outbox& outbox;
+  MetaStore& store;
+  Senses senses;
+  Election election;
+  std::unique_ptr<Term> term;
+  // From its last term.
+  ClusterMap last_map;
+  size_t heard = 0;
+  // On the real clock.
+  Instant next_round;
+  Instant last_round = next_round;
+};
+
+Coordinator::Coordinator(CoordinatorConfig config, const Clock& clock, Outbox& outbox,
+                         MetaStore& store)
+    : parts_(std::make_unique<Parts>(std::move(config), clock, outbox, store)) {}
+
+Coordinator::~Coordinator() = default;
+
+void Coordinator::OnMessage(NodeId from, const Message& message) {
+  parts_->senses.clock.Advance();
+  if (const auto* report = std::get_if<Report>(&message)) {
+    parts_->OnReport(from, *report);
+  } else if (const auto* load = std::get_if<LoadReport>(&message)) {
+    if (!parts_->IsStray(from.server)) parts_->senses.load.Take(from, *load, map());
+  }
+}
+
+void Coordinator::EndTurn() {
+  Parts& parts = *parts_;
+  parts.senses.clock.Advance();
+  if (parts.term && parts.term->ledger().ended()) parts.StepDown();
+  if (parts.senses.real_clock.Now() >= parts.next_round) parts.Round();
+  if (!parts.term) parts.StandBy();
+  if (parts.term) parts.term->Record(parts.heard);
+}
+
+Instant Coordinator::NextDeadline() const { return parts_->next_round; }
+
+Leader Coordinator::leader() const {
+  if (!parts_->term) return parts_->election.rival();
+  if (!parts_->term->ledger().Confirmed()) return {};
+  return {parts_->config.name, parts_->config.address, true};
+}
+
+absl::StatusOr<Admin*> Coordinator::admin() {
+  parts_->senses.clock.Advance();
+  const Leader known = leader();
+  if (known.is_self) {
+    const std::string& amnesia = parts_->term->amnesia();
+    if (!amnesia.empty()) return absl::FailedPreconditionError(amnesia);
+    return parts_->term.get();
+  }
+  if (!known.name.empty()) {
+    return absl::UnavailableError(
+        fmt::format("the active coordinator is {} at {}", known.name, known.address));
+  }
+  const std::string& obstacle = parts_->election.obstacle();
+  return absl::UnavailableError(obstacle.empty() ? "no coordinator is active yet" : obstacle);
+}
+
+const ClusterMap& Coordinator::map() const { return parts_->map(); }
+
+std::vector<Event> Coordinator::EventsAfter(uint64_t sequence) const {
+  return parts_->senses.events.After(sequence);
+}
+
+}  // namespace gimbal

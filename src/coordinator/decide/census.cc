@@ -1,0 +1,61 @@
+#include "coordinator/decide/census.h"
+
+#include <algorithm>
+
+namespace gimbal {
+namespace {
+
+constexpr double kWeightOfASlot = 256;
+// The rest of the budget is for the cleaner, and for writes during the move.
+constexpr double kFillMax = 0.9;
+
+double WeightOf(const Usage& usage, SlotRange slots) {
+  return static_cast<double>(usage.memory_bytes) + kWeightOfASlot * slots.Size();
+}
+
+}  // namespace
+
+Census::Census(const Context& context) : context_(context) {
+  for (const auto& [id, server] : context.map().servers()) shares_[id].shards.resize(server.shards);
+  for (const Tablet& tablet : context.map().tablets()) Add(tablet);
+}
+
+double Census::Weight(SlotRange slots) const { return WeightOf(context_.load.Of(slots), slots); }
+
+double Census::Fullness(ServerId id, double more) const {
+  return (Of(id).weight + more) / std::max<double>(1, context_.Server(id).memory_budget);
+}
+
+double Census::Room(ServerId id) const {
+  const Reports::Server* heard = context_.reports.Find(id);
+  const double used = (heard == nullptr ? 0 : heard->memory_used) + Of(id).bytes_incoming;
+  return std::max(0.0, kFillMax * context_.Server(id).memory_budget - used);
+}
+
+void Census::Count(const Tablet& tablet, int sign) {
+  const Usage usage = context_.load.Of(tablet.slots);
+  const double weight = sign * WeightOf(usage, tablet.slots);
+  const Nodes& members = tablet.next_members.empty() ? tablet.members : tablet.next_members;
+  for (const NodeId member : members) {
+    Share& share = shares_.at(member.server);
+    share.weight += weight;
+    share.shards[member.shard].weight += weight;
+    if (Includes(tablet.filling, member)) {
+      share.bytes_incoming += sign * static_cast<double>(usage.memory_bytes);
+      share.tablets_filling += sign;
+    }
+    for (const NodeId peer : members) {
+      if (peer != member && (share.peers[peer.server] += sign) == 0) share.peers.erase(peer.server);
+    }
+  }
+
+  Share& owner = shares_.at(members.front().server);
+  Share::Shard& shard = owner.shards[members.front().shard];
+  const double slots = sign * static_cast<double>(tablet.slots.Size());
+  owner.requests += sign * usage.Requests();
+  shard.requests += sign * usage.Requests();
+  owner.slots_owned += slots;
+  shard.slots_owned += slots;
+}
+
+}  // namespace gimbal

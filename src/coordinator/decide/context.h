@@ -1,0 +1,49 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "coordinator/event_log.h"
+#include "coordinator/ledger/draft.h"
+#include "coordinator/watch/links.h"
+#include "coordinator/watch/load.h"
+#include "coordinator/watch/reports.h"
+
+namespace gimbal {
+
+// What every decision is made from, and where it goes.
+struct Context {
+  // Counts only this coordinator's running time.
+  const Clock& clock;
+  const Reports& reports;
+  const Links& links;
+  const Load& load;
+  Draft& draft;
+  EventLog& events;
+
+  const ClusterMap& map() const { return draft.map(); }
+  // Every server that a tablet mentions is in the map.
+  const ServerInfo& Server(ServerId id) const { return map().servers().at(id); }
+  // The live incarnation, if there is one.
+  const ServerInfo* FindByName(std::string_view name) const;
+  std::vector<std::string> Names(const Nodes& nodes) const;
+  // As "s1, s2, s3".
+  std::string List(const Nodes& nodes) const;
+
+  Nodes Live(const Nodes& nodes) const;
+  bool AllLive(const Nodes& nodes) const;
+  // Up, not draining, and heard: fit to be given new work.
+  bool IsWilling(ServerId id) const;
+  size_t CountWilling() const;
+
+  // Nobody who could be asked for the log of one of its epochs is live.
+  bool IsStranded(const Tablet& tablet) const;
+  // More copies are lost than the promise covers.
+  bool IsUnavailable(const Tablet& tablet) const;
+  // Serving, with every member live and in touch with the others.
+  bool IsSound(const Tablet& tablet) const;
+};
+
+}  // namespace gimbal

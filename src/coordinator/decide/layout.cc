@@ -1,0 +1,98 @@
+#include "coordinator/decide/layout.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <tuple>
+
+#include "coordinator/decide/placement.h"
+#include "coordinator/decide/proposal.h"
+
+namespace gimbal {
+namespace {
+
+// Every shard has a copy of the map, so a large cluster has fewer tablets for each shard.
+constexpr size_t kTabletsWanted = 2048;
+constexpr size_t kFirstTabletsMax = 4096;
+
+// A server's backups are one and two strides further round the ring. That gives everyone the same
+// number of copies and at most eight peers; and no stride is a multiple of three zones.
+constexpr std::array kStrides = {1, -1, 4, -4};
+
+using Ring = std::vector<const ServerInfo*>;
+
+// Deals the servers out by one of their fields, so that neighbours differ in it where they can.
+void Interleave(Ring& ring, std::string ServerInfo::*field) {
+  std::map<std::string, size_t> seen;
+  std::map<ServerId, size_t> round;
+  for (const ServerInfo* server : ring) round[server->id] = seen[server->*field]++;
+  std::ranges::stable_sort(ring, {}, [&](const ServerInfo* server) {
+    return std::tie(round[server->id], server->*field);
+  });
+}
+
+Ring MakeRing(const Context& context) {
+  Ring ring;
+  for (const auto& [id, server] : context.map().servers()) {
+    if (context.IsWilling(id)) ring.push_back(&server);
+  }
+  std::ranges::sort(ring, {}, &ServerInfo::name);
+  Interleave(ring, &ServerInfo::host);
+  Interleave(ring, &ServerInfo::zone);
+  return ring;
+}
+
+// The shards' places on the ring, by turns.
+std::vector<Nodes> DealMembers(const Ring& ring, size_t tablets_per_shard) {
+  size_t shards = 0;
+  for (const ServerInfo* server : ring) shards += server->shards;
+  const size_t each = std::max<size_t>(1, std::min(kTabletsWanted / shards, tablets_per_shard));
+  const size_t count = std::min(each * shards, kFirstTabletsMax);
+  const auto size = std::ssize(ring);
+
+  std::vector<Nodes> dealt;
+  for (size_t turn = 0; dealt.size() < count; ++turn) {
+    ptrdiff_t stride = kStrides[turn % kStrides.size()] % size;
+    if (2 * stride % size == 0) stride = 1;
+    for (ptrdiff_t i = 0; i < size && dealt.size() < count; ++i) {
+      if (turn >= each * ring[i]->shards) continue;
+      Nodes& members = dealt.emplace_back();
+      for (ptrdiff_t copy = 0; copy < static_cast<ptrdiff_t>(kCopies); ++copy) {
+        const ServerInfo& server = *ring[(i + copy * (stride + size)) % size];
+        members.push_back({server.id, static_cast<uint16_t>(turn / each % server.shards)});
+      }
+    }
+  }
+  return dealt;
+}
+
+}  // namespace
+
+std::vector<Tablet> LayOut(const Context& context, size_t tablets_per_shard) {
+  const Ring ring = MakeRing(context);
+  const std::vector<Nodes> dealt = DealMembers(ring, tablets_per_shard);
+  Placement placement(context);
+  std::vector<Tablet> tablets;
+  for (size_t i = 0; i < dealt.size(); ++i) {
+    tablets.push_back(
+        {.slots = PartOf(kAllSlots, i, dealt.size()), .epoch = Epoch{1}, .members = dealt[i]});
+    placement.census().Add(tablets.back());
+  }
+
+  // Uneven zones or hosts leave some neighbours together.
+  const bool one_place = std::ranges::all_of(ring, [&](const ServerInfo* server) {
+    return server->host == ring.front()->host && server->zone == ring.front()->zone;
+  });
+  for (Tablet& tablet : tablets) {
+    const int crowding = Crowding(context, tablet.members);
+    if (crowding == 0 || one_place) continue;
+    placement.census().Remove(tablet);
+    const auto better =
+        placement.Complete(tablet, tablet.slots, {tablet.Owner()}, Placement::Need::kOptional);
+    if (better && Crowding(context, *better) < crowding) tablet.members = *better;
+    placement.census().Add(tablet);
+  }
+  return tablets;
+}
+
+}  // namespace gimbal

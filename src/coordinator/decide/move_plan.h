@@ -1,0 +1,22 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <vector>
+
+#include "coordinator/admin.h"
+#include "coordinator/decide/context.h"
+
+namespace gimbal {
+
+struct MovePlan {
+  ServerId target{};
+  // Those that belong to the move, and the remainders of the tablets that it splits. Empty if the
+  // target has the range already.
+  std::vector<Tablet> proposals;
+};
+
+// Changes nothing. kUnavailable if the tablets are changing hands, which is soon over.
+absl::StatusOr<MovePlan> PlanMove(const Context& context, const MoveRequest& request, MoveId id);
+
+}  // namespace gimbal

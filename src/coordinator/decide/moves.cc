@@ -1,0 +1,267 @@
+#include "coordinator/decide/moves.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+constexpr std::string_view kNotePrefix = "move/";
+
+// For a handover or a failover of the same slots, which takes less.
+constexpr Duration kWaitMax = 1500ms;
+// Each running move is looked at in every round of decisions.
+constexpr size_t kRunningMax = 256;
+// Every record is read by the next coordinator as it takes over.
+constexpr size_t kRecordsMax = 1024;
+constexpr Duration kPinnedFor = 10min;
+
+std::string NoteName(MoveId id) {
+  return fmt::format("{}{}", kNotePrefix, static_cast<uint64_t>(id));
+}
+
+}  // namespace
+
+Moves::Moves(const Context& context, const Notes& notes) : context_(context) {
+  for (const auto& [name, value] : notes) {
+    if (!name.starts_with(kNotePrefix)) continue;
+    if (const auto record = FromStored<Record>(value)) records_[record->status.id] = *record;
+  }
+}
+
+void Moves::Start(const MoveRequest& request, Admin::Reply<MoveId> reply) {
+  const size_t running = std::ranges::count_if(
+      records_, [](const auto& entry) { return entry.second.status.state == MoveState::kRunning; });
+  if (running + waiting_.size() >= kRunningMax) {
+    return reply(absl::ResourceExhaustedError("too many moves are running"));
+  }
+  Waiting waiting{request, std::move(reply), context_.clock.Now() + kWaitMax};
+  if (TryToStart(waiting)) return;
+  Mark("coordinator.move_waited");
+  waiting_.push_back(std::move(waiting));
+}
+
+bool Moves::TryToStart(const Waiting& waiting) {
+  const MoveId last = records_.empty() ? kBalancerMove : records_.rbegin()->first;
+  const MoveId id{static_cast<uint64_t>(last) + 1};
+  absl::StatusOr<MovePlan> plan = PlanMove(context_, waiting.request, id);
+  if (plan.ok()) {
+    Begin(waiting.request, id, *std::move(plan));
+    context_.draft.WhenRecorded([id, reply = waiting.reply](const absl::Status& status) {
+      reply(status.ok() ? absl::StatusOr<MoveId>(id) : status);
+    });
+  } else if (!absl::IsUnavailable(plan.status())) {
+    waiting.reply(plan.status());
+  } else if (context_.clock.Now() >= waiting.until) {
+    waiting.reply(absl::FailedPreconditionError(plan.status().message()));
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void Moves::Begin(const MoveRequest& request, MoveId id, MovePlan plan) {
+  Record record{.status = {.id = id, .request = request},
+                .target = plan.target,
+                .began_at = context_.clock.WallNow()};
+  for (const Tablet& piece : plan.proposals) {
+    const Tablet& old = *context_.map().FindTablet(piece.slots.first);
+    if (piece.slots.first == old.slots.first) Supersede(old, request);
+    if (piece.move != id) continue;
+    record.pieces.push_back(
+        {piece.slots, piece.epoch, static_cast<uint32_t>(piece.filling.size())});
+  }
+  if (!plan.proposals.empty()) context_.draft.PutTablets(std::move(plan.proposals));
+  Save(records_[id] = std::move(record));
+  context_.events.Add("move", "{} go to {}: an operator asked", Describe(request.slots),
+                      request.to);
+}
+
+// A move that has handed over ends when the lineage does, which is now up to the later one.
+void Moves::Supersede(const Tablet& tablet, const MoveRequest& later) {
+  Record* record = FindRunning(tablet.move);
+  if (record == nullptr) return;
+  Mark("coordinator.move_superseded");
+  const std::string why = fmt::format("a later move took {} to {}",
+                                      Describe(tablet.slots.Intersect(later.slots)), later.to);
+  if (!tablet.next_members.empty() && later.to != record->status.request.to) {
+    return Overtake(tablet, why);
+  }
+  record->status.why = why;
+  CloseEpoch(tablet);
+}
+
+void Moves::Review(MapVersion recorded) {
+  for (Waiting& waiting : std::exchange(waiting_, {})) {
+    if (!TryToStart(waiting)) waiting_.push_back(std::move(waiting));
+  }
+  for (auto& [id, record] : records_) {
+    if (record.status.state == MoveState::kRunning) Follow(record, recorded);
+  }
+  ForgetTheOld();
+}
+
+void Moves::AbandonWaiting() {
+  for (const Waiting& waiting : std::exchange(waiting_, {})) {
+    waiting.reply(absl::UnavailableError("the coordinator stepped down"));
+  }
+}
+
+void Moves::CloseEpoch(const Tablet& tablet) {
+  Record* record = FindRunning(tablet.move);
+  if (record == nullptr) return;
+  AddCounts(tablet, record->status);
+  for (const NodeId donor : tablet.donors) {
+    if (!Includes(record->donors, donor)) record->donors.push_back(donor);
+  }
+  Save(*record);
+}
+
+void Moves::Overtake(const Tablet& tablet, std::string_view why) {
+  Record* record = FindRunning(tablet.move);
+  if (record == nullptr) return;
+  Mark("coordinator.move_overtaken");
+  record->status.why = why;
+  Finish(*record, MoveState::kOvertaken);
+}
+
+void Moves::Follow(Record& record, MapVersion recorded) {
+  if (record.settled_in == 0) {
+    record.status.handed_over = record.status.handed_over || HasHandedOver(record);
+    if (std::string why = FindDeadEnd(record); !why.empty()) {
+      record.status.why = std::move(why);
+      return Finish(record, MoveState::kOvertaken);
+    }
+    if (!HasSettled(record)) return;
+    record.settled_in = context_.draft.version();
+  }
+  if (recorded < record.settled_in || !HasFreed(record)) return;
+  record.status.handed_over = true;
+  Finish(record, MoveState::kDone);
+}
+
+// A fault that repair can do nothing about.
+std::string Moves::FindDeadEnd(const Record& record) const {
+  for (const Piece& piece : record.pieces) {
+    for (const Tablet& tablet : context_.map().Overlapping(piece.slots)) {
+      if (context_.IsUnavailable(tablet)) return Describe(tablet.slots) + " are unavailable";
+      if (tablet.move == record.status.id && !context_.AllLive(tablet.members)) {
+        return "a member of " + Describe(tablet.slots) + " is down, and cannot be replaced";
+      }
+    }
+  }
+  return "";
+}
+
+bool Moves::HasHandedOver(const Record& record) const {
+  return std::ranges::all_of(context_.map().Overlapping(record.status.request.slots),
+                             [&](const Tablet& tablet) {
+                               return tablet.started && tablet.Owner().server == record.target;
+                             });
+}
+
+bool Moves::HasSettled(const Record& record) const {
+  return std::ranges::all_of(record.pieces, [&](const Piece& piece) {
+    return std::ranges::all_of(context_.map().Overlapping(piece.slots), [&](const Tablet& tablet) {
+      return tablet.move != record.status.id && tablet.settled >= piece.epoch;
+    });
+  });
+}
+
+bool Moves::HasFreed(const Record& record) const {
+  return std::ranges::all_of(context_.Live(record.donors), [&](NodeId donor) {
+    if (!context_.reports.Hears(donor.server)) return true;
+    const Report& report = *context_.reports.Latest(donor);
+    return report.map_version >= record.settled_in && !report.freeing;
+  });
+}
+
+void Moves::Finish(Record& record, MoveState state) {
+  record.status = StatusOf(record);
+  record.status.state = state;
+  if (state == MoveState::kDone) record.status.bytes_total = record.status.filled.bytes;
+  record.pieces.clear();
+  record.donors.clear();
+  Save(record);
+  const MoveStatus& status = record.status;
+  context_.events.Add("move", "the move of {} to {} is {}{}{}", Describe(status.request.slots),
+                      status.request.to, NameOf(state), status.why.empty() ? "" : ": ", status.why);
+}
+
+// The newest record stays, so that ids go on rising.
+void Moves::ForgetTheOld() {
+  for (auto next = records_.begin(); records_.size() > 1 && next != std::prev(records_.end());) {
+    const auto entry = next++;
+    if (entry->second.status.state == MoveState::kRunning) continue;
+    if (records_.size() <= kRecordsMax && IsPinned(entry->second)) return;
+    context_.draft.PutNote(NoteName(entry->first), "");
+    records_.erase(entry);
+  }
+}
+
+absl::StatusOr<MoveStatus> Moves::Progress(MoveId id) const {
+  const auto found = records_.find(id);
+  if (found == records_.end()) return absl::NotFoundError("there is no such move");
+  return StatusOf(found->second);
+}
+
+std::vector<MoveStatus> Moves::All() const {
+  std::vector<MoveStatus> all;
+  for (const auto& [id, record] : records_) all.push_back(StatusOf(record));
+  return all;
+}
+
+std::vector<SlotRange> Moves::Pinned() const {
+  std::vector<SlotRange> pinned;
+  for (const auto& [id, record] : records_) {
+    if (IsPinned(record)) pinned.push_back(record.status.request.slots);
+  }
+  return pinned;
+}
+
+bool Moves::IsPinned(const Record& record) const {
+  const std::chrono::milliseconds age(context_.clock.WallNow() - record.began_at);
+  return record.status.state == MoveState::kRunning || age < record.status.elapsed + kPinnedFor;
+}
+
+MoveStatus Moves::StatusOf(const Record& record) const {
+  MoveStatus status = record.status;
+  if (status.state != MoveState::kRunning) return status;
+  status.elapsed =
+      std::chrono::milliseconds(std::max<WallMs>(0, context_.clock.WallNow() - record.began_at));
+
+  for (const Tablet& tablet : context_.map().Overlapping(status.request.slots)) {
+    if (tablet.move == status.id) AddCounts(tablet, status);
+  }
+  for (const Piece& piece : record.pieces) {
+    status.bytes_total += piece.fillers * context_.load.Of(piece.slots).key_value_bytes;
+  }
+  status.bytes_total = std::max(status.bytes_total, status.filled.bytes);
+  return status;
+}
+
+void Moves::AddCounts(const Tablet& tablet, MoveStatus& status) const {
+  for (const NodeId member : tablet.members) {
+    const ReplicaStatus* replica = context_.reports.StatusOf(member, tablet);
+    if (replica == nullptr) continue;
+    status.filled.bytes += replica->filled.bytes;
+    status.filled.records += replica->filled.records;
+    status.filled.priority_pulls += replica->filled.priority_pulls;
+    status.filled.priority_keys += replica->filled.priority_keys;
+    status.handover = std::max(status.handover, replica->handover);
+  }
+}
+
+Moves::Record* Moves::FindRunning(MoveId id) {
+  const auto found = records_.find(id);
+  const bool running = found != records_.end() && found->second.status.state == MoveState::kRunning;
+  return running ? &found->second : nullptr;
+}
+
+void Moves::Save(const Record& record) {
+  context_.draft.PutNote(NoteName(record.status.id), ToStored(record));
+}
+
+}  // namespace gimbal

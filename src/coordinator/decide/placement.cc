@@ -1,0 +1,125 @@
+#include "coordinator/decide/placement.h"
+
+#include <algorithm>
+
+#include "coordinator/decide/proposal.h"
+
+namespace gimbal {
+namespace {
+
+// Bounds heartbeats, connections, and the chance that three crashes hit one tablet; and is still
+// enough for a repair to run in parallel.
+constexpr size_t kPeersMax = 16;
+// Enough choice for an even spread, at a cost that does not grow with the cluster.
+constexpr size_t kGoodCandidatesMax = 32;
+
+// More than any number of pairs in one zone.
+constexpr int kSameHost = 4;
+
+template <typename Cost>
+NodeId ChooseShard(ServerId server, const Tablet& old, const Share& share, Cost cost) {
+  if (const auto member = NodeOn(old.members, server)) return *member;
+  if (const auto donor = NodeOn(old.donors, server)) return *donor;
+  const auto best = std::ranges::min_element(share.shards, {}, cost);
+  return {server, static_cast<uint16_t>(best - share.shards.begin())};
+}
+
+}  // namespace
+
+int Crowding(const Context& context, const Nodes& nodes) {
+  int crowding = 0;
+  for (size_t i = 1; i < nodes.size(); ++i) {
+    const ServerInfo& a = context.Server(nodes[i].server);
+    for (size_t j = 0; j < i; ++j) {
+      const ServerInfo& b = context.Server(nodes[j].server);
+      if (a.host == b.host) crowding += kSameHost;
+      if (a.zone == b.zone && !a.zone.empty()) ++crowding;
+    }
+  }
+  return crowding;
+}
+
+Placement::Placement(const Context& context) : context_(context), census_(context) {
+  for (const auto& [id, server] : context.map().servers()) {
+    if (server.state != ServerState::kDown) live_.push_back(id);
+  }
+}
+
+std::optional<Nodes> Placement::Complete(const Tablet& old, SlotRange slots, Nodes members,
+                                         Need need, const Nodes& avoid) const {
+  while (members.size() < kCopies) {
+    const std::optional<ServerId> server = Recruit(slots, members, need, avoid);
+    if (!server) return std::nullopt;
+    members.push_back(members.empty() ? OwnerShard(*server, old) : BackupShard(*server, old));
+  }
+  return members;
+}
+
+std::optional<ServerId> Placement::Recruit(SlotRange slots, const Nodes& members, Need need,
+                                           const Nodes& avoid) const {
+  const auto bytes = static_cast<double>(context_.load.Of(slots).memory_bytes);
+  const double weight = census_.Weight(slots);
+  const int crowding_before = Crowding(context_, members);
+  std::optional<std::pair<Rank, ServerId>> best;
+  size_t good = 0;
+
+  const auto consider = [&](ServerId id) {
+    if (!context_.map().IsLive(id) || NodeOn(members, id) || NodeOn(avoid, id)) return;
+    Nodes joined = members;
+    joined.push_back({id});
+    if (context_.links.AnyBroken(joined)) return;
+    const Rank rank{.unheard = !context_.reports.Hears(id) || context_.links.IsAccused(id),
+                    .shaky = context_.links.IsShaky(id),
+                    .full = census_.Room(id) < bytes,
+                    .draining = context_.Server(id).state == ServerState::kDraining,
+                    .crowding = Crowding(context_, joined) - crowding_before,
+                    .strains_peers = StrainsPeers(id, members),
+                    // What it is already filling counts again, so that a repair is spread.
+                    .burden = census_.Fullness(id, weight * (1 + census_.Of(id).tablets_filling))};
+    const bool fit = !rank.unheard && !rank.full && !rank.draining;
+    if (!fit && need == Need::kOptional) return;
+    if (fit && !rank.shaky && rank.crowding == 0) ++good;
+    if (!best || rank < best->first) best = {rank, id};
+  };
+
+  for (const NodeId member : members) {
+    for (const auto& [peer, tablets] : census_.Of(member.server).peers) consider(peer);
+  }
+  good = 0;
+  const size_t start = slots.first * live_.size() / kSlotCount;
+  for (size_t i = 0; i < live_.size() && good < kGoodCandidatesMax; ++i) {
+    consider(live_[(start + i) % live_.size()]);
+  }
+  return best ? std::optional(best->second) : std::nullopt;
+}
+
+bool Placement::StrainsPeers(ServerId server, const Nodes& members) const {
+  const auto& peers = census_.Of(server).peers;
+  return std::ranges::any_of(members, [&](NodeId member) {
+    return member.server != server && !peers.contains(member.server) &&
+           std::max(peers.size(), census_.Of(member.server).peers.size()) >= kPeersMax;
+  });
+}
+
+NodeId Placement::BackupShard(ServerId server, const Tablet& old) const {
+  return ChooseShard(server, old, census_.Of(server), &Share::Shard::weight);
+}
+
+NodeId Placement::OwnerShard(ServerId server, const Tablet& old) const {
+  const Share& share = census_.Of(server);
+  // Slots stand for the requests that are yet to come.
+  const double per_slot = (1 + share.requests) / (1 + share.slots_owned);
+  return ChooseShard(server, old, share, [&](const Share::Shard& shard) {
+    return shard.requests + per_slot * shard.slots_owned;
+  });
+}
+
+Nodes Placement::HandOver(const Tablet& old, NodeId owner) const {
+  const Nodes serving(old.members.begin(), old.members.begin() + kCopies);
+  if (Includes(serving, owner)) return OwnedBy(owner, serving);
+  const auto replacing = [&](NodeId leaver) { return OwnedBy(owner, Without(serving, leaver)); };
+  return replacing(*std::ranges::min_element(
+      serving, {}, [&](NodeId leaver) { return Crowding(context_, replacing(leaver)); }));
+}
+
+}  // namespace gimbal

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <compare>
+#include <optional>
+#include <vector>
+
+#include "coordinator/decide/census.h"
+#include "coordinator/decide/context.h"
+
+namespace gimbal {
+
+// How badly some copies would fail together: pairs in one zone, and, worse, pairs on one host.
+int Crowding(const Context& context, const Nodes& nodes);
+
+// Chooses servers and shards for copies, through one round of decisions.
+class Placement {
+ public:
+  explicit Placement(const Context& context);
+
+  Census& census() { return census_; }
+  const Census& census() const { return census_; }
+
+  enum class Need {
+    // Only a willing server with room.
+    kOptional,
+    // Without it the tablet cannot serve, so any live server that reaches the others is taken.
+    kVital,
+  };
+
+  // Adds servers to `members`, none of `avoid`, until there are kCopies, for some of `old`'s slots.
+  std::optional<Nodes> Complete(const Tablet& old, SlotRange slots, Nodes members, Need need,
+                                const Nodes& avoid = {}) const;
+
+  // A copy belongs to a shard, so a server that has one of `old` keeps that shard. Otherwise it is
+  // the one with least to do in that role.
+  NodeId BackupShard(ServerId server, const Tablet& old) const;
+  NodeId OwnerShard(ServerId server, const Tablet& old) const;
+
+  // The members once `owner` has taken over. A newcomer replaces the old owner, unless it shares a
+  // zone or a host with a backup.
+  Nodes HandOver(const Tablet& old, NodeId owner) const;
+
+  // Whether joining `members` would give anyone more peers than the bound.
+  bool StrainsPeers(ServerId server, const Nodes& members) const;
+
+ private:
+  // Lower is better, and earlier fields matter more.
+  struct Rank {
+    bool unheard = false;
+    bool shaky = false;
+    bool full = false;
+    bool draining = false;
+    int crowding = 0;
+    bool strains_peers = false;
+    double burden = 0;
+
+    auto operator<=>(const Rank&) const = default;
+  };
+
+  std::optional<ServerId> Recruit(SlotRange slots, const Nodes& members, Need need,
+                                  const Nodes& avoid) const;
+
+  const Context& context_;
+  Census census_;
+  std::vector<ServerId> live_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/decide/context.h"
+#include "coordinator/decide/moves.h"
+#include "coordinator/decide/placement.h"
+
+namespace gimbal {
+
+// Gives a working membership to each tablet that lacks one. The same proposal restores service and
+// begins the new copy, so none is ever queued.
+class Repair {
+ public:
+  Repair(const Context& context, Moves& moves) : context_(context), moves_(moves) {}
+
+  void Review();
+  absl::StatusOr<std::vector<SlotRange>> AcceptLoss(SlotRange slots);
+
+ private:
+  // Why the tablet needs other members; empty if it does not, or if none could help.
+  std::string Diagnose(const Tablet& tablet) const;
+  bool IsOverdue(const Tablet& tablet) const;
+  size_t CountComplete(const Tablet& tablet, const Nodes& nodes) const;
+
+  std::optional<Nodes> ChooseMembers(const Placement& placement, const Tablet& tablet) const;
+  std::vector<Nodes> SurvivorsByPreference(const Tablet& tablet) const;
+  NodeId ChooseOwner(const Census& census, const Tablet& tablet, const Nodes& survivors) const;
+  void Replace(Placement& placement, const Tablet& old, const Tablet& next, std::string_view why);
+
+  const Context& context_;
+  Moves& moves_;
+};
+
+}  // namespace gimbal

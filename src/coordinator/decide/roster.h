@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "coordinator/decide/context.h"
+#include "coordinator/ledger/schema.h"
+
+namespace gimbal {
+
+// Decides which servers are in the map, and which of them are up. See journal/who-is-down.md.
+class Roster {
+ public:
+  Roster(const Context& context, const Notes& notes);
+
+  void Review();
+
+  // A drain lasts through a pause or a cut, but not through a restart.
+  void SetDraining(ServerId id, bool draining);
+
+  // Many servers were down and are coming back, so the rest may be about to.
+  bool IsRegrouping() const { return context_.clock.Now() < regrouping_until_; }
+  // Up in the map, with nothing to show for it: it may be this coordinator that is cut off.
+  bool IsMissing(ServerId id) const { return missing_.contains(id); }
+
+ private:
+  void FindTheMissing();
+  void EjectTheSilent();
+  void Eject(ServerId id, std::string_view why);
+  void AdmitTheHeard();
+  void Admit(const ServerInfo& server);
+  void RemoveTheForgotten();
+
+  const Context& context_;
+  std::set<ServerId> draining_;
+  std::set<ServerId> missing_;
+  // Servers whose refusal is already logged.
+  std::set<ServerId> refused_;
+  std::optional<Instant> hears_most_since_;
+  Instant regrouping_until_;
+  Instant next_removal_;
+};
+
+}  // namespace gimbal

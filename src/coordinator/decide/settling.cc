@@ -1,0 +1,63 @@
+#include "coordinator/decide/settling.h"
+
+#include <algorithm>
+
+#include "base/marks.h"
+#include "coordinator/decide/proposal.h"
+
+namespace gimbal {
+namespace {
+
+bool ReportsComplete(const Context& context, NodeId member, const Tablet& tablet) {
+  const ReplicaStatus* status = context.reports.StatusOf(member, tablet);
+  return status != nullptr && status->slots_incomplete == 0;
+}
+
+// Donors free their copies on the strength of this, so a member that may be dead does not count.
+bool MaySettle(const Context& context, const Tablet& tablet) {
+  if (Planted("coordinator.settles_before_complete")) return true;
+  return std::ranges::all_of(tablet.members, [&](NodeId member) {
+    return ReportsComplete(context, member, tablet) && context.map().IsLive(member.server) &&
+           context.reports.Hears(member.server);
+  });
+}
+
+Tablet Settled(const Tablet& tablet) {
+  const Tablet settled{.slots = tablet.slots,
+                       .epoch = tablet.epoch,
+                       .members = tablet.members,
+                       .started = true,
+                       .settled = tablet.epoch};
+  if (tablet.next_members.empty() || !HasEpochsLeft(tablet)) return settled;
+  Tablet next = Propose(settled, tablet.slots, tablet.next_members);
+  next.move = tablet.move;
+  return next;
+}
+
+}  // namespace
+
+void RecordProgress(const Context& context, Moves& moves) {
+  std::vector<Tablet> changed;
+  for (const Tablet& tablet : context.map().tablets()) {
+    if (tablet.IsSettled()) continue;
+    const ReplicaStatus* owner = context.reports.StatusOf(tablet.Owner(), tablet);
+    const bool started = tablet.started || (owner != nullptr && owner->started);
+    if (!started) continue;
+
+    if (MaySettle(context, tablet)) {
+      moves.CloseEpoch(tablet);
+      changed.push_back(Settled(tablet));
+      continue;
+    }
+    Tablet next = tablet;
+    next.started = true;
+    next.history.clear();
+    for (const NodeId member : tablet.filling) {
+      if (ReportsComplete(context, member, tablet)) next.filling = Without(next.filling, member);
+    }
+    if (!tablet.started || next.filling != tablet.filling) changed.push_back(std::move(next));
+  }
+  if (!changed.empty()) context.draft.PutTablets(std::move(changed));
+}
+
+}  // namespace gimbal

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "coordinator/admin.h"
+#include "coordinator/ledger/schema.h"
+#include "coordinator/meta_store.h"
+
+namespace gimbal {
+
+// Decisions that are recorded together.
+struct Batch {
+  std::optional<MapUpdate> update;
+  // An empty value deletes the note.
+  Notes notes;
+  std::vector<Admin::Done> waiters;
+};
+
+// The active coordinator's pen: writes one batch at a time for as long as its term lasts.
+class Ledger {
+ public:
+  using OnRecorded = std::function<void(const MapUpdate&)>;
+
+  // `clock` is the real one: a pause must make the term doubtful.
+  Ledger(Keys keys, const Clock& clock, MetaStore& store, const Recorded& recorded,
+         OnRecorded on_recorded);
+
+  // Only what is known to be recorded.
+  const ClusterMap& map() const { return map_; }
+
+  bool Idle() const { return !batch_ && !ended(); }
+  bool BeatDue() const;
+  // Must be idle. An empty batch is a beat.
+  void Write(Batch batch, size_t reach);
+  // Repeats a call that failed, when that is due.
+  void Advance();
+
+  // A write has succeeded lately, so it is unlikely that anyone has taken over.
+  bool Confirmed() const;
+  // The term is over, and no call is in flight.
+  bool ended() const { return !why_ended_.empty(); }
+  const std::string& why_ended() const { return why_ended_; }
+
+  // Fails the batch's waiters.
+  static void Abandon(const Batch& batch);
+
+ private:
+  void AddUpdate(const MapUpdate& update);
+  void Call();
+  void OnOutcome(TxnOutcome outcome);
+  void OnHead(const std::optional<std::vector<KeyValue>>& found);
+  void OnCommitted();
+  void OnFailed();
+  void End(std::string why);
+
+  const Keys keys_;
+  const Clock& clock_;
+  MetaStore& store_;
+  const OnRecorded on_recorded_;
+
+  // As the batch in flight will leave it.
+  Head head_;
+  ClusterMap map_;
+  size_t updates_stored_;
+
+  std::optional<Batch> batch_;
+  MetaTxn txn_;
+  // An earlier attempt may have been applied, so a refusal proves nothing until the head is read.
+  bool in_doubt_ = false;
+  bool refused_ = false;
+  std::optional<Instant> retry_at_;
+  Instant called_at_;
+  Instant written_at_;
+  Instant confirmed_at_;
+  std::string why_ended_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "coordinator/admin.h"
+#include "coordinator/decide/context.h"
+#include "coordinator/decide/roster.h"
+
+namespace gimbal {
+
+// All but the coordinator's name.
+ClusterStatus DescribeCluster(const Context& context, const Roster& roster);
+
+}  // namespace gimbal

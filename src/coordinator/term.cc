@@ -1,0 +1,159 @@
+#include "coordinator/term.h"
+
+#include <algorithm>
+#include <random>
+#include <utility>
+
+#include "base/marks.h"
+#include "coordinator/decide/layout.h"
+#include "coordinator/decide/settling.h"
+#include "coordinator/decide/upkeep.h"
+#include "coordinator/status.h"
+
+namespace gimbal {
+namespace {
+
+constexpr Duration kUpkeepInterval = 1s;
+
+uint64_t DrawClusterId(uint64_t seed) { return std::mt19937_64(seed)() | 1; }
+
+}  // namespace
+
+Term::Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, MetaStore& store,
+           const Recorded& recorded)
+    : config_(config),
+      ledger_({config.key_prefix}, senses.real_clock, store, recorded,
+              [this](const MapUpdate& update) { publisher_.Publish(update); }),
+      publisher_(senses.clock, outbox, ledger_.map(), recorded.updates),
+      draft_(senses.clock, recorded.map, DrawClusterId(config.seed + recorded.head.term)),
+      context_{senses.clock, senses.reports, senses.links, senses.load, draft_, senses.events},
+      roster_(context_, recorded.notes),
+      moves_(context_, recorded.notes),
+      repair_(context_, moves_) {
+  amnesia_ = FindAmnesia();
+  if (!amnesia_.empty()) {
+    context_.events.Add("election", "{}", amnesia_);
+    return;
+  }
+  for (const auto& [id, server] : senses.reports.servers()) {
+    if (!senses.reports.Hears(id) || IsForeign(server, recorded.map)) continue;
+    for (uint16_t shard = 0; shard < server.shards.size(); ++shard) {
+      publisher_.CatchUp({id, shard}, server.shards[shard].report.map_version);
+    }
+  }
+}
+
+void Term::Decide() {
+  if (std::string amnesia = FindAmnesia(); amnesia != amnesia_) {
+    amnesia_ = std::move(amnesia);
+    if (!amnesia_.empty()) context_.events.Add("election", "{}", amnesia_);
+  }
+  if (!amnesia_.empty()) return;
+
+  roster_.Review();
+  RecordProgress(context_, moves_);
+  if (!roster_.IsRegrouping()) repair_.Review();
+  moves_.Review(ledger_.map().version());
+
+  if (context_.clock.Now() < next_upkeep_) return;
+  next_upkeep_ = context_.clock.Now() + kUpkeepInterval;
+  RenewWornTablets(context_);
+  MergeTablets(context_);
+}
+
+// A deposed coordinator can think so too, until its next beat is refused.
+std::string Term::FindAmnesia() const {
+  if (Planted("coordinator.trusts_a_rolled_back_store")) return "";
+  const ClusterMap& map = ledger_.map();
+  for (const auto& [id, server] : context_.reports.servers()) {
+    if (IsForeign(server, map)) {
+      // Once there are tablets it is only a stray, which must not stop their repair.
+      if (!map.tablets().empty() || !context_.reports.Hears(id)) continue;
+      Mark("coordinator.store_emptied");
+      return fmt::format(
+          "{} belongs to a cluster that etcd does not know: etcd has been emptied, or is the wrong "
+          "one. Nothing is changed until its data is restored or the servers are restarted",
+          server.info.name);
+    }
+    if (server.map_version > map.version() && !context_.reports.HasHeardRival(server.info)) {
+      Mark("coordinator.store_behind");
+      return fmt::format(
+          "{} has a newer map than this coordinator found in etcd, which may have been rolled "
+          "back. "
+          "Nothing is changed until its data is restored or the servers are restarted",
+          server.info.name);
+    }
+  }
+  return "";
+}
+
+void Term::Record(size_t heard) {
+  ledger_.Advance();
+  if (!ledger_.Idle()) return;
+  const bool has_batch = draft_.HasBatch() && amnesia_.empty();
+  if (!has_batch && !ledger_.BeatDue()) return;
+  // When most servers take nothing from this coordinator, a standby may do better.
+  const size_t deaf = std::min(heard, publisher_.CountDeafServers());
+  ledger_.Write(has_batch ? draft_.TakeBatch() : Batch{}, 2 * deaf > heard ? heard - deaf : heard);
+}
+
+void Term::Abandon() {
+  moves_.AbandonWaiting();
+  Ledger::Abandon(draft_.TakeBatch());
+}
+
+ClusterStatus Term::Status() const {
+  ClusterStatus status = DescribeCluster(context_, roster_);
+  status.coordinator = config_.name;
+  return status;
+}
+
+void Term::Init(size_t servers, Done done) {
+  if (servers < kCopies) {
+    return done(absl::InvalidArgumentError("a cluster needs at least three servers"));
+  }
+  if (draft_.map().tablets().empty()) {
+    const size_t up = context_.CountWilling();
+    if (up < servers) {
+      return done(absl::UnavailableError(fmt::format("{} of {} servers are up", up, servers)));
+    }
+    draft_.PutTablets(LayOut(context_, config_.tablets_per_shard));
+    draft_.SetBalancer(true);
+    context_.events.Add("init", "{} tablets over {} servers", draft_.map().tablets().size(), up);
+  }
+  draft_.WhenRecorded(std::move(done));
+}
+
+void Term::StartMove(const MoveRequest& request, Reply<MoveId> reply) {
+  moves_.Start(request, std::move(reply));
+}
+
+void Term::Drain(const std::string&, Done done) { done(absl::UnimplementedError("drain")); }
+
+void Term::CancelDrain(const std::string&, Done done) { done(absl::UnimplementedError("drain")); }
+
+void Term::Rebalance(bool, Reply<std::vector<PlannedMove>> reply) {
+  reply(absl::UnimplementedError("rebalance"));
+}
+
+void Term::SetBalancer(bool on, Done done) {
+  if (on != draft_.map().balancer_on()) {
+    draft_.SetBalancer(on);
+    context_.events.Add("balancer", "the balancer is {}: an operator asked", on ? "on" : "off");
+  }
+  draft_.WhenRecorded(std::move(done));
+}
+
+void Term::AcceptLoss(SlotRange slots, Reply<std::vector<SlotRange>> reply) {
+  ReplyWhenRecorded(repair_.AcceptLoss(slots), std::move(reply));
+}
+
+template <typename T>
+void Term::ReplyWhenRecorded(absl::StatusOr<T> result, Reply<T> reply) {
+  if (!result.ok()) return reply(result);
+  draft_.WhenRecorded([result, reply](const absl::Status& status) {
+    reply(status.ok() ? result : absl::StatusOr<T>(status));
+  });
+}
+
+}  // namespace gimbal

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <string>
+
+#include "coordinator/admin.h"
+#include "coordinator/coordinator.h"
+#include "coordinator/decide/context.h"
+#include "coordinator/decide/moves.h"
+#include "coordinator/decide/repair.h"
+#include "coordinator/decide/roster.h"
+#include "coordinator/ledger/draft.h"
+#include "coordinator/ledger/ledger.h"
+#include "coordinator/ledger/publisher.h"
+#include "coordinator/watch/senses.h"
+
+namespace gimbal {
+
+// One spell as the active coordinator: it has the parts decide in turn, records what they decided,
+// and publishes what is recorded. It decides nothing itself.
+class Term : public Admin {
+ public:
+  Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, MetaStore& store,
+       const Recorded& recorded);
+
+  const Ledger& ledger() const { return ledger_; }
+  Publisher& publisher() { return publisher_; }
+
+  void Decide();
+  // `heard` is how many servers this coordinator hears.
+  void Record(size_t heard);
+  // Once the ledger has ended: answers those who are still waiting.
+  void Abandon();
+
+  // Why nothing may be changed or published; empty unless servers have seen a map that the store
+  // does not have. Epochs and versions would then be given out twice.
+  const std::string& amnesia() const { return amnesia_; }
+
+  ClusterStatus Status() const override;
+  void Init(size_t servers, Done done) override;
+  void StartMove(const MoveRequest& request, Reply<MoveId> reply) override;
+  absl::StatusOr<MoveStatus> MoveProgress(MoveId id) const override { return moves_.Progress(id); }
+  std::vector<MoveStatus> Moves() const override { return moves_.All(); }
+  void Drain(const std::string& server, Done done) override;
+  void CancelDrain(const std::string& server, Done done) override;
+  void Rebalance(bool dry_run, Reply<std::vector<PlannedMove>> reply) override;
+  void SetBalancer(bool on, Done done) override;
+  void AcceptLoss(SlotRange slots, Reply<std::vector<SlotRange>> reply) override;
+
+ private:
+  std::string FindAmnesia() const;
+
+  template <typename T>
+  void ReplyWhenRecorded(absl::StatusOr<T> result, Reply<T> reply);
+
+  const CoordinatorConfig& config_;
+  Ledger ledger_;
+  Publisher publisher_;
+  Draft draft_;
+  const Context context_;
+  Roster roster_;
+  gimbal::Moves moves_;
+  Repair repair_;
+
+  std::string amnesia_;
+  Instant next_upkeep_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,51 @@
+#include "coordinator/watch/load.h"
+
+#include <algorithm>
+#include <chrono>
+#include <cmath>
+
+namespace gimbal {
+namespace {
+
+// Long enough to even out chance, short enough to follow a shift within a few reports.
+constexpr double kSmoothingSeconds = 2;
+
+}  // namespace
+
+void Load::Take(NodeId from, const LoadReport& report, const ClusterMap& map) {
+  slots_.resize(kSlotCount);
+  const double seconds = std::chrono::duration<double>(report.period).count();
+  if (seconds <= 0) return;
+  const double weight = 1 - std::exp(-seconds / kSmoothingSeconds);
+
+  const Tablet* tablet = nullptr;
+  for (const SlotLoad& load : report.slots) {
+    Usage& usage = slots_[load.slot];
+    usage.traffic.reads += weight * (load.reads / seconds - usage.traffic.reads);
+    usage.traffic.writes += weight * (load.writes / seconds - usage.traffic.writes);
+
+    if (tablet == nullptr || !tablet->slots.Contains(load.slot)) tablet = map.FindTablet(load.slot);
+    const bool falls_short = tablet != nullptr && Includes(tablet->filling, from) &&
+                             load.key_value_bytes < usage.key_value_bytes;
+    if (falls_short) continue;
+    usage.records = load.records;
+    usage.key_value_bytes = load.key_value_bytes;
+    usage.memory_bytes = load.memory_bytes;
+  }
+}
+
+Usage Load::Of(SlotRange slots) const {
+  Usage sum;
+  if (slots_.empty()) return sum;
+  for (const Slot slot : slots.Each()) {
+    const Usage& usage = slots_[slot];
+    sum.traffic.reads += usage.traffic.reads;
+    sum.traffic.writes += usage.traffic.writes;
+    sum.records += usage.records;
+    sum.key_value_bytes += usage.key_value_bytes;
+    sum.memory_bytes += usage.memory_bytes;
+  }
+  return sum;
+}
+
+}  // namespace gimbal

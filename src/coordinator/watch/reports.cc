@@ -1,0 +1,94 @@
+#include "coordinator/watch/reports.h"
+
+#include <algorithm>
+
+namespace gimbal {
+namespace {
+
+// Bounds the memory that one report can claim.
+constexpr size_t kShardsMax = 1024;
+
+}  // namespace
+
+bool Reports::Take(NodeId from, const Report& report) {
+  if (from.server != report.server.id || report.server.shards > kShardsMax) return false;
+  Server& server = servers_[from.server];
+  if (server.shards.empty()) {
+    server.info = report.server;
+    server.shards.resize(report.server.shards);
+  }
+  if (from.shard >= server.shards.size()) return false;
+  Shard& shard = server.shards[from.shard];
+  if (shard.any && report.sequence <= shard.report.sequence) return false;
+
+  const Instant now = clock_.Now();
+  if (!shard.any || now - shard.heard_at >= kUnheard) server.steady_since = now;
+  shard.report = report;
+  shard.heard_at = now;
+  shard.any = true;
+  server.memory_used = report.memory_used;
+  if (report.map_version > server.map_version) {
+    server.cluster = report.cluster;
+    server.map_version = report.map_version;
+  }
+  return true;
+}
+
+void Reports::ForgetTheLongGone() {
+  std::erase_if(servers_, [&](const auto& entry) {
+    return std::ranges::all_of(entry.second.shards, [&](const Shard& shard) {
+      return clock_.Now() - shard.heard_at > kReportsKeptFor;
+    });
+  });
+}
+
+const Reports::Server* Reports::Find(ServerId id) const {
+  const auto found = servers_.find(id);
+  return found == servers_.end() ? nullptr : &found->second;
+}
+
+const Report* Reports::Latest(NodeId shard) const {
+  const Server* server = Find(shard.server);
+  if (server == nullptr || shard.shard >= server->shards.size()) return nullptr;
+  const Shard& found = server->shards[shard.shard];
+  return found.any ? &found.report : nullptr;
+}
+
+const ReplicaStatus* Reports::StatusOf(NodeId member, const Tablet& tablet) const {
+  const Report* report = Latest(member);
+  if (report == nullptr) return nullptr;
+  const auto found = std::ranges::find(report->replicas, TabletRef{tablet.slots, tablet.epoch},
+                                       &ReplicaStatus::tablet);
+  return found == report->replicas.end() ? nullptr : &*found;
+}
+
+Instant Reports::HeardAt(ServerId id) const {
+  const Server* server = Find(id);
+  if (server == nullptr) return Instant{};
+  return std::ranges::min_element(server->shards, {}, &Shard::heard_at)->heard_at;
+}
+
+bool Reports::Hears(ServerId id) const {
+  const Server* server = Find(id);
+  return server != nullptr && Hears(*server);
+}
+
+bool Reports::Hears(const Server& server) const {
+  const Instant now = clock_.Now();
+  return std::ranges::all_of(server.shards, [&](const Shard& shard) {
+    return shard.any && now - shard.heard_at < kUnheard;
+  });
+}
+
+size_t Reports::CountHeard() const {
+  return std::ranges::count_if(servers_, [&](const auto& entry) { return Hears(entry.second); });
+}
+
+bool Reports::HasHeardRival(const ServerInfo& server) const {
+  return std::ranges::any_of(servers_, [&](const auto& entry) {
+    const auto& [id, other] = entry;
+    return id != server.id && other.info.name == server.name && Hears(other);
+  });
+}
+
+}  // namespace gimbal

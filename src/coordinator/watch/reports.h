@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/time.h"
+#include "wire/report_messages.h"
+#include "wire/timing.h"
+
+namespace gimbal {
+
+// Two reports in a row are missing, and the third is due.
+inline constexpr Duration kUnheard = 3 * kReportInterval;
+// A server that never comes back is remembered, and listed as down, for this long.
+inline constexpr Duration kReportsKeptFor = 1h;
+
+// The latest report of every shard. Standbys keep these too, so that they can act as they take
+// over.
+class Reports {
+ public:
+  struct Shard {
+    Report report;
+    Instant heard_at;
+    bool any = false;
+  };
+
+  struct Server {
+    ServerInfo info;
+    std::vector<Shard> shards;
+    // No shard has gone unheard since.
+    Instant steady_since;
+    // From the newest report of any shard.
+    uint64_t memory_used = 0;
+    // From the shard whose map is newest.
+    uint64_t cluster = 0;
+    MapVersion map_version = 0;
+  };
+
+  explicit Reports(const Clock& clock) : clock_(clock) {}
+
+  // False if the report is overtaken or makes no sense.
+  bool Take(NodeId from, const Report& report);
+  void ForgetTheLongGone();
+
+  const std::map<ServerId, Server>& servers() const { return servers_; }
+  const Server* Find(ServerId id) const;
+  const Report* Latest(NodeId shard) const;
+  // Nothing unless the member has spoken of exactly this epoch.
+  const ReplicaStatus* StatusOf(NodeId member, const Tablet& tablet) const;
+
+  // Of its most silent shard: one that is stuck counts against the server. For a server never
+  // heard, this coordinator's start.
+  Instant HeardAt(ServerId id) const;
+  Duration Unheard(ServerId id) const { return clock_.Now() - HeardAt(id); }
+  bool Hears(ServerId id) const;
+  size_t CountHeard() const;
+  // Another incarnation with that name is heard.
+  bool HasHeardRival(const ServerInfo& server) const;
+
+ private:
+  bool Hears(const Server& server) const;
+
+  const Clock& clock_;
+  std::map<ServerId, Server> servers_;
+};
+
+// It has the map of another cluster.
+inline bool IsForeign(const Reports::Server& server, const ClusterMap& map) {
+  return server.map_version > 0 && server.cluster != map.cluster();
+}
+
+}  // namespace gimbal

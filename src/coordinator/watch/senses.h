@@ -1,0 +1,23 @@
+#pragma once
+
+#include "coordinator/awake_clock.h"
+#include "coordinator/event_log.h"
+#include "coordinator/watch/links.h"
+#include "coordinator/watch/load.h"
+#include "coordinator/watch/reports.h"
+
+namespace gimbal {
+
+// What a coordinator gathers whether it is active or not.
+struct Senses {
+  explicit Senses(const Clock& real) : real_clock(real), clock(real) {}
+
+  const Clock& real_clock;
+  AwakeClock clock;
+  Reports reports{clock};
+  Links links{clock, reports};
+  Load load;
+  EventLog events{clock};
+};
+
+}  // namespace gimbal
