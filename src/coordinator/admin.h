@@ -149,8 +149,8 @@ class Admin {
   virtual void Drain(const std::string& server, Done done) = 0;
   virtual void CancelDrain(const std::string& server, Done done) = 0;
 
-  // One round of the balancer's steps, whether it is on or off. Empty when there is nothing to
-  // gain.
+  // Gives the balancer's plan, which is empty when there is nothing to gain. Unless it is a dry
+  // run, the balancer then works until it is done, a few steps at a time, whether it is on or off.
   virtual void Rebalance(bool dry_run, Reply<std::vector<PlannedMove>> reply) = 0;
   virtual void SetBalancer(bool on, Done done) = 0;
 

@@ -6,6 +6,9 @@
 namespace gimbal {
 namespace {
 
+// A handover that takes longer is not going well.
+constexpr Duration kHandoverMax = 500ms;
+
 TabletState StateOf(const Context& context, const Roster& roster, const Tablet& tablet) {
   const size_t missing = std::ranges::count_if(tablet.members, [&](NodeId member) {
     return !context.map().IsLive(member.server) || roster.IsMissing(member.server);
@@ -21,9 +24,10 @@ TabletState StateOf(const Context& context, const Roster& roster, const Tablet& 
   return same_members && tablet.settled != Epoch{} ? TabletState::kMoving : TabletState::kRepairing;
 }
 
-bool HasThreeCopies(const Tablet& tablet, TabletState state) {
-  const bool copied = tablet.started && tablet.members.size() - tablet.filling.size() >= kCopies;
-  return state == TabletState::kOk || (state == TabletState::kMoving && copied);
+bool HasThreeCopies(const Context& context, const Tablet& tablet, TabletState state) {
+  if (state != TabletState::kMoving) return state == TabletState::kOk;
+  const bool serving = tablet.started || context.draft.Age(tablet) < kHandoverMax;
+  return serving && tablet.members.size() - tablet.filling.size() >= kCopies;
 }
 
 ServerStatus DescribeServer(const Context& context, const Roster& roster, const ServerInfo& info) {
@@ -37,7 +41,7 @@ ServerStatus DescribeServer(const Context& context, const Roster& roster, const 
 }
 
 TabletStatus DescribeTablet(const Context& context, const Roster& roster, const Tablet& tablet) {
-  const Usage usage = context.load.Of(tablet.slots);
+  const Footprint usage = context.load.Of(tablet.slots);
   return {.slots = tablet.slots,
           .epoch = tablet.epoch,
           .owner = context.Server(tablet.Owner().server).name,
@@ -68,7 +72,7 @@ ClusterStatus DescribeCluster(const Context& context, const Roster& roster) {
   for (const Tablet& tablet : map.tablets()) {
     const TabletStatus& shown =
         status.tablets.emplace_back(DescribeTablet(context, roster, tablet));
-    status.healthy = status.healthy && HasThreeCopies(tablet, shown.state);
+    status.healthy = status.healthy && HasThreeCopies(context, tablet, shown.state);
 
     ServerStatus& owner = servers[shown.owner];
     owner.slots_owned += tablet.slots.Size();

@@ -29,7 +29,8 @@ Term::Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, Meta
       context_{senses.clock, senses.reports, senses.links, senses.load, draft_, senses.events},
       roster_(context_, recorded.notes),
       moves_(context_, recorded.notes),
-      repair_(context_, moves_) {
+      repair_(context_, moves_),
+      balancer_(context_, roster_, moves_) {
   amnesia_ = FindAmnesia();
   if (!amnesia_.empty()) {
     context_.events.Add("election", "{}", amnesia_);
@@ -54,6 +55,7 @@ void Term::Decide() {
   RecordProgress(context_, moves_);
   if (!roster_.IsRegrouping()) repair_.Review();
   moves_.Review(ledger_.map().version());
+  balancer_.Review();
 
   if (context_.clock.Now() < next_upkeep_) return;
   next_upkeep_ = context_.clock.Now() + kUpkeepInterval;
@@ -128,24 +130,30 @@ void Term::StartMove(const MoveRequest& request, Reply<MoveId> reply) {
   moves_.Start(request, std::move(reply));
 }
 
-void Term::Drain(const std::string&, Done done) { done(absl::UnimplementedError("drain")); }
+void Term::Drain(const std::string& server, Done done) {
+  ConfirmWhenRecorded(balancer_.Drain(server), std::move(done));
+}
 
-void Term::CancelDrain(const std::string&, Done done) { done(absl::UnimplementedError("drain")); }
+void Term::CancelDrain(const std::string& server, Done done) {
+  ConfirmWhenRecorded(balancer_.CancelDrain(server), std::move(done));
+}
 
-void Term::Rebalance(bool, Reply<std::vector<PlannedMove>> reply) {
-  reply(absl::UnimplementedError("rebalance"));
+void Term::Rebalance(bool dry_run, Reply<std::vector<PlannedMove>> reply) {
+  ReplyWhenRecorded(balancer_.Rebalance(dry_run), std::move(reply));
 }
 
 void Term::SetBalancer(bool on, Done done) {
-  if (on != draft_.map().balancer_on()) {
-    draft_.SetBalancer(on);
-    context_.events.Add("balancer", "the balancer is {}: an operator asked", on ? "on" : "off");
-  }
+  balancer_.Switch(on);
   draft_.WhenRecorded(std::move(done));
 }
 
 void Term::AcceptLoss(SlotRange slots, Reply<std::vector<SlotRange>> reply) {
   ReplyWhenRecorded(repair_.AcceptLoss(slots), std::move(reply));
+}
+
+void Term::ConfirmWhenRecorded(const absl::Status& status, Done done) {
+  if (!status.ok()) return done(status);
+  draft_.WhenRecorded(std::move(done));
 }
 
 template <typename T>

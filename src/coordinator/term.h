@@ -3,6 +3,7 @@
 #include <string>
 
 #include "coordinator/admin.h"
+#include "coordinator/balance/balancer.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/decide/context.h"
 #include "coordinator/decide/moves.h"
@@ -49,6 +50,7 @@ class Term : public Admin {
  private:
   std::string FindAmnesia() const;
 
+  void ConfirmWhenRecorded(const absl::Status& status, Done done);
   template <typename T>
   void ReplyWhenRecorded(absl::StatusOr<T> result, Reply<T> reply);
 
@@ -60,6 +62,7 @@ class Term : public Admin {
   Roster roster_;
   gimbal::Moves moves_;
   Repair repair_;
+  Balancer balancer_;
 
   std::string amnesia_;
   Instant next_upkeep_;

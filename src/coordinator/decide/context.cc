@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "coordinator/decide/proposal.h"
+
 namespace gimbal {
 
 const ServerInfo* Context::FindByName(std::string_view name) const {
@@ -62,6 +64,10 @@ bool Context::IsUnavailable(const Tablet& tablet) const {
 
 bool Context::IsSound(const Tablet& tablet) const {
   return tablet.started && AllLive(tablet.members) && !links.AnyBroken(tablet.members);
+}
+
+bool Context::IsAtRest(const Tablet& tablet) const {
+  return tablet.IsSettled() && HasEpochsLeft(tablet) && IsSound(tablet);
 }
 
 }  // namespace gimbal

@@ -44,6 +44,8 @@ struct Context {
   bool IsUnavailable(const Tablet& tablet) const;
   // Serving, with every member live and in touch with the others.
   bool IsSound(const Tablet& tablet) const;
+  // Sound and settled: fit for a change that could wait.
+  bool IsAtRest(const Tablet& tablet) const;
 };
 
 }  // namespace gimbal

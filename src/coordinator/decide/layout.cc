@@ -80,12 +80,10 @@ std::vector<Tablet> LayOut(const Context& context, size_t tablets_per_shard) {
   }
 
   // Uneven zones or hosts leave some neighbours together.
-  const bool one_place = std::ranges::all_of(ring, [&](const ServerInfo* server) {
-    return server->host == ring.front()->host && server->zone == ring.front()->zone;
-  });
+  const int least = LeastCrowding(context);
   for (Tablet& tablet : tablets) {
     const int crowding = Crowding(context, tablet.members);
-    if (crowding == 0 || one_place) continue;
+    if (crowding <= least) continue;
     placement.census().Remove(tablet);
     const auto better =
         placement.Complete(tablet, tablet.slots, {tablet.Owner()}, Placement::Need::kOptional);

@@ -96,14 +96,7 @@ class Planner {
     if (!members) return Refusal("no two other servers can take copies of {}", Describe(slots));
     if (!Includes(old.members, owner)) target_bytes_ += context_.load.Of(slots).memory_bytes;
 
-    Tablet piece = Propose(old, slots, *members);
-    if (request_.copy_first && !piece.filling.empty()) {
-      Nodes both(old.members.begin(), old.members.begin() + kCopies);
-      std::ranges::copy_if(*members, std::back_inserter(both),
-                           [&](NodeId member) { return !Includes(both, member); });
-      piece = Propose(old, slots, both);
-      piece.next_members = *members;
-    }
+    Tablet piece = (request_.copy_first ? ProposeCopyFirst : Propose)(old, slots, *members);
     if (context_.links.AnyBroken(piece.members)) {
       return Refusal("a link is broken among {}", context_.List(piece.members));
     }

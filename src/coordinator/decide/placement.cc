@@ -1,6 +1,8 @@
 #include "coordinator/decide/placement.h"
 
 #include <algorithm>
+#include <set>
+#include <string_view>
 
 #include "coordinator/decide/proposal.h"
 
@@ -39,7 +41,25 @@ int Crowding(const Context& context, const Nodes& nodes) {
   return crowding;
 }
 
-Placement::Placement(const Context& context) : context_(context), census_(context) {
+int LeastCrowding(const Context& context) {
+  std::set<std::string_view> hosts;
+  std::set<std::string_view> zones;
+  size_t unzoned = 0;
+  for (const auto& [id, server] : context.map().servers()) {
+    if (!context.IsWilling(id)) continue;
+    hosts.insert(server.host);
+    if (server.zone.empty()) {
+      ++unzoned;
+    } else {
+      zones.insert(server.zone);
+    }
+  }
+  const auto pairs = [](size_t places) { return places >= kCopies ? 0 : places == 2 ? 1 : 3; };
+  return kSameHost * pairs(hosts.size()) + pairs(zones.size() + unzoned);
+}
+
+Placement::Placement(const Context& context)
+    : context_(context), census_(context), least_crowding_(LeastCrowding(context)) {
   for (const auto& [id, server] : context.map().servers()) {
     if (server.state != ServerState::kDown) live_.push_back(id);
   }
@@ -78,7 +98,7 @@ std::optional<ServerId> Placement::Recruit(SlotRange slots, const Nodes& members
                     .burden = census_.Fullness(id, weight * (1 + census_.Of(id).tablets_filling))};
     const bool fit = !rank.unheard && !rank.full && !rank.draining;
     if (!fit && need == Need::kOptional) return;
-    if (fit && !rank.shaky && rank.crowding == 0) ++good;
+    if (fit && !rank.shaky && crowding_before + rank.crowding <= least_crowding_) ++good;
     if (!best || rank < best->first) best = {rank, id};
   };
 

@@ -11,6 +11,8 @@ namespace gimbal {
 
 // How badly some copies would fail together: pairs in one zone, and, worse, pairs on one host.
 int Crowding(const Context& context, const Nodes& nodes);
+// No kCopies of the willing servers are less crowded than this.
+int LeastCrowding(const Context& context);
 
 // Chooses servers and shards for copies, through one round of decisions.
 class Placement {
@@ -62,6 +64,7 @@ class Placement {
 
   const Context& context_;
   Census census_;
+  const int least_crowding_;
   std::vector<ServerId> live_;
 };
 

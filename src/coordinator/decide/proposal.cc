@@ -68,6 +68,18 @@ Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members) {
   return next;
 }
 
+Tablet ProposeCopyFirst(const Tablet& old, SlotRange slots, const Nodes& members) {
+  Tablet direct = Propose(old, slots, members);
+  if (direct.filling.empty()) return direct;
+  Nodes both(old.members.begin(), old.members.begin() + kCopies);
+  for (const NodeId member : members) {
+    if (!Includes(both, member)) both.push_back(member);
+  }
+  Tablet first = Propose(old, slots, both);
+  first.next_members = members;
+  return first;
+}
+
 std::vector<Tablet> WithRemainders(const Tablet& old, const std::vector<Tablet>& pieces) {
   std::vector<Tablet> all;
   Slot next = old.slots.first;

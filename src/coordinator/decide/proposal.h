@@ -28,6 +28,10 @@ inline bool HasEpochsLeft(const Tablet& tablet) { return tablet.epoch < kEpochMa
 // The next epoch of some or all of `old`'s slots. It belongs to no move.
 Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members);
 
+// The same, but in two steps if `members` have anything to copy: they join the old ones, and take
+// over when they are complete.
+Tablet ProposeCopyFirst(const Tablet& old, SlotRange slots, const Nodes& members);
+
 // `pieces`, which succeed `old` and are in order, together with proposals that carry the slots
 // between them on as they were.
 std::vector<Tablet> WithRemainders(const Tablet& old, const std::vector<Tablet>& pieces);

@@ -13,17 +13,13 @@ constexpr Duration kRestBeforeMerge = 10s;
 // Each merge pauses its slots for a few round trips.
 constexpr size_t kMergesAtOnceMax = 4;
 
-bool IsAtRest(const Context& context, const Tablet& tablet) {
-  return tablet.IsSettled() && HasEpochsLeft(tablet) && context.IsSound(tablet);
-}
-
 }  // namespace
 
 void RenewWornTablets(const Context& context) {
   std::vector<Tablet> renewed;
   for (const Tablet& tablet : context.map().tablets()) {
     const ReplicaStatus* status = context.reports.StatusOf(tablet.Owner(), tablet);
-    if (status == nullptr || !status->worn || !IsAtRest(context, tablet)) continue;
+    if (status == nullptr || !status->worn || !context.IsAtRest(tablet)) continue;
     Mark("coordinator.renewed_epoch");
     renewed.push_back(Propose(tablet, tablet.slots, tablet.members));
   }
@@ -35,7 +31,7 @@ void MergeTablets(const Context& context) {
   // A server keeps several tablets, so that its failure is repaired by several others.
   const size_t slots_max = kSlotCount / std::max(kCopies, context.CountWilling()) / 2;
   const auto may_merge = [&](const Tablet& tablet) {
-    return IsAtRest(context, tablet) && context.draft.Age(tablet) >= kRestBeforeMerge;
+    return context.IsAtRest(tablet) && context.draft.Age(tablet) >= kRestBeforeMerge;
   };
 
   std::vector<Tablet> merged;

@@ -20,7 +20,7 @@ void Load::Take(NodeId from, const LoadReport& report, const ClusterMap& map) {
 
   const Tablet* tablet = nullptr;
   for (const SlotLoad& load : report.slots) {
-    Usage& usage = slots_[load.slot];
+    Footprint& usage = slots_[load.slot];
     usage.traffic.reads += weight * (load.reads / seconds - usage.traffic.reads);
     usage.traffic.writes += weight * (load.writes / seconds - usage.traffic.writes);
 
@@ -34,11 +34,11 @@ void Load::Take(NodeId from, const LoadReport& report, const ClusterMap& map) {
   }
 }
 
-Usage Load::Of(SlotRange slots) const {
-  Usage sum;
+Footprint Load::Of(SlotRange slots) const {
+  Footprint sum;
   if (slots_.empty()) return sum;
   for (const Slot slot : slots.Each()) {
-    const Usage& usage = slots_[slot];
+    const Footprint& usage = slots_[slot];
     sum.traffic.reads += usage.traffic.reads;
     sum.traffic.writes += usage.traffic.writes;
     sum.records += usage.records;

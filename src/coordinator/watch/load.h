@@ -10,7 +10,7 @@
 namespace gimbal {
 
 // Of one copy of some slots.
-struct Usage {
+struct Footprint {
   Traffic traffic;
   uint64_t records = 0;
   uint64_t key_value_bytes = 0;
@@ -25,11 +25,11 @@ class Load {
   // `map` may be old or empty.
   void Take(NodeId from, const LoadReport& report, const ClusterMap& map);
 
-  Usage Of(SlotRange slots) const;
+  Footprint Of(SlotRange slots) const;
 
  private:
   // Empty until the first report.
-  std::vector<Usage> slots_;
+  std::vector<Footprint> slots_;
 };
 
 }  // namespace gimbal

@@ -1,0 +1,132 @@
+#include "coordinator/balance/balancer.h"
+
+#include <algorithm>
+
+#include "coordinator/balance/goals.h"
+
+namespace gimbal {
+namespace {
+
+constexpr Duration kRoundInterval = 500ms;
+// A shorter burst would be over before a move could help.
+constexpr Duration kUnevenFor = 3s;
+
+}  // namespace
+
+void Balancer::Trigger::Observe(bool uneven, Instant now) {
+  uneven_since = uneven ? std::optional(uneven_since.value_or(now)) : std::nullopt;
+  pulled = pulled || (uneven && now - *uneven_since >= kUnevenFor);
+}
+
+void Balancer::Review() {
+  const Instant now = context_.clock.Now();
+  if (now < next_round_ || context_.map().tablets().empty()) return;
+  next_round_ = now + kRoundInterval;
+  const bool on = context_.map().balancer_on() || asked_;
+  if (MustYieldToRepair() || (!on && !AnyDraining())) {
+    memory_ = ownership_ = {};
+    return;
+  }
+
+  Plan plan(context_, moves_.Pinned(), Plan::Pace::kLimited);
+  PlanDrains(plan).IgnoreError();  // Room may yet be made; the server stays draining meanwhile.
+  if (on) {
+    // A drain is changing everyone's share, so memory waits for it.
+    const bool draining = std::ranges::any_of(context_.map().servers(), [&](const auto& entry) {
+      return entry.second.state == ServerState::kDraining &&
+             !plan.census().Of(entry.first).peers.empty();
+    });
+    PlanSeparation(plan);
+    memory_.Observe(MemoryLevels(plan).IsUneven(), now);
+    if ((memory_.pulled || asked_) && !draining) PlanMemory(plan);
+    ownership_.Observe(OwnershipLevels(plan).IsUneven(), now);
+    if (ownership_.pulled || asked_) PlanOwnership(plan);
+  }
+  if (plan.steps().empty() && !IsMoving()) memory_.pulled = ownership_.pulled = asked_ = false;
+  plan.CarryOut();
+}
+
+absl::StatusOr<std::vector<PlannedMove>> Balancer::Rebalance(bool dry_run) {
+  if (context_.map().tablets().empty()) {
+    return absl::FailedPreconditionError("there are no tablets before `gimbal init`");
+  }
+  if (MustYieldToRepair()) return absl::FailedPreconditionError("tablets are being repaired");
+  Plan plan(context_, moves_.Pinned(), Plan::Pace::kUnlimited);
+  PlanDrains(plan).IgnoreError();
+  PlanSeparation(plan);
+  PlanMemory(plan);
+  PlanOwnership(plan);
+  std::vector<PlannedMove> steps = plan.steps();
+  if (!dry_run && !steps.empty()) {
+    context_.events.Add("balancer", "rebalancing: an operator asked");
+    asked_ = true;
+    next_round_ = context_.clock.Now();
+    Review();
+  }
+  return steps;
+}
+
+void Balancer::Switch(bool on) {
+  asked_ = asked_ && on;
+  if (on == context_.map().balancer_on()) return;
+  context_.draft.SetBalancer(on);
+  context_.events.Add("balancer", "the balancer is {}: an operator asked", on ? "on" : "off");
+}
+
+absl::Status Balancer::Drain(const std::string& name) {
+  const ServerInfo* server = context_.FindByName(name);
+  if (server == nullptr) return absl::FailedPreconditionError("unknown server " + name);
+  if (server->state == ServerState::kDown) return absl::FailedPreconditionError(name + " is down");
+  if (server->state == ServerState::kDraining) return absl::OkStatus();
+  const ServerId id = server->id;
+  const size_t others = context_.CountWilling() - (context_.IsWilling(id) ? 1 : 0);
+  if (others < kCopies && !context_.map().tablets().empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("three copies need three servers, and only {} would be left", others));
+  }
+
+  Draft trial = context_.draft;
+  ServerInfo draining = *server;
+  draining.state = ServerState::kDraining;
+  trial.PutServer(draining);
+  const Context supposed{context_.clock, context_.reports, context_.links, context_.load,
+                         trial,          context_.events};
+  Plan plan(supposed, {}, Plan::Pace::kUnlimited);
+  if (absl::Status status = PlanDrains(plan); !status.ok()) return status;
+
+  roster_.SetDraining(id, true);
+  context_.events.Add("drain", "{} is draining: an operator asked", name);
+  next_round_ = context_.clock.Now();
+  return absl::OkStatus();
+}
+
+absl::Status Balancer::CancelDrain(const std::string& name) {
+  const ServerInfo* server = context_.FindByName(name);
+  if (server == nullptr) return absl::FailedPreconditionError("unknown server " + name);
+  roster_.SetDraining(server->id, false);
+  context_.events.Add("drain", "{} is not draining: an operator asked", name);
+  return absl::OkStatus();
+}
+
+// Not to one that has to wait for lost copies, which may take days.
+bool Balancer::MustYieldToRepair() const {
+  return std::ranges::any_of(context_.map().tablets(), [&](const Tablet& tablet) {
+    const bool refilling = tablet.move == MoveId{} && !tablet.filling.empty();
+    const bool broken =
+        !context_.AllLive(tablet.members) || context_.links.AnyBroken(tablet.members);
+    return (refilling || broken) && !context_.IsUnavailable(tablet);
+  });
+}
+
+bool Balancer::IsMoving() const {
+  return std::ranges::any_of(context_.map().tablets(),
+                             [](const Tablet& tablet) { return tablet.move == kBalancerMove; });
+}
+
+bool Balancer::AnyDraining() const {
+  return std::ranges::any_of(context_.map().servers(), [](const auto& entry) {
+    return entry.second.state == ServerState::kDraining;
+  });
+}
+
+}  // namespace gimbal

@@ -1,0 +1,143 @@
+// The goals that concern where copies are.
+
+#include <algorithm>
+#include <tuple>
+
+#include "coordinator/balance/goals.h"
+#include "coordinator/decide/proposal.h"
+
+namespace gimbal {
+namespace {
+
+// The newcomer takes the leaver's place, as owner or as backup.
+Nodes Substitute(const Plan& plan, const Tablet& tablet, Nodes members, ServerId leaver,
+                 ServerId newcomer) {
+  NodeId& place = *std::ranges::find(members, leaver, &NodeId::server);
+  place = place == members.front() ? plan.placement().OwnerShard(newcomer, tablet)
+                                   : plan.placement().BackupShard(newcomer, tablet);
+  return members;
+}
+
+// The members with the best servers in place of `leavers`; nothing if there are none that fit.
+std::optional<Nodes> Replace(const Plan& plan, const Plan::Stock& stock, const Nodes& leavers) {
+  const Tablet& tablet = *stock.tablet;
+  Nodes stayers = tablet.members;
+  for (const NodeId leaver : leavers) stayers = Without(stayers, leaver);
+  const std::optional<Nodes> completed = plan.placement().Complete(
+      tablet, stock.slots, stayers, Placement::Need::kOptional, tablet.members);
+  if (!completed) return std::nullopt;
+
+  Nodes members = tablet.members;
+  for (size_t i = 0; i < leavers.size(); ++i) {
+    const ServerId newcomer = (*completed)[stayers.size() + i].server;
+    members = Substitute(plan, tablet, members, leavers[i].server, newcomer);
+  }
+  return members;
+}
+
+bool MayBegin(const Plan& plan, const Plan::Stock& stock, const Nodes& members) {
+  return std::ranges::all_of(members, [&](NodeId member) {
+    return Includes(stock.tablet->members, member) || plan.MayCopyTo(member.server, stock.slots);
+  });
+}
+
+bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, ServerId giver, ServerId taker) {
+  const Context& context = plan.context();
+  if (context.links.IsShaky(taker)) return false;
+  // Ownership goes with the copy if it would otherwise have to follow.
+  const Levels ownership = OwnershipLevels(plan);
+  const bool wants_owner =
+      ownership.Surplus(giver) > 0 && ownership.Ratio(taker) <= levels.Ratio(taker);
+
+  struct Choice {
+    std::tuple<bool, bool, bool, double> rank;
+    Plan::Stock* stock;
+    SlotRange slots;
+    Nodes members;
+  };
+  std::optional<Choice> best;
+  for (Plan::Stock* stock : plan.StocksOn(giver)) {
+    const Tablet& tablet = *stock->tablet;
+    if (NodeOn(tablet.members, taker)) continue;
+    const Nodes members = Substitute(plan, tablet, tablet.members, giver, taker);
+    if (Crowding(context, members) > Crowding(context, tablet.members)) continue;
+    const auto cut = levels.FindCut(giver, taker, stock->slots,
+                                    [&](SlotRange slots) { return plan.census().Weight(slots); });
+    if (!cut || !plan.MayCopyTo(taker, cut->slots)) continue;
+    const std::tuple rank(plan.placement().StrainsPeers(taker, members),
+                          (tablet.Owner().server == giver) != wants_owner,
+                          cut->slots != stock->slots, -cut->amount);
+    if (!best || rank < best->rank) best = {rank, stock, cut->slots, members};
+  }
+  if (!best) return false;
+  plan.Step(*best->stock, best->slots, best->members, /*urgent=*/false,
+            fmt::format("{} holds {:.2f} of its share of the data, and {} holds {:.2f}",
+                        context.Server(giver).name, levels.Ratio(giver), context.Server(taker).name,
+                        levels.Ratio(taker)));
+  return true;
+}
+
+bool StepTowardsEvenMemory(Plan& plan) {
+  const Levels levels = MemoryLevels(plan);
+  const std::vector<ServerId> givers = levels.Givers();
+  return std::ranges::any_of(levels.Takers(), [&](ServerId taker) {
+    return std::ranges::any_of(
+        givers, [&](ServerId giver) { return StepTowardsEvenMemory(plan, levels, giver, taker); });
+  });
+}
+
+}  // namespace
+
+absl::Status PlanDrains(Plan& plan) {
+  const Context& context = plan.context();
+  absl::Status status;
+  for (Plan::Stock& stock : plan.stocks()) {
+    Nodes leavers;
+    for (const NodeId member : stock.tablet->members) {
+      if (context.Server(member.server).state == ServerState::kDraining) leavers.push_back(member);
+    }
+    if (leavers.empty() || !plan.MayStep()) continue;
+    const std::optional<Nodes> members = Replace(plan, stock, leavers);
+    if (!members) {
+      status = absl::FailedPreconditionError(fmt::format(
+          "no other server has the memory to take {} ({:.1f} MB)", Describe(stock.slots),
+          static_cast<double>(context.load.Of(stock.slots).memory_bytes) / 1e6));
+    } else if (MayBegin(plan, stock, *members)) {
+      plan.Step(stock, stock.slots, *members, /*urgent=*/false,
+                context.List(leavers) + " is draining");
+    }
+  }
+  return status;
+}
+
+void PlanSeparation(Plan& plan) {
+  const Context& context = plan.context();
+  const int least = LeastCrowding(context);
+  for (Plan::Stock& stock : plan.stocks()) {
+    const Nodes& old = stock.tablet->members;
+    const int crowding = Crowding(context, old);
+    if (crowding <= least || stock.used_up || !plan.MayStep()) continue;
+    // Backups first, since a new owner means redirecting clients.
+    for (const NodeId leaver : old | std::views::reverse) {
+      const std::optional<Nodes> members = Replace(plan, stock, {leaver});
+      if (!members || Crowding(context, *members) >= crowding) continue;
+      if (MayBegin(plan, stock, *members)) {
+        plan.Step(stock, stock.slots, *members, /*urgent=*/false, "copies share a zone or a host");
+      }
+      break;
+    }
+  }
+}
+
+Levels MemoryLevels(const Plan& plan) {
+  return {
+      plan.context(), [&](ServerId id) { return plan.census().Of(id).weight; },
+      [&](ServerId id) { return static_cast<double>(plan.context().Server(id).memory_budget); }};
+}
+
+void PlanMemory(Plan& plan) {
+  while (plan.MayStep() && StepTowardsEvenMemory(plan)) {
+  }
+}
+
+}  // namespace gimbal

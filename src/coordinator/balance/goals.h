@@ -1,0 +1,27 @@
+#pragma once
+
+// What the balancer works towards, most important first. Each function adds steps to the plan for
+// as long as it has any to offer and the plan may take them.
+
+#include <absl/status/status.h>
+
+#include "coordinator/balance/levels.h"
+#include "coordinator/balance/plan.h"
+
+namespace gimbal {
+
+// Takes every copy off the draining servers. Says why, if some copy has nowhere to go.
+absl::Status PlanDrains(Plan& plan);
+
+// Separates copies that a repair had to put in one zone or on one host.
+void PlanSeparation(Plan& plan);
+
+// Gives each server copies in proportion to its memory.
+Levels MemoryLevels(const Plan& plan);
+void PlanMemory(Plan& plan);
+
+// Gives each server the same requests to answer or, in an idle cluster, slots to own.
+Levels OwnershipLevels(const Plan& plan);
+void PlanOwnership(Plan& plan);
+
+}  // namespace gimbal

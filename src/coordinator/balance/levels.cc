@@ -1,0 +1,102 @@
+#include "coordinator/balance/levels.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace gimbal {
+namespace {
+
+// All are fractions of a share. Moving starts outside the wide band and stops inside the narrow.
+constexpr double kStartOver = 0.12;
+constexpr double kStartUnder = 0.2;
+constexpr double kStopWithin = 0.05;
+// Less than the narrow band, so that helping one server never puts another outside it.
+constexpr double kTransferMin = 0.04;
+constexpr double kCutMin = 0.005;
+
+// A cut may take at most this much of the difference; all of it would only swap the two.
+constexpr double kDifferenceTakenMax = 0.75;
+// A tablet this close to what is wanted goes whole.
+constexpr double kWholeWithin = 1.2;
+
+// Bounds the pairs that one step looks at.
+constexpr size_t kExtremesMax = 12;
+
+}  // namespace
+
+Levels::Levels(const Context& context, Measure amount, Measure capacity, double noise)
+    : noise_(noise) {
+  double total_amount = 0;
+  double total_capacity = 0;
+  for (const auto& [id, server] : context.map().servers()) {
+    if (!context.IsWilling(id)) continue;
+    const Level& level = levels_[id] = {amount(id), std::max(1.0, capacity(id))};
+    total_amount += level.amount;
+    total_capacity += level.share;
+  }
+  for (auto& [id, level] : levels_) level.share *= total_amount / total_capacity;
+}
+
+double Levels::Surplus(ServerId id) const {
+  const auto found = levels_.find(id);
+  return found == levels_.end() ? 0 : found->second.amount - found->second.share;
+}
+
+double Levels::Ratio(ServerId id) const { return levels_.at(id).amount / levels_.at(id).share; }
+
+bool Levels::IsUneven() const {
+  return std::ranges::any_of(levels_, [&](const auto& entry) {
+    const auto& [amount, share] = entry.second;
+    return amount - share > std::max(noise_, kStartOver * share) ||
+           share - amount > std::max(noise_, kStartUnder * share);
+  });
+}
+
+std::vector<ServerId> Levels::Extremes(int sign) const {
+  std::vector<std::pair<double, ServerId>> found;
+  for (const auto& [id, level] : levels_) {
+    if (sign * (level.amount - level.share) > 0) found.emplace_back(-sign * Ratio(id), id);
+  }
+  const size_t count = std::min(found.size(), kExtremesMax);
+  std::ranges::partial_sort(found, found.begin() + static_cast<ptrdiff_t>(count));
+  std::vector<ServerId> ids;
+  for (size_t i = 0; i < count; ++i) ids.push_back(found[i].second);
+  return ids;
+}
+
+std::optional<Levels::Cut> Levels::FindCut(ServerId giver, ServerId taker, SlotRange slots,
+                                           absl::FunctionRef<double(SlotRange)> amount_of) const {
+  const double surplus = Surplus(giver);
+  const double deficit = -Surplus(taker);
+  if (surplus <= 0 || deficit <= 0) return std::nullopt;
+  const double giver_share = levels_.at(giver).share;
+  const double taker_share = levels_.at(taker).share;
+  if (surplus <= std::max(noise_, kStopWithin * giver_share) &&
+      deficit <= std::max(noise_, kStopWithin * taker_share)) {
+    return std::nullopt;
+  }
+  const double share = std::min(giver_share, taker_share);
+  const double most = kDifferenceTakenMax * (surplus + deficit);
+  const double wanted = std::min(most, std::max(std::min(surplus, deficit), kTransferMin * share));
+
+  std::optional<Cut> best;
+  const auto consider = [&](SlotRange part, double amount) {
+    if (amount < kCutMin * share || amount > most) return;
+    if (!best || std::abs(amount - wanted) < std::abs(best->amount - wanted)) best = {part, amount};
+  };
+  const double whole = amount_of(slots);
+  if (whole <= std::min(most, kWholeWithin * wanted)) {
+    consider(slots, whole);
+    return best;
+  }
+  double front = 0;
+  for (Slot last = slots.first; last < slots.last; ++last) {
+    front += amount_of({last, last});
+    consider({slots.first, last}, front);
+    consider({static_cast<Slot>(last + 1), slots.last}, whole - front);
+  }
+  consider(slots, whole);
+  return best;
+}
+
+}  // namespace gimbal

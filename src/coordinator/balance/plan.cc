@@ -1,0 +1,97 @@
+#include "coordinator/balance/plan.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/decide/moves.h"
+#include "coordinator/decide/proposal.h"
+
+namespace gimbal {
+namespace {
+
+// Each step pauses its slots for a few round trips; few at a time keeps that out of the tail.
+constexpr size_t kStepsPerRoundMin = 4;
+// A server paces all its filling together, so more at once would only make each last longer.
+constexpr int kFillingPerServerMax = 2;
+
+}  // namespace
+
+Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pace)
+    : context_(context), pace_(pace), placement_(context) {
+  for (const Tablet& tablet : context.map().tablets()) {
+    if (!tablet.filling.empty()) ++copying_;
+    if (!context.IsAtRest(tablet)) continue;
+    const auto overlaps = [&](SlotRange slots) { return slots.Overlaps(tablet.slots); };
+    stocks_.push_back({&tablet, tablet.slots, std::ranges::any_of(pinned, overlaps)});
+    for (const NodeId member : tablet.members) {
+      stocks_by_server_[member.server].push_back(&stocks_.back());
+    }
+  }
+}
+
+std::vector<Plan::Stock*> Plan::StocksOn(ServerId server) {
+  std::vector<Stock*> stocks = stocks_by_server_[server];
+  std::erase_if(stocks, [](const Stock* stock) { return stock->pinned || stock->used_up; });
+  return stocks;
+}
+
+bool Plan::MayStep() const {
+  // Operators keep some room for their own splits.
+  if (context_.map().tablets().size() + steps_.size() >= kTabletsMax - kTabletsMax / 8)
+    return false;
+  return pace_ == Pace::kUnlimited ||
+         steps_.size() < std::max(kStepsPerRoundMin, context_.map().servers().size() / 4);
+}
+
+bool Plan::MayCopyTo(ServerId server, SlotRange slots) const {
+  if (census().Room(server) < static_cast<double>(context_.load.Of(slots).memory_bytes)) {
+    return false;
+  }
+  return pace_ == Pace::kUnlimited || (census().Of(server).tablets_filling < kFillingPerServerMax &&
+                                       copying_ < context_.map().servers().size());
+}
+
+void Plan::Step(Stock& stock, SlotRange slots, const Nodes& members, bool urgent,
+                std::string reason) {
+  const Tablet& old = *stock.tablet;
+  Tablet piece = urgent ? Propose(old, slots, members) : ProposeCopyFirst(old, slots, members);
+  piece.move = kBalancerMove;
+  if (!piece.filling.empty()) ++copying_;
+
+  Tablet rest{.slots = stock.slots, .members = old.members};
+  placement_.census().Remove(rest);
+  placement_.census().Add(piece);
+  if (slots == stock.slots) {
+    stock.used_up = true;
+  } else {
+    stock.slots = slots.first == stock.slots.first
+                      ? SlotRange{static_cast<Slot>(slots.last + 1), stock.slots.last}
+                      : SlotRange{stock.slots.first, static_cast<Slot>(slots.first - 1)};
+    rest.slots = stock.slots;
+    placement_.census().Add(rest);
+  }
+
+  steps_.push_back({.slots = slots,
+                    .from = context_.Names(old.members),
+                    .to = context_.Names(members),
+                    .bytes = piece.filling.size() * context_.load.Of(slots).key_value_bytes,
+                    .reason = std::move(reason)});
+  std::vector<Tablet>& pieces = pieces_[old.slots.first];
+  pieces.insert(std::ranges::lower_bound(pieces, slots, {}, &Tablet::slots), std::move(piece));
+}
+
+void Plan::CarryOut() const {
+  if (steps_.empty()) return;
+  std::vector<Tablet> proposals;
+  for (const auto& [first, pieces] : pieces_) {
+    std::ranges::move(WithRemainders(*context_.map().FindTablet(first), pieces),
+                      std::back_inserter(proposals));
+  }
+  context_.draft.PutTablets(std::move(proposals));
+  for (const PlannedMove& step : steps_) {
+    context_.events.Add("balancer", "{} go from {} to {}: {}", Describe(step.slots),
+                        fmt::join(step.from, ", "), fmt::join(step.to, ", "), step.reason);
+  }
+}
+
+}  // namespace gimbal

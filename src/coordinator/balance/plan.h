@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "coordinator/admin.h"
+#include "coordinator/decide/context.h"
+#include "coordinator/decide/placement.h"
+
+namespace gimbal {
+
+// One round of the balancer's steps, as they are being chosen. Its census shows the cluster as it
+// would be after them. The draft must not change while it lives, other than by CarryOut().
+class Plan {
+ public:
+  // Slots of a tablet at rest that no step has taken yet.
+  struct Stock {
+    const Tablet* tablet = nullptr;
+    SlotRange slots;
+    bool pinned = false;
+    bool used_up = false;
+  };
+
+  enum class Pace {
+    // What may start now.
+    kLimited,
+    // All that there is to do, to see where it would end.
+    kUnlimited,
+  };
+
+  Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pace);
+
+  const Context& context() const { return context_; }
+  const Placement& placement() const { return placement_; }
+  const Census& census() const { return placement_.census(); }
+  const std::vector<PlannedMove>& steps() const { return steps_; }
+
+  std::deque<Stock>& stocks() { return stocks_; }
+  // Those that the server is a member of, and that are neither pinned nor used up.
+  std::vector<Stock*> StocksOn(ServerId server);
+
+  bool MayStep() const;
+  // Also false if the server would not have the memory.
+  bool MayCopyTo(ServerId server, SlotRange slots) const;
+
+  // `slots` are at one end of the stock. Unless it is `urgent`, new members fill before the old
+  // ones leave, so that no request waits for a pull.
+  void Step(Stock& stock, SlotRange slots, const Nodes& members, bool urgent, std::string reason);
+
+  void CarryOut() const;
+
+ private:
+  const Context& context_;
+  const Pace pace_;
+  Placement placement_;
+  std::deque<Stock> stocks_;
+  std::map<ServerId, std::vector<Stock*>> stocks_by_server_;
+  size_t copying_ = 0;
+
+  std::vector<PlannedMove> steps_;
+  // By the first slot of the tablet that they are cut from.
+  std::map<Slot, std::vector<Tablet>> pieces_;
+};
+
+}  // namespace gimbal

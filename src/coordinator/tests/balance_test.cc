@@ -1,0 +1,207 @@
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "coordinator/tests/rig.h"
+
+namespace gimbal {
+namespace {
+
+using namespace testing;
+
+class Balance : public Rig {
+ protected:
+  void SwitchOn() {
+    ASSERT_TRUE(Call([&](auto done) { admin().SetBalancer(true, done); }).ok());
+  }
+  absl::Status Drain(const std::string& name) {
+    return Call([&](auto done) { admin().Drain(name, done); });
+  }
+
+  // The largest of the live servers' amounts, as a multiple of their mean.
+  double Peak(const std::function<double(const ServerStatus&)>& amount) {
+    std::vector<double> amounts;
+    for (const ServerStatus& server : admin().Status().servers) {
+      if (server.info.state == ServerState::kUp) amounts.push_back(amount(server));
+    }
+    double sum = 0;
+    for (const double one : amounts) sum += one;
+    return std::ranges::max(amounts) * static_cast<double>(amounts.size()) / sum;
+  }
+  double PeakRequests() {
+    return Peak([](const auto& server) { return server.traffic.reads; });
+  }
+  double PeakMemory() {
+    return Peak([](const auto& server) { return server.memory_used; });
+  }
+  double PeakSlots() {
+    return Peak([](const auto& server) { return server.slots_owned; });
+  }
+
+  // Merges may go on, but no slot changes its members.
+  void ExpectRest() {
+    const ClusterMap before = map();
+    Run(30s);
+    for (const Tablet& tablet : before.tablets()) {
+      ASSERT_EQ(map().FindTablet(tablet.slots.first)->members, tablet.members);
+      ASSERT_EQ(map().FindTablet(tablet.slots.last)->members, tablet.members);
+    }
+  }
+
+  bool ZonesAreApart() {
+    return std::ranges::all_of(map().tablets(), [&](const Tablet& tablet) {
+      std::set<std::string> zones;
+      for (const NodeId member : tablet.members) zones.insert(servers_[member.server].info.zone);
+      return zones.size() == kCopies;
+    });
+  }
+};
+
+class Layout : public Balance, public WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Servers, Layout, Values(3, 4, 5, 8, 60));
+
+TEST_P(Layout, IsEvenWithFewPeersAndTheBalancerLeavesItAlone) {
+  shards_ = 2;
+  Form(GetParam());
+  EXPECT_LT(PeakSlots(), 1.03);
+  EXPECT_LT(PeakMemory(), 1.03);
+  std::map<ServerId, std::set<ServerId>> peers;
+  for (const Tablet& tablet : map().tablets()) {
+    for (const NodeId a : tablet.members) {
+      for (const NodeId b : tablet.members) peers[a.server].insert(b.server);
+    }
+  }
+  for (const auto& [id, of_one] : peers) EXPECT_LE(of_one.size(), 9);
+  SwitchOn();
+  const MapVersion version = map().version();
+  Run(15s);
+  EXPECT_EQ(map().version(), version);
+}
+
+TEST_F(Balance, FollowsAHotRangeAndThenRests) {
+  Form(8);
+  SwitchOn();
+  for (const Slot hot : {1000, 9000}) {
+    requests_ = [=](Slot slot) { return slot >= hot && slot < hot + 200 ? 500 : 2; };
+    Run(2s);
+    EXPECT_GT(PeakRequests(), 2);
+    Run(18s);
+    EXPECT_LT(PeakRequests(), 1.2);
+    Run(10s);
+    ExpectRest();
+  }
+}
+
+TEST_F(Balance, HandsOverToBackupsRatherThanCopy) {
+  Form(5);
+  SwitchOn();
+  const SlotRange warm = TabletAt(0).slots;
+  requests_ = [=](Slot slot) { return warm.Contains(slot) ? 20 : 10; };
+  Run(20s);
+  EXPECT_LT(PeakRequests(), 1.1);
+  EXPECT_EQ(slots_copied_, 0);
+}
+
+TEST_F(Balance, DoesNotChaseOneHotKey) {
+  Form(5);
+  SwitchOn();
+  requests_ = [](Slot slot) { return slot == 77 ? 100000 : 1; };
+  ExpectRest();
+}
+
+TEST_F(Balance, LeavesAnOperatorsRangeAloneForTenMinutes) {
+  Form(3);
+  SwitchOn();
+  EndOf(*StartMove({kAllSlots, "s1"}));
+  Run(9min);
+  EXPECT_EQ(StatusOf("s1").slots_owned, kSlotCount);
+  Run(90s);
+  EXPECT_LT(PeakSlots(), 1.1);
+}
+
+TEST_F(Balance, GrowsAndDrainsBackCopyingLittleMoreThanItMust) {
+  requests_ = [](Slot) { return 5; };
+  Form(5);
+  SwitchOn();
+  const std::vector<std::string> added = {"n1", "n2", "n3", "n4", "n5"};
+  for (const std::string& name : added) AddServer(name);
+  Run(30s);
+  const double least = kCopies * kSlotCount / 2.0;
+  EXPECT_LT(PeakMemory(), 1.1);
+  EXPECT_LT(PeakRequests(), 1.1);
+  EXPECT_LT(std::exchange(slots_copied_, 0), 1.1 * least);
+
+  for (const std::string& name : added) ASSERT_TRUE(Drain(name).ok());
+  Run(30s);
+  for (const std::string& name : added) EXPECT_EQ(StatusOf(name).copies, 0);
+  EXPECT_LT(PeakMemory(), 1.15);
+  EXPECT_LT(PeakRequests(), 1.15);
+  EXPECT_LT(slots_copied_, 1.2 * least);
+}
+
+TEST_F(Balance, ADryRunChangesNothingAndARealOneWorksWithTheBalancerOff) {
+  Form(4);
+  AddServer("new");
+  Run(5s);
+  const auto rebalance = [&](bool dry_run) {
+    return *Ask<std::vector<PlannedMove>>([&](auto reply) { admin().Rebalance(dry_run, reply); });
+  };
+  EXPECT_THAT(rebalance(true), Contains(Field(&PlannedMove::reason, HasSubstr("new holds 0.00"))));
+  ExpectRest();
+  rebalance(false);
+  Run(15s);
+  EXPECT_LT(PeakMemory(), 1.1);
+  EXPECT_LT(PeakSlots(), 1.1);
+  EXPECT_THAT(rebalance(true), IsEmpty());
+}
+
+TEST_F(Balance, YieldsToRepair) {
+  Form(5);
+  SwitchOn();
+  for (auto& [id, server] : servers_) server.fills = false;
+  server("s1").running = false;
+  Run(1s);
+  AddServer("new");
+  ExpectRest();
+}
+
+TEST_F(Balance, ADrainOutlastsAPauseAndACoordinatorAndCanBeCancelled) {
+  Form(5, 2);
+  ASSERT_TRUE(Drain("s1").ok());
+  Active()->running = server("s1").running = false;
+  Run(2s);
+  server("s1").running = true;
+  Run(1s);
+  EXPECT_EQ(StatusOf("s1").info.state, ServerState::kDraining);
+  ASSERT_TRUE(Call([&](auto done) { admin().CancelDrain("s1", done); }).ok());
+  SwitchOn();
+  Run(20s);
+  EXPECT_LT(PeakMemory(), 1.1);
+}
+
+TEST_F(Balance, ADrainThatCannotFitIsRefused) {
+  memory_budget_ = kSlotCount * bytes_per_slot_;
+  Form(4);
+  EXPECT_THAT(Drain("s1").ToString(), HasSubstr("memory"));
+  server("s4").running = false;
+  Run(1s);
+  EXPECT_THAT(Drain("s1").ToString(), HasSubstr("three servers"));
+  EXPECT_EQ(StatusOf("s1").info.state, ServerState::kUp);
+}
+
+TEST_F(Balance, CopiesAreInThreeZonesAgainAfterOneReturns) {
+  zones_ = 3;
+  Form(7);
+  SwitchOn();
+  EXPECT_TRUE(ZonesAreApart());
+  for (auto& [id, server] : servers_) server.running = server.info.zone != "z0";
+  Run(2s);
+  EXPECT_TRUE(Healthy());
+  for (auto& [id, server] : servers_) server.running = true;
+  Run(30s);
+  EXPECT_TRUE(ZonesAreApart());
+  ExpectRest();
+}
+
+}  // namespace
+}  // namespace gimbal

@@ -1,0 +1,173 @@
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "coordinator/tests/rig.h"
+
+namespace gimbal {
+namespace {
+
+using namespace testing;
+
+class Failure : public Rig {
+ protected:
+  bool ServesWithout(const std::vector<std::string>& names) {
+    return Active() != nullptr && std::ranges::all_of(map().tablets(), [&](const Tablet& tablet) {
+             return tablet.started && std::ranges::none_of(tablet.members, [&](NodeId member) {
+                      return std::ranges::count(names, servers_.at(member.server).info.name) > 0;
+                    });
+           });
+  }
+
+  void ExpectNoChangeFor(Duration duration) {
+    const MapVersion version = map().version();
+    Run(duration);
+    EXPECT_EQ(map().version(), version);
+  }
+};
+
+TEST_F(Failure, ACrashPromotesBackupsAndKeepsTheLineageUntilTheCopiesAreComplete) {
+  shards_ = 2;
+  Form(5);
+  const Tablet old = *map().FindTablet(0);
+  const std::string owner = TabletAt(0).owner;
+  for (auto& [id, server] : servers_) server.fills = false;
+  server(owner).running = false;
+  ASSERT_TRUE(RunUntil([&] { return ServesWithout({owner}); }, 400ms));
+
+  const Tablet now = *map().FindTablet(0);
+  EXPECT_THAT(now.Owner(), AnyOf(old.members[1], old.members[2]));
+  EXPECT_THAT(now.members, IsSupersetOf({old.members[1], old.members[2]}));
+  EXPECT_THAT(now.filling, ElementsAre(now.members[2]));
+  EXPECT_THAT(now.donors, ElementsAre(old.Owner()));
+  EXPECT_EQ(TabletAt(0).state, TabletState::kRepairing);
+  ExpectNoChangeFor(5s);
+
+  for (auto& [id, server] : servers_) server.fills = true;
+  ASSERT_TRUE(Heals());
+  EXPECT_THAT(TabletAt(0).donors, IsEmpty());
+  EXPECT_EQ(StatusOf(owner).info.state, ServerState::kDown);
+}
+
+TEST_F(Failure, AServerAndTheActiveCoordinatorTogether) {
+  Form(5, 3);
+  Active()->running = server("s1").running = false;
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); }, 800ms));
+}
+
+TEST_F(Failure, ASecondCrashOvertakesTheFirstRepairAndKeepsItsHistory) {
+  Form(5);
+  for (auto& [id, server] : servers_) server.starts = false;
+  server("s1").running = false;
+  Run(500ms);
+  server("s2").running = false;
+  Run(500ms);
+  EXPECT_THAT(map().FindTablet(0)->history, ElementsAre(Field(&Membership::epoch, Epoch{2}),
+                                                        Field(&Membership::epoch, Epoch{1})));
+  EXPECT_THAT(TabletAt(0).donors, UnorderedElementsAre("s1", "s2"));
+  EXPECT_EQ(TabletAt(0).owner, "s3");
+}
+
+TEST_F(Failure, AStalledProposalIsOvertakenEverMoreRarely) {
+  Form(5);
+  for (auto& [id, server] : servers_) server.starts = false;
+  server("s1").running = false;
+  Run(60s);
+  EXPECT_THAT(TabletAt(0).epoch, AllOf(Gt(Epoch{2}), Lt(Epoch{8})));
+}
+
+TEST_F(Failure, ARestartedServerReplacesItsOldSelf) {
+  Form(3);
+  server("s1").running = false;
+  const ServerId reborn = AddServer("s1").info.id;
+  Run(2s);
+  EXPECT_TRUE(Healthy());
+  EXPECT_EQ(map().servers().size(), 3);
+  EXPECT_TRUE(map().IsLive(reborn));
+}
+
+TEST_F(Failure, ASecondLiveProcessDoesNotTakeTheName) {
+  Form(4);
+  AddServer("s1");
+  ExpectNoChangeFor(5s);
+  EXPECT_TRUE(marks_.contains("coordinator.name_taken"));
+}
+
+TEST_F(Failure, WithTwoServersLeftTheTabletsWaitForTheThird) {
+  Form(3);
+  server("s1").running = false;
+  Run(3s);
+  EXPECT_FALSE(Healthy());
+  server("s1").running = true;
+  ASSERT_TRUE(Heals());
+  EXPECT_EQ(TabletAt(0).epoch, Epoch{1});
+}
+
+TEST_F(Failure, APausedOrCutOffCoordinatorEjectsNobody) {
+  Form(5);
+  const MapVersion version = map().version();
+  for (bool Process::*fault : {&Process::running, &Process::hears}) {
+    *processes_[0].*fault = false;
+    Run(5s);
+    *processes_[0].*fault = true;
+    Run(5s);
+    EXPECT_EQ(map().version(), version);
+  }
+}
+
+TEST_F(Failure, AServerThatOnlyTheCoordinatorCannotHearKeepsItsTabletsAndGetsNoMore) {
+  Form(6);
+  const uint32_t copies = StatusOf("s1").copies;
+  server("s1").heard = false;
+  ExpectNoChangeFor(5s);
+  server("s4").running = false;
+  ASSERT_TRUE(RunUntil([&] { return ServesWithout({"s4"}); }));
+  EXPECT_EQ(StatusOf("s1").copies, copies);
+}
+
+TEST_F(Failure, ABrokenLinkSeparatesItsEndsOnce) {
+  Form(5);
+  Cut("s1", "s2");
+  Run(1s);
+  EXPECT_TRUE(Healthy());
+  for (const Tablet& tablet : map().tablets()) {
+    EXPECT_THAT(tablet.members, Not(IsSupersetOf({NodeId{ServerId{1}}, NodeId{ServerId{2}}})));
+    EXPECT_LE(tablet.epoch, Epoch{2});
+  }
+  ExpectNoChangeFor(20s);
+}
+
+TEST_F(Failure, AServerCutOffFromItsPeersIsTheEndThatGoes) {
+  Form(5);
+  for (const char* peer : {"s2", "s3", "s4", "s5"}) Cut("s1", peer);
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); }, 1s));
+}
+
+TEST_F(Failure, ThreeLostCopiesWaitForAnOperator) {
+  Form(7);
+  for (const NodeId member : map().FindTablet(0)->members) servers_[member.server].running = false;
+  Run(5s);
+  EXPECT_EQ(TabletAt(0).state, TabletState::kUnavailable);
+  EXPECT_EQ(TabletAt(0).epoch, Epoch{1});
+  EXPECT_EQ(TabletAt(TabletAt(0).slots.last + 1).state, TabletState::kOk);
+
+  const auto accept = [&] {
+    return Ask<std::vector<SlotRange>>([&](auto reply) { admin().AcceptLoss(kAllSlots, reply); });
+  };
+  EXPECT_THAT(*accept(), Contains(TabletAt(0).slots));
+  EXPECT_TRUE(map().FindTablet(0)->accept_loss);
+  ASSERT_TRUE(Heals());
+  EXPECT_FALSE(map().FindTablet(0)->accept_loss);
+  EXPECT_FALSE(accept().ok());
+}
+
+TEST_F(Failure, AWornEpochIsRenewed) {
+  Form(3);
+  const Nodes members = map().FindTablet(0)->members;
+  server(TabletAt(0).owner).worn = true;
+  ASSERT_TRUE(RunUntil([&] { return map().FindTablet(0)->epoch == Epoch{2}; }));
+  EXPECT_EQ(map().FindTablet(0)->members, members);
+}
+
+}  // namespace
+}  // namespace gimbal

@@ -1,0 +1,111 @@
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "coordinator/tests/rig.h"
+
+namespace gimbal {
+namespace {
+
+using namespace testing;
+
+using Leadership = Rig;
+
+TEST_F(Leadership, AStandbyTakesOverWithTheSameMap) {
+  Form(5, 2);
+  const MapVersion version = map().version();
+  Process* first = Active();
+  first->running = false;
+  ASSERT_TRUE(RunUntil([&] { return Active() != nullptr; }, 800ms));
+  Run(1s);
+  EXPECT_EQ(map().version(), version);
+  EXPECT_TRUE(Healthy());
+}
+
+TEST_F(Leadership, ADeposedCoordinatorRecordsNothing) {
+  Form(5, 2);
+  Process* first = Active();
+  first->running = false;
+  ASSERT_TRUE(RunUntil([&] { return Active() != nullptr; }));
+  first->running = true;
+  const absl::Status status =
+      Call([&](auto done) { (*first->coordinator->admin())->SetBalancer(true, done); });
+  EXPECT_TRUE(absl::IsUnavailable(status));
+  Run(1s);
+  EXPECT_NE(Active(), first);
+  EXPECT_FALSE(server("s1").map.balancer_on());
+  EXPECT_EQ(first->coordinator->leader().name, admin().Status().coordinator);
+}
+
+TEST_F(Leadership, FindsOutThatAWriteWithNoAnswerWasApplied) {
+  Form(5);
+  Active()->answers_to_lose = 2;
+  EXPECT_TRUE(Call([&](auto done) { admin().SetBalancer(true, done); }).ok());
+  EXPECT_TRUE(server("s1").map.balancer_on());
+  EXPECT_TRUE(marks_.contains("coordinator.doubtful_write_had_committed"));
+}
+
+TEST_F(Leadership, PublishesNothingWhileTheStoreIsAwayAndRecoversAfterwards) {
+  Form(5);
+  const MapVersion version = map().version();
+  processes_[0]->reaches_store = false;
+  server("s1").running = false;
+  Run(3s);
+  EXPECT_EQ(server("s2").map.version(), version);
+  EXPECT_THAT(processes_[0]->coordinator->admin().status().ToString(), HasSubstr("etcd"));
+  processes_[0]->reaches_store = true;
+  ASSERT_TRUE(Heals());
+  EXPECT_EQ(StatusOf("s1").copies, 0);
+}
+
+TEST_F(Leadership, OneThatHearsTheServersReplacesOneThatDoesNot) {
+  Form(5, 2);
+  const MapVersion version = map().version();
+  Process* first = Active();
+  first->hears = false;
+  ASSERT_TRUE(RunUntil([&] { return Active() != nullptr && Active() != first; }, 1200ms));
+  Run(3s);
+  EXPECT_EQ(marks_.count("coordinator.stepped_down"), 1);
+  EXPECT_EQ(map().version(), version);
+}
+
+TEST_F(Leadership, TheStoreStaysSmallAndALaggardCatchesUp) {
+  Form(5, 2);
+  for (int i = 0; i < 300; ++i) {
+    server("s1").running = i % 10 == 0;
+    ASSERT_TRUE(Call([&](auto done) { admin().SetBalancer(i % 2 == 0, done); }).ok());
+  }
+  server("s1").running = true;
+  const MapVersion version = map().version();
+  EXPECT_LT(stored_.size(), 140);
+  Active()->running = false;
+  ASSERT_TRUE(Heals());
+  EXPECT_EQ(map().version(), version);
+  EXPECT_EQ(server("s1").map.version(), version);
+}
+
+TEST_F(Leadership, RefusesEverythingWithAnEmptiedStore) {
+  Form(5);
+  stored_.clear();
+  ASSERT_TRUE(RunUntil([&] { return marks_.contains("coordinator.stepped_down"); }, 200ms));
+  AddServer("s6");
+  Run(3s);
+  EXPECT_THAT(stored_, ElementsAre(testing::Key("gimbal/head")));
+  EXPECT_THAT(Active()->coordinator->admin().status().ToString(), HasSubstr("emptied"));
+  EXPECT_EQ(server("s6").map.version(), 0);
+}
+
+TEST_F(Leadership, RefusesEverythingWithARolledBackStore) {
+  Form(5);
+  const auto earlier = stored_;
+  EndOf(*StartMove({{0, 99}, Outsider(0)}));
+  const MapVersion version = map().version();
+  stored_ = earlier;
+  server("s1").running = false;
+  Run(5s);
+  EXPECT_THAT(Active()->coordinator->admin().status().ToString(), HasSubstr("rolled back"));
+  EXPECT_LT(map().version(), version);
+}
+
+}  // namespace
+}  // namespace gimbal

@@ -1,0 +1,163 @@
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "coordinator/tests/rig.h"
+
+namespace gimbal {
+namespace {
+
+using namespace testing;
+
+class Move : public Rig {
+ protected:
+  static constexpr SlotRange kRange{100, 199};
+
+  std::string Refusal(const MoveRequest& request) {
+    const MapVersion version = map().version();
+    const absl::Status status = StartMove(request).status();
+    EXPECT_EQ(map().version(), version);
+    return status.ToString();
+  }
+};
+
+TEST_F(Move, SplitsHandsOverAtOnceAndEndsWhenTheSourceHasFreed) {
+  Form(5);
+  const TabletStatus old = TabletAt(100);
+  const std::string target = Outsider(100);
+  server(target).fills = false;
+  server(old.owner).freeing = true;
+  const MoveId id = *StartMove({kRange, target});
+  Run(100ms);
+  EXPECT_EQ(TabletAt(100).slots, kRange);
+  EXPECT_EQ(TabletAt(100).owner, target);
+  EXPECT_EQ(TabletAt(100).backups, old.backups);
+  EXPECT_THAT(TabletAt(100).donors, ElementsAre(old.owner));
+  EXPECT_EQ(TabletAt(100).state, TabletState::kMoving);
+  EXPECT_EQ(TabletAt(99).owner, old.owner);
+  EXPECT_EQ(TabletAt(200).state, TabletState::kOk);
+  EXPECT_TRUE(admin().MoveProgress(id)->handed_over);
+  EXPECT_EQ(admin().MoveProgress(id)->bytes_total, 100 * bytes_per_slot_);
+
+  server(target).fills = true;
+  Run(1s);
+  EXPECT_EQ(admin().MoveProgress(id)->state, MoveState::kRunning);
+  server(old.owner).freeing = false;
+  EXPECT_EQ(EndOf(id).state, MoveState::kDone);
+  EXPECT_EQ(EndOf(id).filled.bytes, 100 * bytes_per_slot_);
+}
+
+TEST_F(Move, ToABackupCopiesNothing) {
+  Form(5);
+  const TabletStatus old = TabletAt(100);
+  EXPECT_EQ(EndOf(*StartMove({kRange, old.backups[1]})).filled.bytes, 0);
+  EXPECT_THAT(TabletAt(100).backups, UnorderedElementsAre(old.owner, old.backups[0]));
+}
+
+TEST_F(Move, NewBackupsReplacesAllThreeAndSharesTheRate) {
+  Form(6);
+  for (auto& [id, server] : servers_) server.fills = false;
+  ASSERT_TRUE(
+      StartMove({.slots = kRange, .to = Outsider(100), .new_backups = true, .rate_max = 3000})
+          .ok());
+  EXPECT_THAT(TabletAt(100).filling, SizeIs(3));
+  EXPECT_THAT(TabletAt(100).donors, SizeIs(3));
+  EXPECT_NEAR(map().FindTablet(100)->rate_max, 1000, 1);
+}
+
+TEST_F(Move, CopyFirstHandsOverOnlyWhenTheTargetIsComplete) {
+  Form(5);
+  const TabletStatus old = TabletAt(100);
+  const std::string target = Outsider(100);
+  server(target).fills = false;
+  const MoveId id = *StartMove({.slots = kRange, .to = target, .copy_first = true});
+  Run(1s);
+  EXPECT_EQ(TabletAt(100).owner, old.owner);
+  EXPECT_THAT(TabletAt(100).backups, Contains(target));
+  server(target).fills = true;
+  EXPECT_EQ(EndOf(id).filled.bytes, 100 * bytes_per_slot_);
+  EXPECT_EQ(TabletAt(100).owner, target);
+  EXPECT_EQ(TabletAt(100).backups, old.backups);
+}
+
+TEST_F(Move, SpreadsOverTheTargetsShards) {
+  shards_ = 4;
+  Form(5);
+  EndOf(*StartMove({kRange, Outsider(100)}));
+  std::set<NodeId> owners;
+  for (const Tablet& tablet : map().Overlapping(kRange)) owners.insert(tablet.Owner());
+  EXPECT_THAT(owners, SizeIs(4));
+}
+
+TEST_F(Move, IntoABackupsZoneReplacesThatBackup) {
+  zones_ = 3;
+  Form(6);
+  const TabletStatus old = TabletAt(100);
+  const std::string target = Outsider(100, 1);
+  ASSERT_EQ(server(target).info.zone, server(old.backups[0]).info.zone);
+  EndOf(*StartMove({kRange, target}));
+  EXPECT_THAT(TabletAt(100).backups, UnorderedElementsAre(old.owner, old.backups[1]));
+}
+
+TEST_F(Move, ThereAndBackBeforeTheFirstHasFinishedAndThenTheTabletIsWholeAgain) {
+  Form(5);
+  const TabletStatus old = TabletAt(100);
+  const std::string target = Outsider(100);
+  server(target).fills = server(old.owner).fills = false;
+  const MoveId there = *StartMove({kRange, target});
+  const MoveId back = *StartMove({kRange, old.owner});
+  EXPECT_TRUE(marks_.contains("coordinator.move_waited"));
+  EXPECT_THAT(TabletAt(100).filling, ElementsAre(old.owner));
+  EXPECT_THAT(TabletAt(100).donors, UnorderedElementsAre(old.owner, target));
+
+  server(old.owner).fills = true;
+  EXPECT_EQ(EndOf(back).state, MoveState::kDone);
+  EXPECT_EQ(EndOf(there).state, MoveState::kDone);
+  EXPECT_THAT(EndOf(there).why, HasSubstr("a later move"));
+  EXPECT_TRUE(RunUntil([&] { return TabletAt(100).slots == old.slots; }, 15s));
+  EXPECT_EQ(TabletAt(100).epoch, Epoch{4});
+}
+
+TEST_F(Move, IsOvertakenWhenTheTargetDies) {
+  Form(5);
+  const std::string target = Outsider(100);
+  server(target).fills = false;
+  const MoveId id = *StartMove({kRange, target});
+  Run(200ms);
+  server(target).running = false;
+  EXPECT_EQ(EndOf(id).state, MoveState::kOvertaken);
+  EXPECT_EQ(EndOf(id).why, target + " is down");
+  EXPECT_TRUE(Heals());
+}
+
+TEST_F(Move, OutlivesItsCoordinatorAndItsSource) {
+  Form(5, 2);
+  const std::string target = Outsider(100);
+  const std::string source = TabletAt(100).owner;
+  server(target).fills = false;
+  const MoveId id = *StartMove({kRange, target});
+  Active()->running = server(source).running = false;
+  Run(2s);
+  server(target).fills = true;
+  EXPECT_EQ(EndOf(id).state, MoveState::kDone);
+  EXPECT_EQ(EndOf(id).filled.bytes, 100 * bytes_per_slot_);
+}
+
+TEST_F(Move, IsRefusedWithTheReasonBeforeAnythingChanges) {
+  Form(4);
+  memory_budget_ = 50 * bytes_per_slot_;
+  AddServer("small");
+  AddServer("dead");
+  Run(200ms);
+  server("dead").running = false;
+  Run(3s);
+  EXPECT_THAT(Refusal({kRange, "nobody"}), HasSubstr("unknown server"));
+  EXPECT_THAT(Refusal({kRange, "dead"}), HasSubstr("dead is down"));
+  EXPECT_THAT(Refusal({kRange, "small"}), HasSubstr("too full"));
+  EXPECT_THAT(Refusal({.slots = kRange, .to = "s4", .new_backups = true}),
+              HasSubstr("six servers"));
+  EXPECT_THAT(Refusal({{5, 4}, "s4"}), HasSubstr("slots"));
+}
+
+}  // namespace
+}  // namespace gimbal

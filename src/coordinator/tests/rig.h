@@ -1,0 +1,122 @@
+#pragma once
+
+// Real coordinators, on virtual time, among servers that only pretend: they hold no data, and
+// report what an ideal server would.
+
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/marks.h"
+#include "coordinator/coordinator.h"
+
+namespace gimbal {
+
+class Rig : public testing::Test, public Clock, public Outbox, public MarkListener {
+ protected:
+  struct Server {
+    ServerInfo info;
+    ClusterMap map;
+    bool running = true;
+    // Whether any coordinator hears it.
+    bool heard = true;
+    bool fills = true;
+    bool starts = true;
+    bool freeing = false;
+    bool worn = false;
+    uint64_t sequence = 0;
+    Instant last_ran;
+    Instant next_report;
+    Instant next_load;
+  };
+
+  // A coordinator process, and its connection to the store.
+  struct Process : MetaStore {
+    void Read(const std::string& prefix, ReadDone done) override;
+    void Commit(const MetaTxn& txn, TxnDone done) override;
+
+    Rig* rig = nullptr;
+    std::unique_ptr<Coordinator> coordinator;
+    std::function<void()> call;
+    bool running = true;
+    bool hears = true;
+    bool reaches_store = true;
+    // Transactions are applied, but their answers are lost.
+    int answers_to_lose = 0;
+  };
+
+  Rig() { mark_listener = this; }
+  ~Rig() override { mark_listener = nullptr; }
+
+  // Servers s1 and up, each on its own host, with the balancer off.
+  void Form(size_t servers, size_t coordinators = 1);
+  Process& AddCoordinator();
+  Server& AddServer(const std::string& name);
+  // The name's latest incarnation.
+  Server& server(const std::string& name);
+  void Cut(const std::string& a, const std::string& b);
+
+  void Run(Duration duration);
+  [[nodiscard]] bool RunUntil(const std::function<bool()>& condition, Duration limit = 10s);
+  [[nodiscard]] bool Heals() {
+    return RunUntil([&] { return Healthy(); });
+  }
+
+  Process* Active();
+  Admin& admin() { return **Active()->coordinator->admin(); }
+  const ClusterMap& map() { return Active()->coordinator->map(); }
+  bool Healthy();
+  TabletStatus TabletAt(Slot slot);
+  ServerStatus StatusOf(const std::string& name);
+  // A server that has no copy of the slot.
+  std::string Outsider(Slot slot, size_t skip = 0);
+
+  absl::Status Call(const std::function<void(Admin::Done)>& call);
+  template <typename T>
+  absl::StatusOr<T> Ask(const std::function<void(Admin::Reply<T>)>& call) {
+    std::optional<absl::StatusOr<T>> result;
+    call([&](absl::StatusOr<T> reply) { result = std::move(reply); });
+    EXPECT_TRUE(RunUntil([&] { return result.has_value(); }));
+    return result.value();
+  }
+  absl::StatusOr<MoveId> StartMove(const MoveRequest& request);
+  MoveStatus EndOf(MoveId id);
+
+  // For the servers yet to be added.
+  uint16_t shards_ = 1;
+  size_t zones_ = 0;
+  uint64_t memory_budget_ = uint64_t{1} << 30;
+
+  uint64_t bytes_per_slot_ = 1000;
+  std::function<uint32_t(Slot)> requests_ = [](Slot) { return 0; };
+
+  std::map<ServerId, Server> servers_;
+  std::vector<std::unique_ptr<Process>> processes_;
+  std::map<std::string, std::string> stored_;
+  std::multiset<std::string> marks_;
+  // Slots that servers have been told to fill.
+  size_t slots_copied_ = 0;
+
+ private:
+  Instant Now() const override { return now_; }
+  WallMs WallNow() const override { return now_.time_since_epoch() / 1ms; }
+  void Send(NodeId to, const Message& message) override;
+  void OnMark(std::string_view name) override { marks_.emplace(name); }
+
+  void Step();
+  void SendReports(Server& server);
+  void Deliver(const Server& server, uint16_t shard, const Message& message);
+  void Describe(const Server& server, const Tablet& tablet, NodeId node, Report& report);
+  bool Reaches(const Server& from, ServerId to, Duration within);
+
+  Instant now_{1h};
+  std::set<std::pair<ServerId, ServerId>> cuts_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,238 @@
+#include "coordinator/tests/rig.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/timing.h"
+
+namespace gimbal {
+namespace {
+
+constexpr Duration kStep = 5ms;
+
+}  // namespace
+
+void Rig::Process::Read(const std::string& prefix, ReadDone done) {
+  ASSERT_FALSE(call) << "two calls in flight";
+  call = [=, this] {
+    if (!reaches_store) return done(std::nullopt);
+    std::vector<KeyValue> found;
+    for (const auto& [key, value] : rig->stored_) {
+      if (key.starts_with(prefix)) found.push_back({key, value});
+    }
+    done(found);
+  };
+}
+
+void Rig::Process::Commit(const MetaTxn& txn, TxnDone done) {
+  ASSERT_FALSE(call) << "two calls in flight";
+  call = [=, this] {
+    if (!reaches_store) return done(TxnOutcome::kUnknown);
+    auto& stored = rig->stored_;
+    if ((stored.contains(txn.guard.key) ? stored[txn.guard.key] : "") != txn.guard.value) {
+      return done(TxnOutcome::kRefused);
+    }
+    for (const auto& [first, end] : txn.deletes) {
+      stored.erase(stored.lower_bound(first), stored.lower_bound(end));
+    }
+    for (const auto& [key, value] : txn.puts) stored[key] = value;
+    done(answers_to_lose-- > 0 ? TxnOutcome::kUnknown : TxnOutcome::kCommitted);
+  };
+}
+
+void Rig::Form(size_t servers, size_t coordinators) {
+  for (size_t i = 0; i < coordinators; ++i) AddCoordinator();
+  for (size_t i = 1; i <= servers; ++i) AddServer(fmt::format("s{}", i));
+  ASSERT_TRUE(RunUntil([&] { return Active() != nullptr; }));
+  ASSERT_EQ(Call([&](auto done) { admin().Init(servers, done); }), absl::OkStatus());
+  ASSERT_EQ(Call([&](auto done) { admin().SetBalancer(false, done); }), absl::OkStatus());
+  ASSERT_TRUE(Heals());
+  Run(2 * kLoadInterval);
+}
+
+Rig::Process& Rig::AddCoordinator() {
+  Process& process = *processes_.emplace_back(std::make_unique<Process>());
+  process.rig = this;
+  const CoordinatorConfig config{.name = fmt::format("c{}", processes_.size()),
+                                 .seed = processes_.size() * 1000};
+  process.coordinator = std::make_unique<Coordinator>(config, *this, *this, process);
+  return process;
+}
+
+Rig::Server& Rig::AddServer(const std::string& name) {
+  const size_t index = servers_.size();
+  Server& server = servers_[ServerId{index + 1}];
+  server.info = {.id = ServerId{index + 1},
+                 .name = name,
+                 .host = "host-" + name,
+                 .zone = zones_ == 0 ? "" : fmt::format("z{}", index % zones_),
+                 .shards = shards_,
+                 .memory_budget = memory_budget_};
+  server.last_ran = now_;
+  return server;
+}
+
+Rig::Server& Rig::server(const std::string& name) {
+  return std::find_if(servers_.rbegin(), servers_.rend(),
+                      [&](const auto& entry) { return entry.second.info.name == name; })
+      ->second;
+}
+
+void Rig::Cut(const std::string& a, const std::string& b) {
+  cuts_.insert(std::minmax(server(a).info.id, server(b).info.id));
+}
+
+void Rig::Run(Duration duration) {
+  for (const Instant end = now_ + duration; now_ < end;) Step();
+}
+
+bool Rig::RunUntil(const std::function<bool()>& condition, Duration limit) {
+  for (const Instant end = now_ + limit; now_ < end; Step()) {
+    if (condition()) return true;
+  }
+  return false;
+}
+
+void Rig::Step() {
+  now_ += kStep;
+  for (auto& [id, server] : servers_) {
+    if (!server.running) continue;
+    server.last_ran = now_;
+    if (now_ >= server.next_report) SendReports(server);
+  }
+  for (const auto& process : processes_) {
+    if (!process->running) continue;
+    if (process->call) std::exchange(process->call, nullptr)();
+    process->coordinator->EndTurn();
+  }
+}
+
+void Rig::Send(NodeId to, const Message& message) {
+  Server& server = servers_.at(to.server);
+  const auto& update = std::get<MapUpdate>(message);
+  if (!server.running || update.to <= server.map.version()) return;
+  for (const Tablet& tablet : update.tablets) {
+    const Tablet* old = server.map.FindTablet(tablet.slots.first);
+    const auto is_here = [&](NodeId node) { return node.server == to.server; };
+    if (old != nullptr && std::ranges::any_of(tablet.members, is_here) &&
+        std::ranges::none_of(old->members, is_here)) {
+      slots_copied_ += tablet.slots.Size();
+    }
+  }
+  if (server.map.Apply(update)) server.next_report = now_;
+}
+
+void Rig::SendReports(Server& server) {
+  server.next_report = now_ + kReportInterval;
+  const bool load_due = now_ >= server.next_load;
+  if (load_due) server.next_load = now_ + kLoadInterval;
+
+  std::vector<Report> reports(server.info.shards, {.sequence = ++server.sequence,
+                                                   .server = server.info,
+                                                   .cluster = server.map.cluster(),
+                                                   .map_version = server.map.version(),
+                                                   .freeing = server.freeing});
+  uint64_t memory = 0;
+  for (const Tablet& tablet : server.map.tablets()) {
+    const auto node = std::ranges::find(tablet.members, server.info.id, &NodeId::server);
+    if (node == tablet.members.end()) continue;
+    memory += tablet.slots.Size() * bytes_per_slot_;
+    Describe(server, tablet, *node, reports[node->shard]);
+    if (!load_due || *node != tablet.Owner()) continue;
+    LoadReport load{.period = kLoadInterval};
+    for (const Slot slot : tablet.slots.Each()) {
+      load.slots.push_back({slot, requests_(slot), 0, 1, bytes_per_slot_, bytes_per_slot_});
+    }
+    Deliver(server, node->shard, load);
+  }
+  for (uint16_t shard = 0; shard < server.info.shards; ++shard) {
+    reports[shard].memory_used = memory;
+    Deliver(server, shard, reports[shard]);
+  }
+}
+
+void Rig::Describe(const Server& server, const Tablet& tablet, NodeId node, Report& report) {
+  bool connected = server.starts;
+  for (const NodeId peer : tablet.members) connected &= Reaches(server, peer.server, kStep);
+  for (const auto& [id, peer] : server.map.servers()) {
+    const bool pinged = std::ranges::count(tablet.members, id, &NodeId::server) > 0 ||
+                        cuts_.contains(std::minmax(id, server.info.id));
+    if (pinged && server.map.IsLive(id) && !Reaches(server, id, kSuspicion)) {
+      report.silent.push_back(id);
+    }
+  }
+  if ((tablet.IsSettled() && !server.worn) || (!tablet.started && !connected)) return;
+
+  ReplicaStatus status{.tablet = {tablet.slots, tablet.epoch}, .worn = server.worn};
+  status.started = node == tablet.Owner();
+  const size_t to_fill = Includes(tablet.filling, node) ? tablet.slots.Size() : 0;
+  status.filled.bytes = server.fills ? to_fill * bytes_per_slot_ : 0;
+  status.slots_incomplete = server.fills ? 0 : to_fill;
+  report.replicas.push_back(status);
+}
+
+bool Rig::Reaches(const Server& from, ServerId to, Duration within) {
+  return !cuts_.contains(std::minmax(from.info.id, to)) &&
+         now_ - servers_.at(to).last_ran <= within;
+}
+
+void Rig::Deliver(const Server& server, uint16_t shard, const Message& message) {
+  for (const auto& process : processes_) {
+    if (!server.heard || !process->running || !process->hears) continue;
+    process->coordinator->OnMessage({server.info.id, shard}, message);
+  }
+}
+
+Rig::Process* Rig::Active() {
+  for (const auto& process : processes_) {
+    if (process->running && process->coordinator->leader().is_self) return process.get();
+  }
+  return nullptr;
+}
+
+bool Rig::Healthy() {
+  return Active() != nullptr && admin().Status().healthy &&
+         std::ranges::all_of(map().tablets(), &Tablet::IsSettled);
+}
+
+TabletStatus Rig::TabletAt(Slot slot) {
+  const ClusterStatus status = admin().Status();
+  return *std::ranges::find_if(status.tablets,
+                               [&](const auto& tablet) { return tablet.slots.Contains(slot); });
+}
+
+ServerStatus Rig::StatusOf(const std::string& name) {
+  const ClusterStatus status = admin().Status();
+  return *std::ranges::find(status.servers, name, [](const auto& one) { return one.info.name; });
+}
+
+std::string Rig::Outsider(Slot slot, size_t skip) {
+  const Nodes& members = map().FindTablet(slot)->members;
+  for (const auto& [id, server] : servers_) {
+    if (std::ranges::count(members, id, &NodeId::server) == 0 && skip-- == 0)
+      return server.info.name;
+  }
+  return "";
+}
+
+absl::Status Rig::Call(const std::function<void(Admin::Done)>& call) {
+  std::optional<absl::Status> result;
+  call([&](absl::Status status) { result = std::move(status); });
+  EXPECT_TRUE(RunUntil([&] { return result.has_value(); }));
+  return result.value();
+}
+
+absl::StatusOr<MoveId> Rig::StartMove(const MoveRequest& request) {
+  return Ask<MoveId>([&](auto reply) { admin().StartMove(request, reply); });
+}
+
+MoveStatus Rig::EndOf(MoveId id) {
+  EXPECT_TRUE(RunUntil([&] {
+    return Active() != nullptr && admin().MoveProgress(id)->state != MoveState::kRunning;
+  }));
+  return *admin().MoveProgress(id);
+}
+
+}  // namespace gimbal
