@@ -1,2 +1,7 @@
+find_package(nlohmann_json REQUIRED)
+find_package(PkgConfig REQUIRED)
 find_package(spdlog REQUIRED)
-gimbal_layer(io gimbal_base gimbal_wire spdlog::spdlog isal)
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
+
+gimbal_layer(io gimbal_base gimbal_wire gimbal_coordinator isal nlohmann_json::nlohmann_json
+             PkgConfig::httplib spdlog::spdlog)

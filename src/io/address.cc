@@ -69,6 +69,13 @@ std::optional<Address> Address::FromNumeric(const Endpoint& endpoint) {
 
 absl::StatusOr<Address> Address::Resolve(const Endpoint& endpoint) { return LookUp(endpoint, 0); }
 
+Address Address::WithPort(uint16_t port) const {
+  Address address = *this;
+  // The port lies at the same place in both families.
+  reinterpret_cast<sockaddr_in*>(&address.storage)->sin_port = htons(port);
+  return address;
+}
+
 bool Address::IsLoopback() const {
   if (storage.ss_family == AF_INET6) {
     return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6*>(&storage)->sin6_addr);

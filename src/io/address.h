@@ -38,6 +38,7 @@ struct Address {
 
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
   bool IsLoopback() const;
+  Address WithPort(uint16_t port) const;
 };
 
 }  // namespace gimbal

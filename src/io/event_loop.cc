@@ -40,8 +40,8 @@ uint64_t EventLoop::TokenOf(int fd) const {
 
 void EventLoop::Watch(int fd, Watcher& watcher, Readiness wanted, Priority priority) {
   if (static_cast<size_t>(fd) >= watched_.size()) watched_.resize(fd + 1);
-  watched_[fd] = {&watcher, watched_[fd].generation, wanted, priority};
-  if (priority == Priority::kUrgent) urgent_.push_back(fd);
+  watched_[fd] = {&watcher, watched_[fd].generation, wanted};
+  SetPriority(fd, priority);
   poller_.Add(fd, TokenOf(fd), wanted);
 }
 
@@ -49,8 +49,14 @@ void EventLoop::Want(int fd, Readiness wanted) {
   if (std::exchange(watched_[fd].wanted, wanted) != wanted) poller_.Change(fd, TokenOf(fd), wanted);
 }
 
-void EventLoop::Forget(int fd) {
+void EventLoop::SetPriority(int fd, Priority priority) {
   if (watched_[fd].priority == Priority::kUrgent) std::erase(urgent_, fd);
+  if (priority == Priority::kUrgent) urgent_.push_back(fd);
+  watched_[fd].priority = priority;
+}
+
+void EventLoop::Forget(int fd) {
+  SetPriority(fd, Priority::kOrdinary);
   watched_[fd] = {.generation = watched_[fd].generation + 1};
   poller_.Remove(fd);
 }

@@ -33,6 +33,7 @@ class EventLoop final : private Watcher {
   void Watch(int fd, Watcher& watcher, Readiness wanted, Priority priority = Priority::kOrdinary);
   // Costs nothing if `wanted` is as before.
   void Want(int fd, Readiness wanted);
+  void SetPriority(int fd, Priority priority);
   void Forget(int fd);
 
   // Waits until something is ready or the deadline comes (to within microseconds; Instant{} does

@@ -1,0 +1,30 @@
+#pragma once
+
+// What `gimbal server` and `gimbal coordinator` share.
+
+#include <absl/status/status.h>
+
+#include <CLI/CLI.hpp>
+#include <string>
+
+#include "node/identity.h"
+
+namespace gimbal {
+
+void AddIdentityFlags(CLI::App& app, Identity& identity);
+
+// Sets up logging and signals. Call it before any thread starts.
+void BeginDaemon(const std::string& name);
+
+// Returns on SIGTERM or SIGINT.
+void AwaitStop();
+
+template <typename Service, typename Options>
+absl::Status RunUntilStopped(const Options& options) {
+  BeginDaemon(options.identity.name);
+  const auto service = Service::Start(options);
+  if (service.ok()) AwaitStop();
+  return service.status();
+}
+
+}  // namespace gimbal

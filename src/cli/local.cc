@@ -1,0 +1,156 @@
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "cli/flags.h"
+#include "cli/init.h"
+#include "cli/local_plan.h"
+#include "cli/local_process.h"
+#include "cli/subcommand.h"
+#include "io/socket.h"
+#include "io/system_clock.h"
+#include "node/server.h"
+
+namespace gimbal {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kStartPatience = 60s;
+
+struct Flags {
+  std::string dir;
+  LocalOptions options;
+  bool json = false;
+};
+
+volatile std::sig_atomic_t interrupted = 0;
+
+absl::Status CheckFree(const fs::path& dir, const LocalPlan& plan) {
+  for (const LocalProcess& process : LocalProcess::In(dir)) {
+    if (!process.RunningPid()) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "a cluster is running there; stop it with `gimbal local down --dir {}`", dir.string()));
+  }
+  for (const LocalPlan::Process& process : plan.processes) {
+    for (int i = 0; i < process.port_count; ++i) {
+      const auto probe =
+          Socket::Listen({kLocalHost, static_cast<uint16_t>(process.first_port + i)});
+      if (probe.ok()) continue;
+      return absl::UnavailableError(std::string(probe.status().message()) +
+                                    "; choose another --port");
+    }
+  }
+  return absl::OkStatus();
+}
+
+// The servers' data went with them, so an old map would describe only losses.
+absl::Status ClearEarlierCluster(const fs::path& dir, const LocalPlan& plan) {
+  std::error_code error;
+  for (const LocalProcess& process : LocalProcess::In(dir)) fs::remove_all(process.folder(), error);
+  for (const LocalPlan::Process& process : plan.processes) {
+    if (!fs::exists(dir / process.name, error)) continue;
+    return absl::FailedPreconditionError((dir / process.name).string() + " is in the way");
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckAlive(const fs::path& dir) {
+  if (interrupted != 0) return absl::CancelledError("interrupted");
+  for (const LocalProcess& process : LocalProcess::In(dir)) {
+    if (process.RunningPid()) continue;
+    return absl::AbortedError(fmt::format("{} has stopped; its log ends: {}",
+                                          process.folder().string(), process.LastLogLine()));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status StartAndInit(const fs::path& dir, const LocalPlan& plan, int servers) {
+  for (const LocalPlan::Process& process : plan.processes) {
+    absl::Status started = LocalProcess(dir / process.name).Start(process.command);
+    if (!started.ok()) return started;
+  }
+  AdminClient client(plan.coordinators);
+  const Instant deadline = SystemClock().Now() + kStartPatience;
+  while (true) {
+    absl::Status serving = InitCluster(client, servers, 1s).status();
+    if (absl::Status alive = CheckAlive(dir); !alive.ok()) return alive;
+    if (!absl::IsUnavailable(serving) || SystemClock().Now() >= deadline) return serving;
+  }
+}
+
+void PrintWelcome(const Flags& flags, const LocalPlan& plan) {
+  if (flags.json) {
+    const std::string server = fmt::format("{}:{}", kLocalHost, flags.options.port);
+    fmt::print("{}\n", Json{{"server", server}, {"at", plan.coordinator_list}}.dump());
+    return;
+  }
+  fmt::print(
+      "A cluster of {0} servers is serving. Each process has its log, its pid and a script that\n"
+      "restarts it in {1}/NAME.\n\n"
+      "  redis-cli -c -p {2} set greeting hello\n"
+      "  export GIMBAL_AT={3}\n"
+      "  gimbal status\n"
+      "  gimbal local down --dir {1}\n",
+      flags.options.servers, flags.dir, flags.options.port, plan.coordinator_list);
+}
+
+absl::Status Up(const Flags& flags) {
+  const fs::path dir = fs::absolute(flags.dir);
+  const auto plan = LocalPlan::For(flags.options);
+  if (!plan.ok()) return plan.status();
+  if (absl::Status free = CheckFree(dir, *plan); !free.ok()) return free;
+  if (absl::Status clear = ClearEarlierCluster(dir, *plan); !clear.ok()) return clear;
+
+  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
+  absl::Status serving = StartAndInit(dir, *plan, flags.options.servers);
+  if (serving.ok()) {
+    PrintWelcome(flags, *plan);
+  } else {
+    LocalProcess::Stop(LocalProcess::In(dir));
+  }
+  return serving;
+}
+
+absl::Status Down(const Flags& flags) {
+  const std::vector<LocalProcess> processes = LocalProcess::In(flags.dir);
+  if (processes.empty()) return absl::NotFoundError("no cluster was started in " + flags.dir);
+  const size_t stopped = LocalProcess::Stop(processes);
+  fmt::print("{}\n", flags.json ? Json::object({{"stopped", stopped}}).dump()
+                                : fmt::format("Stopped {} processes.", stopped));
+  return absl::OkStatus();
+}
+
+void AddUpFlags(CLI::App& up, LocalOptions& options) {
+  options.threads = UsableCpus().size() >= 16 ? 2 : 1;
+  const auto add_count = [&up](const char* name, int& count, const char* help, int low, int high) {
+    up.add_option(name, count, help)->capture_default_str()->check(CLI::Range(low, high));
+  };
+  add_count("--servers", options.servers, "Servers", kCopies, 100);
+  add_count("--threads", options.threads, "Threads of each server", 1, 64);
+  AddSizeFlag(up, "--memory", options.memory_bytes, "Memory of each server [1G]");
+  add_count("--port", options.port, "The first server's; the first coordinator's is 400 more", 1,
+            UINT16_MAX);
+  add_count("--coordinators", options.coordinators, "Coordinators", 1, kLocalCoordinatorsMax);
+  add_count("--etcd-members", options.etcd_members, "Members of etcd", 1, 7);
+}
+
+Action Define(CLI::App& app) {
+  auto flags = std::make_shared<Flags>();
+  app.require_subcommand(1);
+  CLI::App* up = app.add_subcommand("up", "Start a new, empty cluster, and return when it serves");
+  CLI::App* down = app.add_subcommand("down", "Stop it; its data is gone, and its logs stay");
+  for (CLI::App* verb : {up, down}) {
+    verb->add_option("--dir", flags->dir, "Where its logs and pids are kept")->required();
+    verb->add_flag("--json", flags->json, "Print the result as JSON");
+  }
+  AddUpFlags(*up, flags->options);
+  app.footer(
+      "Example:\n  gimbal local up --dir /tmp/gimbal\n  gimbal local down --dir /tmp/gimbal");
+  return [flags, up] { return up->parsed() ? Up(*flags) : Down(*flags); };
+}
+
+const Subcommand kLocal("local", "Run a whole cluster on this machine: up, down", Define);
+
+}  // namespace
+}  // namespace gimbal

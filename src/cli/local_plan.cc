@@ -1,0 +1,89 @@
+#include "cli/local_plan.h"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+
+#include "node/coordinator_service.h"
+#include "node/server.h"
+
+namespace gimbal {
+namespace {
+
+// From --port: the servers, then the coordinators, then etcd.
+constexpr int kCoordinatorOffset = 400;
+constexpr int kEtcdOffset = kCoordinatorOffset + kLocalCoordinatorsMax * kCoordinatorPortCount;
+constexpr int kEtcdPortCount = 2;
+
+std::string Url(int port) { return fmt::format("http://{}:{}", kLocalHost, port); }
+
+// Returns their URLs for clients.
+std::string AddEtcd(const LocalOptions& options, LocalPlan& plan) {
+  const auto port_of = [&](int i) { return options.port + kEtcdOffset + i * kEtcdPortCount; };
+  std::vector<std::string> clients;
+  std::vector<std::string> peers;
+  for (int i = 0; i < options.etcd_members; ++i) {
+    clients.push_back(Url(port_of(i)));
+    peers.push_back(fmt::format("etcd{}={}", i + 1, Url(port_of(i) + 1)));
+  }
+  for (int i = 0; i < options.etcd_members; ++i) {
+    const std::string name = fmt::format("etcd{}", i + 1);
+    const std::string peer = Url(port_of(i) + 1);
+    plan.processes.push_back(
+        {name,
+         port_of(i),
+         kEtcdPortCount,
+         {"etcd", "--name=" + name, "--data-dir=data", "--listen-client-urls=" + clients[i],
+          "--advertise-client-urls=" + clients[i], "--listen-peer-urls=" + peer,
+          "--initial-advertise-peer-urls=" + peer,
+          fmt::format("--initial-cluster={}", fmt::join(peers, ",")), "--heartbeat-interval=30",
+          "--election-timeout=300", "--logger=zap"}});
+  }
+  return fmt::to_string(fmt::join(clients, ","));
+}
+
+void AddGimbal(LocalPlan& plan, const char* role, int index, int port, int port_count,
+               const std::vector<std::string>& flags) {
+  const std::string name = fmt::format("{}{}", role[0], index + 1);
+  std::vector<std::string> command = {std::filesystem::read_symlink("/proc/self/exe"),
+                                      role,
+                                      "--name",
+                                      name,
+                                      "--host",
+                                      kLocalHost,
+                                      "--port",
+                                      std::to_string(port)};
+  command.insert(command.end(), flags.begin(), flags.end());
+  plan.processes.push_back({name, port, port_count, command});
+}
+
+}  // namespace
+
+absl::StatusOr<LocalPlan> LocalPlan::For(const LocalOptions& options) {
+  const int server_ports = ServerPortCount(options.threads);
+  if (options.servers * server_ports > kCoordinatorOffset) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} servers of {} threads need more than the {} ports that there are for them",
+                    options.servers, options.threads, kCoordinatorOffset));
+  }
+  if (options.port + kEtcdOffset + options.etcd_members * kEtcdPortCount > UINT16_MAX) {
+    return absl::InvalidArgumentError("--port is too high");
+  }
+
+  LocalPlan plan;
+  const std::string etcd = AddEtcd(options, plan);
+  for (int i = 0; i < options.coordinators; ++i) {
+    const int port = options.port + kCoordinatorOffset + i * kCoordinatorPortCount;
+    AddGimbal(plan, "coordinator", i, port, kCoordinatorPortCount, {"--etcd", etcd});
+    plan.coordinators.push_back({kLocalHost, static_cast<uint16_t>(port)});
+    plan.coordinator_list += (i > 0 ? "," : "") + plan.coordinators.back().ToString();
+  }
+  for (int i = 0; i < options.servers; ++i) {
+    AddGimbal(plan, "server", i, options.port + i * server_ports, server_ports,
+              {"--coordinators", plan.coordinator_list, "--threads",
+               std::to_string(options.threads), "--memory", std::to_string(options.memory_bytes)});
+  }
+  return plan;
+}
+
+}  // namespace gimbal

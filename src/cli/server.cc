@@ -1,0 +1,48 @@
+#include "node/server.h"
+
+#include "cli/daemon.h"
+#include "cli/flags.h"
+#include "cli/subcommand.h"
+
+namespace gimbal {
+namespace {
+
+constexpr int kThreadsMax = 128;
+constexpr uint64_t kMemoryMin = uint64_t{16} << 20;
+
+// The other half is for the kernel's network work, which costs about as much as ours.
+uint16_t DefaultThreads() { return std::clamp<size_t>(UsableCpus().size() / 2, 1, 16); }
+
+absl::Status Run(ServerOptions options) {
+  if (options.memory_bytes < kMemoryMin) {
+    return absl::InvalidArgumentError("--memory must be at least 16M");
+  }
+  if (options.threads == 0) {
+    options.threads = options.cpus.empty() ? DefaultThreads() : options.cpus.size();
+  }
+  return RunUntilStopped<Server>(options);
+}
+
+Action Define(CLI::App& app) {
+  auto options = std::make_shared<ServerOptions>(ServerOptions{.threads = 0});
+  AddIdentityFlags(app, options->identity);
+  AddEndpointsFlag(app, "--coordinators", options->coordinators, "Every coordinator")->required();
+  app.add_option("--threads", options->threads, "Shards, one thread each [half the CPUs, up to 16]")
+      ->check(CLI::Range(1, kThreadsMax));
+  app.add_option("--cpus", options->cpus, "Pin the shards to these CPUs, as in 2,3,4,5")
+      ->delimiter(',');
+  AddSizeFlag(app, "--memory", options->memory_bytes, "The most that its data may take [4G]");
+  app.add_option("--zone", options->zone, "A tablet's copies go to different zones if they can");
+  app.add_option("--data-dir", "Accepted, but not used yet: data is kept only in memory")
+      ->type_name("DIR");
+  app.footer(
+      "It uses the ports from --port to --port + 2 * threads + 1. Clients start at --port.\n\n"
+      "Example:\n"
+      "  gimbal server --name s1 --port 7000 --coordinators 127.0.0.1:7400 --memory 8G");
+  return [options] { return Run(*options); };
+}
+
+const Subcommand kServer("server", "Run a server, which holds data and answers clients", Define);
+
+}  // namespace
+}  // namespace gimbal

@@ -1,0 +1,69 @@
+#include <fmt/format.h>
+
+#include "cli/admin_command.h"
+#include "cli/display.h"
+#include "cli/subcommand.h"
+
+namespace gimbal {
+namespace {
+
+// It promises an answer or a failure within 3 s.
+constexpr Duration kPatience = 2400ms;
+
+std::string ShowServers(const Json& servers) {
+  std::vector<std::vector<std::string>> rows = {
+      {"SERVER", "ADDRESS", "STATE", "SLOTS", "RECORDS", "MEMORY", "READS/S", "WRITES/S"}};
+  for (const Json& server : servers) {
+    rows.push_back({server["name"], server["address"], server["state"],
+                    ShowCount(server["slots_owned"]), ShowCount(server["records"]),
+                    ShowBytes(server["memory_used"]) + " of " + ShowBytes(server["memory_budget"]),
+                    ShowCount(server["reads_per_second"]), ShowCount(server["writes_per_second"])});
+  }
+  return ShowTable(rows);
+}
+
+std::string ShowTablets(const Json& tablets) {
+  std::vector<std::vector<std::string>> rows = {{"SLOTS", "EPOCH", "STATE", "OWNER", "BACKUPS",
+                                                 "FILLING", "DONORS", "RECORDS", "READS/S",
+                                                 "WRITES/S"}};
+  for (const Json& tablet : tablets) {
+    rows.push_back({ShowSlots(tablet["slots"]), tablet["epoch"].dump(), tablet["state"],
+                    tablet["owner"], ShowNames(tablet["backups"]), ShowNames(tablet["filling"]),
+                    ShowNames(tablet["donors"]), ShowCount(tablet["records"]),
+                    ShowCount(tablet["reads_per_second"]), ShowCount(tablet["writes_per_second"])});
+  }
+  return ShowTable(rows);
+}
+
+std::string Verdict(const Json& status) {
+  if (status["tablets"].empty()) return "Not initialised: run `gimbal init --servers N`";
+  std::map<std::string, int> states;
+  for (const Json& tablet : status["tablets"]) ++states[tablet["state"]];
+  std::vector<std::string> counts;
+  counts.reserve(states.size());
+  for (const auto& [state, count] : states) counts.push_back(fmt::format("{} {}", count, state));
+  return fmt::format("{}. Tablets: {}", status["healthy"] ? "Healthy" : "Not healthy",
+                     fmt::join(counts, ", "));
+}
+
+std::string Describe(const Json& status) {
+  std::string text = ShowServers(status["servers"]) + "\n\n";
+  if (!status["tablets"].empty()) text += ShowTablets(status["tablets"]) + "\n\n";
+  return text + fmt::format("{}. Coordinator {} is active; the balancer is {}.", Verdict(status),
+                            status["coordinator"].get<std::string>(),
+                            status["balancer"] ? "on" : "off");
+}
+
+Action Define(CLI::App& app) {
+  auto flags = std::make_shared<AdminFlags>();
+  flags->AddTo(app);
+  app.footer("Healthy means that every tablet has three complete copies on live servers.");
+  return [flags] {
+    return flags->Print(AdminClient(flags->at).Get("/v1/status", kPatience), Describe);
+  };
+}
+
+const Subcommand kStatus("status", "Show the servers and the tablets", Define);
+
+}  // namespace
+}  // namespace gimbal

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/acceptor.h"
+#include "io/peer_link.h"
+#include "wire/message.h"
+
+namespace gimbal {
+
+// One node's connections to its peers: one for each peer and lane, dialled when first needed and
+// used in both directions. A broken connection loses what it held, and the protocol sends again.
+//
+// Urgent messages are delivered inside EventLoop::Poll(). The rest happens when the owner asks, so
+// that it decides the order of a turn.
+class Mesh final : public Outbox, private PeerLink::Owner {
+ public:
+  class Node {
+   public:
+    virtual ~Node() = default;
+    virtual void OnMessage(NodeId from, const Message& message) = 0;
+    // Where to dial a peer; nothing if that is not known, or it must dial us.
+    virtual std::optional<Address> Locate(NodeId peer) = 0;
+  };
+
+  // A coordinator answers to any coordinator's id, since each server numbers them for itself.
+  Mesh(EventLoop& loop, NodeId self, Socket listener, Node& node);
+
+  void Send(NodeId to, const Message& message) override;
+
+  // Delivers what the node sent to itself.
+  void DeliverOwn();
+  bool HasOwn() const { return !own_.empty(); }
+
+  // Reads one chunk's worth from the bulk connection that has waited longest.
+  void ReceiveBulk();
+  bool HasBulk() const { return !bulk_waiting_.empty(); }
+
+  // Sends what the turn has gathered: one write for each connection.
+  void Flush(Lane lane);
+
+  // Clears away connections that broke or never came up. Call it in each turn; since only sending
+  // needs its results, it asks for no turns of its own.
+  void Tidy();
+
+ private:
+  // When both sides dial at once there are two links, of which they come to use one.
+  struct Route {
+    PeerLink* dialled = nullptr;
+    PeerLink* accepted = nullptr;
+    PeerLink* in_use = nullptr;
+    Instant next_dial;
+  };
+
+  PeerLink* LinkTo(NodeId peer, Lane lane);
+  PeerLink& AddLink(Socket socket, const std::optional<Hello>& hello);
+
+  bool OnHello(PeerLink& link, const Hello& hello) override;
+  void OnMessage(PeerLink& link, const Message& message) override;
+  void OnBulkWaiting(PeerLink& link) override { bulk_waiting_.push_back(&link); }
+  void OnOutput(PeerLink& link) override { Unflushed(link.lane()).push_back(&link); }
+  void OnClosed(PeerLink& link) override;
+
+  std::vector<PeerLink*>& Unflushed(Lane lane) { return unflushed_[static_cast<size_t>(lane)]; }
+
+  EventLoop& loop_;
+  const NodeId self_;
+  Node& node_;
+  std::vector<std::unique_ptr<PeerLink>> links_;
+  absl::flat_hash_map<std::pair<NodeId, Lane>, Route> routes_;
+  std::array<std::vector<PeerLink*>, 2> unflushed_;
+  std::deque<PeerLink*> bulk_waiting_;
+  std::vector<std::string> own_;
+  bool any_closed_ = false;
+  Instant next_check_;
+  Instant next_warning_;
+  Acceptor acceptor_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+
+#include "io/frame.h"
+#include "io/stream.h"
+
+namespace gimbal {
+
+// One connection to a peer, on one lane. Once closed it does nothing, and waits to be destroyed.
+class PeerLink final : private Watcher {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Returns whether the dialer is welcome.
+    virtual bool OnHello(PeerLink& link, const Hello& hello) = 0;
+    virtual void OnMessage(PeerLink& link, const Message& message) = 0;
+    // Asks for a call to ReadBulk() when there is time for it.
+    virtual void OnBulkWaiting(PeerLink& link) = 0;
+    // Asks for a call to Flush() at the end of the turn.
+    virtual void OnOutput(PeerLink& link) = 0;
+    virtual void OnClosed(PeerLink& link) = 0;
+  };
+
+  // `hello` is what to say, if this side dialled.
+  PeerLink(EventLoop& loop, Socket socket, Owner& owner, const std::optional<Hello>& hello);
+
+  void Send(const Message& message);
+  void Flush();
+  // Reads at most one chunk.
+  void ReadBulk();
+  // Closes it if it has taken too long to connect, or to say hello.
+  void CheckProgress(Instant now);
+  void Close();
+
+  // Both ends are known. True from the start for the side that dialled.
+  bool introduced() const { return introduced_; }
+  NodeId peer() const { return peer_; }
+  Lane lane() const { return lane_; }
+  bool closed() const { return closed_; }
+
+ private:
+  void OnReady(Readiness ready) override;
+  void Introduce(NodeId peer, Lane lane);
+  void Read(size_t bytes_max);
+  size_t TakeFrames(std::string_view input);
+  bool TakePayload(std::string_view payload);
+  void AskForFlush();
+
+  EventLoop& loop_;
+  Owner& owner_;
+  Stream stream_;
+  const Instant opened_at_;
+  NodeId peer_;
+  Lane lane_ = Lane::kUrgent;
+  bool introduced_ = false;
+  bool connecting_ = false;
+  bool flush_asked_ = false;
+  bool bulk_waiting_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,70 @@
+#include "io/resolver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "io/system_clock.h"
+
+namespace gimbal {
+namespace {
+
+// Names are only asked for when dialling, and a restarted container often has a new address.
+constexpr Duration kFreshFor = 500ms;
+
+}  // namespace
+
+struct Resolver::Cache {
+  struct Host {
+    std::optional<Address> address;
+    // Instant::max() for a numeric address, and while a look-up is running.
+    Instant refresh_at;
+    bool failing = false;
+  };
+
+  void LookUp(const Endpoint& endpoint) {
+    const auto address = Address::Resolve(endpoint);
+    const std::lock_guard lock(mutex);
+    Host& host = hosts[endpoint.host];
+    if (address.ok()) {
+      host.address = *address;
+    } else if (!host.failing) {
+      spdlog::warn("{}", std::string(address.status().message()));
+    }
+    host.failing = !address.ok();
+    host.refresh_at = SystemClock().Now() + kFreshFor;
+  }
+
+  std::mutex mutex;
+  std::map<std::string, Host> hosts;
+};
+
+Resolver::Resolver() : cache_(std::make_shared<Cache>()) {}
+
+std::optional<Address> Resolver::Find(const Endpoint& endpoint) {
+  const std::lock_guard lock(cache_->mutex);
+  Cache::Host& host = cache_->hosts[endpoint.host];
+  if (SystemClock().Now() >= host.refresh_at) {
+    host.refresh_at = Instant::max();
+    if (const auto numeric = Address::FromNumeric(endpoint)) {
+      host.address = numeric;
+    } else {
+      // A thread each, since a dead host's name can take seconds and must not delay the others.
+      std::thread([cache = cache_, endpoint] { cache->LookUp(endpoint); }).detach();
+    }
+  }
+  if (!host.address) return std::nullopt;
+  return host.address->WithPort(endpoint.port);
+}
+
+void Resolver::Prefetch(const Endpoint& endpoint) {
+  {
+    const std::lock_guard lock(cache_->mutex);
+    if (cache_->hosts.contains(endpoint.host)) return;
+  }
+  Find(endpoint);
+}
+
+}  // namespace gimbal

@@ -1,0 +1,1 @@
+gimbal_layer(node gimbal_io gimbal_shard gimbal_coordinator)

@@ -1,0 +1,102 @@
+#include "node/admin_json.h"
+
+#include <stdexcept>
+
+#include "io/address.h"
+
+namespace gimbal {
+
+void to_json(Json& json, const SlotRange& slots) { json = Json::array({slots.first, slots.last}); }
+
+void from_json(const Json& json, SlotRange& slots) {
+  const auto [first, last] = json.get<std::pair<uint64_t, uint64_t>>();
+  if (first > last || last >= kSlotCount) {
+    throw std::invalid_argument("slots must be [first, last], from 0 to 16383");
+  }
+  slots = {static_cast<Slot>(first), static_cast<Slot>(last)};
+}
+
+void to_json(Json& json, const ServerStatus& server) {
+  const ServerInfo& info = server.info;
+  json = {{"name", info.name},
+          {"address", Endpoint{info.host, info.port}.ToString()},
+          {"state", NameOf(info.state)},
+          {"zone", info.zone},
+          {"threads", info.shards},
+          {"records", server.records},
+          {"memory_used", server.memory_used},
+          {"memory_budget", info.memory_budget},
+          {"slots_owned", server.slots_owned},
+          {"copies", server.copies},
+          {"reads_per_second", server.traffic.reads},
+          {"writes_per_second", server.traffic.writes}};
+}
+
+void to_json(Json& json, const TabletStatus& tablet) {
+  json = {{"slots", tablet.slots},
+          {"epoch", tablet.epoch},
+          {"owner", tablet.owner},
+          {"backups", tablet.backups},
+          {"filling", tablet.filling},
+          {"donors", tablet.donors},
+          {"state", NameOf(tablet.state)},
+          {"started", tablet.started},
+          {"records", tablet.records},
+          {"bytes", tablet.key_value_bytes},
+          {"reads_per_second", tablet.traffic.reads},
+          {"writes_per_second", tablet.traffic.writes}};
+}
+
+void to_json(Json& json, const ClusterStatus& cluster) {
+  json = {{"healthy", cluster.healthy},         {"coordinator", cluster.coordinator},
+          {"map_version", cluster.map_version}, {"balancer", cluster.balancer_on},
+          {"servers", cluster.servers},         {"tablets", cluster.tablets}};
+}
+
+void to_json(Json& json, const MoveRequest& request) {
+  json = {{"slots", request.slots},
+          {"to", request.to},
+          {"new_backups", request.new_backups},
+          {"copy_first", request.copy_first},
+          {"max_rate", request.rate_max}};
+}
+
+void from_json(const Json& json, MoveRequest& request) {
+  request = {.slots = json.at("slots"),
+             .to = json.at("to"),
+             .new_backups = json.value("new_backups", false),
+             .copy_first = json.value("copy_first", false),
+             .rate_max = json.value("max_rate", uint64_t{0})};
+}
+
+void to_json(Json& json, const MoveStatus& move) {
+  json = {{"id", move.id}};
+  json.update(Json(move.request));
+  json.update({{"state", NameOf(move.state)},
+               {"why", move.why},
+               {"handed_over", move.handed_over},
+               {"bytes", move.filled.bytes},
+               {"bytes_total", move.bytes_total},
+               {"records", move.filled.records},
+               {"handover_ms", move.handover / 1.0ms},
+               {"seconds", move.elapsed / 1.0s},
+               {"priority_pulls", move.filled.priority_pulls},
+               {"priority_keys", move.filled.priority_keys}});
+}
+
+void to_json(Json& json, const PlannedMove& move) {
+  json = {{"slots", move.slots},
+          {"from", move.from},
+          {"to", move.to},
+          {"bytes", move.bytes},
+          {"reason", move.reason}};
+}
+
+void to_json(Json& json, const Event& event) {
+  json = {{"sequence", event.sequence},
+          {"at_ms", event.at},
+          {"kind", event.kind},
+          {"text", event.text}};
+}
+
+}  // namespace gimbal

@@ -1,0 +1,29 @@
+#pragma once
+
+// The JSON of the admin API, which `--json` prints unchanged; see docs/admin-api.md. These are the
+// names by which nlohmann-json finds conversions.
+
+#include <nlohmann/json.hpp>
+
+#include "coordinator/admin.h"
+
+namespace gimbal {
+
+using Json = nlohmann::ordered_json;
+
+// NOLINTBEGIN(readability-identifier-naming)
+void to_json(Json& json, const SlotRange& slots);
+void to_json(Json& json, const ServerStatus& server);
+void to_json(Json& json, const TabletStatus& tablet);
+void to_json(Json& json, const ClusterStatus& cluster);
+void to_json(Json& json, const MoveRequest& request);
+void to_json(Json& json, const MoveStatus& move);
+void to_json(Json& json, const PlannedMove& move);
+void to_json(Json& json, const Event& event);
+
+// These throw std::exception on malformed input, as the library does.
+void from_json(const Json& json, SlotRange& slots);
+void from_json(const Json& json, MoveRequest& request);
+// NOLINTEND(readability-identifier-naming)
+
+}  // namespace gimbal

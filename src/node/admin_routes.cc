@@ -1,0 +1,89 @@
+#include "node/admin_routes.h"
+
+namespace gimbal {
+namespace {
+
+using Call = AdminRoute::Call;
+
+Admin::Done ReplyWith(const Call& call, Json answer) {
+  return [reply = call.reply, answer = std::move(answer)](const absl::Status& status) {
+    status.ok() ? reply(answer) : reply(status);
+  };
+}
+
+template <typename T>
+Admin::Reply<T> ReplyAs(const Call& call, const char* name) {
+  return [reply = call.reply, name](const absl::StatusOr<T>& result) {
+    result.ok() ? reply(Json::object({{name, *result}})) : reply(result.status());
+  };
+}
+
+void GetActive(const Call& call) {
+  const Leader leader = call.coordinator.leader();
+  call.reply(Json{{"coordinator", leader.name}, {"address", leader.address}});
+}
+
+void GetStatus(const Call& call) { call.reply(Json(call.admin.Status())); }
+
+void GetEvents(const Call& call) {
+  call.reply(Json::object({{"events", call.coordinator.EventsAfter(0)}}));
+}
+
+void GetMoves(const Call& call) { call.reply(Json::object({{"moves", call.admin.Moves()}})); }
+
+void GetMove(const Call& call) {
+  const auto move = call.admin.MoveProgress(call.arguments.at("id"));
+  move.ok() ? call.reply(Json(*move)) : call.reply(move.status());
+}
+
+void Init(const Call& call) {
+  call.admin.Init(call.arguments.at("servers"), ReplyWith(call, Json::object()));
+}
+
+void StartMove(const Call& call) {
+  call.admin.StartMove(call.arguments.get<MoveRequest>(), ReplyAs<MoveId>(call, "id"));
+}
+
+void Drain(const Call& call) {
+  const std::string server = call.arguments.at("server");
+  const bool cancel = call.arguments.value("cancel", false);
+  Admin::Done done = ReplyWith(call, {{"server", server}, {"draining", !cancel}});
+  cancel ? call.admin.CancelDrain(server, std::move(done))
+         : call.admin.Drain(server, std::move(done));
+}
+
+void Rebalance(const Call& call) {
+  call.admin.Rebalance(call.arguments.value("dry_run", false),
+                       ReplyAs<std::vector<PlannedMove>>(call, "moves"));
+}
+
+void SetBalancer(const Call& call) {
+  const bool on = call.arguments.at("on");
+  call.admin.SetBalancer(on, ReplyWith(call, Json::object({{"balancer", on}})));
+}
+
+void AcceptLoss(const Call& call) {
+  call.admin.AcceptLoss(call.arguments.at("slots"), ReplyAs<std::vector<SlotRange>>(call, "slots"));
+}
+
+using enum AdminRoute::Method;
+
+constexpr AdminRoute kRoutes[] = {
+    {kGet, "/v1/active", GetActive},
+    {kGet, "/v1/status", GetStatus},
+    {kGet, "/v1/events", GetEvents},
+    {kGet, "/v1/moves", GetMoves},
+    {kGet, R"(/v1/moves/(\d{1,20}))", GetMove},
+    {kPost, "/v1/init", Init},
+    {kPost, "/v1/moves", StartMove},
+    {kPost, "/v1/drain", Drain},
+    {kPost, "/v1/rebalance", Rebalance},
+    {kPost, "/v1/balancer", SetBalancer},
+    {kPost, "/v1/accept-loss", AcceptLoss},
+};
+
+}  // namespace
+
+std::span<const AdminRoute> AdminRoutes() { return kRoutes; }
+
+}  // namespace gimbal

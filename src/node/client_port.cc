@@ -1,0 +1,122 @@
+#include "node/client_port.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/stream.h"
+
+namespace gimbal {
+namespace {
+
+// A deep pipeline gets a few hundred requests a turn, so that it cannot hold up other clients.
+constexpr size_t kReadBytesMax = size_t{16} * 1024;
+
+// Each connection's buffers are bounded, but there can be many connections. Beyond this total for a
+// shard, those that hold more than a small share are closed.
+constexpr size_t kBufferedBytesMax = size_t{256} * 1024 * 1024;
+constexpr size_t kSmallShareBytes = size_t{64} * 1024;
+
+// Frees the connections of a client machine that has vanished.
+constexpr Duration kSilenceMax = 120s;
+
+}  // namespace
+
+class ClientPort::Connection final : private Watcher, private ClientLink {
+ public:
+  Connection(ClientPort& port, Socket socket)
+      : port_(port),
+        stream_(port.loop_, std::move(socket), *this),
+        session_(port.shard_.Connect(*this)) {}
+
+  ~Connection() override { port_.buffered_bytes_ -= buffered_bytes_; }
+
+  void Resume() {
+    stalled_ = false;
+    stream_.Reoffer([this](std::string_view input) { return Receive(input); });
+    Wake();
+  }
+
+  // Returns false when the connection is over.
+  bool Flush() {
+    const bool writable = std::exchange(writable_, false) || !stream_.Blocked();
+    if (broken_ || (writable && !stream_.Flush()) || !WithinBudget()) return false;
+    const bool finished = session_->Finished() || (input_ended_ && !stalled_ && session_->Idle());
+    if (finished && stream_.Unsent() == 0) return false;
+
+    const bool ready = !finished && session_->Ready();
+    if (ready && stalled_) port_.resumable_.push_back(this);
+    stream_.SetReading(ready && !input_ended_);
+    woken_ = false;
+    return true;
+  }
+
+ private:
+  std::string& Output() override { return stream_.Output(); }
+
+  void Wake() override {
+    if (!std::exchange(woken_, true)) port_.woken_.push_back(this);
+  }
+
+  void OnReady(Readiness ready) override {
+    broken_ |= ready.failed;
+    writable_ |= ready.write;
+    if (ready.read && !stalled_) {
+      // The rest of one large request may come in larger pieces.
+      const size_t bytes_max = std::max(kReadBytesMax, stream_.Unconsumed().size());
+      input_ended_ =
+          !stream_.Read([this](std::string_view input) { return Receive(input); }, bytes_max);
+    }
+    Wake();
+  }
+
+  size_t Receive(std::string_view input) {
+    const size_t taken = session_->Receive(input);
+    stalled_ = taken < input.size() && !session_->Ready();
+    return taken;
+  }
+
+  bool WithinBudget() {
+    const size_t buffered = stream_.Unconsumed().size() + stream_.Unsent();
+    const size_t before = std::exchange(buffered_bytes_, buffered);
+    port_.buffered_bytes_ += buffered - before;
+    if (port_.buffered_bytes_ <= kBufferedBytesMax || buffered <= kSmallShareBytes) return true;
+    spdlog::warn("client buffers are full: closing a connection that holds {} bytes", buffered);
+    return false;
+  }
+
+  ClientPort& port_;
+  Stream stream_;
+  size_t buffered_bytes_ = 0;
+  bool woken_ = false;
+  bool writable_ = false;
+  // Whole requests may be waiting in the stream.
+  bool stalled_ = false;
+  // The client may have closed only its sending half, and still want its replies.
+  bool input_ended_ = false;
+  bool broken_ = false;
+  std::unique_ptr<Session> session_;
+};
+
+ClientPort::ClientPort(EventLoop& loop, Socket listener, Shard& shard)
+    : loop_(loop), shard_(shard), acceptor_(loop, std::move(listener), [this](Socket socket) {
+        socket.GiveUpAfter(kSilenceMax);
+        connections_.insert(std::make_unique<Connection>(*this, std::move(socket)));
+      }) {}
+
+ClientPort::~ClientPort() = default;
+
+void ClientPort::Resume() {
+  for (Connection* connection : resumable_) connection->Resume();
+  resumable_.clear();
+}
+
+void ClientPort::Flush() {
+  // By index, since closing one connection may wake another.
+  for (size_t i = 0; i < woken_.size(); ++i) {  // NOLINT(modernize-loop-convert)
+    if (woken_[i]->Flush()) continue;
+    std::erase(resumable_, woken_[i]);
+    connections_.erase(woken_[i]);
+  }
+  woken_.clear();
+}
+
+}  // namespace gimbal

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+#include <vector>
+
+#include "io/acceptor.h"
+#include "shard/shard.h"
+
+namespace gimbal {
+
+// A shard's client connections. Requests run inside EventLoop::Poll(), as they are read; replies
+// wait for Flush(), so that a batch of requests costs one read and one write.
+class ClientPort {
+ public:
+  ClientPort(EventLoop& loop, Socket listener, Shard& shard);
+  ~ClientPort();
+
+  // Runs requests that were read while their session could take no more.
+  void Resume();
+  bool CanResume() const { return !resumable_.empty(); }
+
+  // Sends replies, and closes the connections that are over.
+  void Flush();
+
+ private:
+  class Connection;
+
+  EventLoop& loop_;
+  Shard& shard_;
+  std::vector<Connection*> woken_;
+  std::vector<Connection*> resumable_;
+  size_t buffered_bytes_ = 0;
+  absl::flat_hash_set<std::unique_ptr<Connection>> connections_;
+  Acceptor acceptor_;
+};
+
+}  // namespace gimbal

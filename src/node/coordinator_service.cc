@@ -1,0 +1,151 @@
+#include "node/coordinator_service.h"
+
+#include <httplib.h>
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "node/admin_routes.h"
+#include "node/coordinator_thread.h"
+#include "node/http_status.h"
+
+namespace gimbal {
+namespace {
+
+// Each connection occupies a thread, so none may linger.
+constexpr size_t kHttpThreads = 16;
+constexpr Duration kHttpSilenceMax = 2s;
+constexpr size_t kBodyBytesMax = size_t{64} * 1024;
+
+// Longer than a coordinator that cannot record a change stays active.
+constexpr Duration kAnswerWaitMax = 5s;
+
+struct Answer {
+  absl::StatusOr<Json> body;
+  // From a standby: where the active coordinator is.
+  std::string active;
+};
+
+void Dispatch(Coordinator& coordinator, const AdminRoute& route, const Json& arguments,
+              const std::shared_ptr<std::promise<Answer>>& answer) {
+  const auto admin = coordinator.admin();
+  if (!admin.ok()) {
+    const Leader leader = coordinator.leader();
+    return answer->set_value({admin.status(), leader.is_self ? "" : leader.address});
+  }
+  const auto reply = [answer](absl::StatusOr<Json> body) { answer->set_value({std::move(body)}); };
+  try {
+    route.handle({coordinator, **admin, arguments, reply});
+  } catch (const std::exception& error) {
+    reply(absl::InvalidArgumentError(error.what()));
+  }
+}
+
+Answer Ask(CoordinatorThread& thread, const AdminRoute& route, const httplib::Request& request) {
+  Json arguments = Json::object();
+  if (route.method == AdminRoute::Method::kPost) {
+    // Insisting on the type keeps a web page from posting here through the operator's browser.
+    const bool typed = request.get_header_value("Content-Type").starts_with("application/json");
+    const auto shallow = [](int depth, Json::parse_event_t, Json&) { return depth < 8; };
+    arguments = Json::parse(request.body, shallow, /*allow_exceptions=*/false);
+    if (!typed || !arguments.is_object()) {
+      return {absl::InvalidArgumentError("send a JSON object, as application/json")};
+    }
+  }
+  if (request.matches.size() > 1) {
+    arguments["id"] = std::strtoull(request.matches.str(1).c_str(), nullptr, 10);
+  }
+  auto answer = std::make_shared<std::promise<Answer>>();
+  std::future<Answer> future = answer->get_future();
+  thread.Post([&route, arguments, answer](Coordinator& coordinator) {
+    Dispatch(coordinator, route, arguments, answer);
+  });
+  if (future.wait_for(kAnswerWaitMax) == std::future_status::ready) return future.get();
+  return {absl::UnavailableError("the change has not been recorded yet; it may still be")};
+}
+
+void Respond(Answer answer, const httplib::Request& request, httplib::Response& response) {
+  response.status = answer.body.ok() ? kHttpOk : HttpStatusOf(answer.body.status());
+  Json body = answer.body.ok()
+                  ? *std::move(answer.body)
+                  : Json::object({{"error", std::string(answer.body.status().message())}});
+  if (!answer.active.empty()) {
+    response.set_redirect("http://" + answer.active + request.path, kHttpRedirect);
+    body["active"] = answer.active;
+  }
+  response.set_content(body.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n",
+                       "application/json");
+}
+
+absl::StatusOr<std::unique_ptr<httplib::Server>> ListenForHttp(const Endpoint& endpoint) {
+  // The library says only that binding failed; this says why.
+  if (const auto probe = Socket::Listen(endpoint); !probe.ok()) return probe.status();
+
+  auto http = std::make_unique<httplib::Server>();
+  auto listener = std::make_shared<int>(-1);
+  // In place of the library's SO_REUSEPORT, which would let two coordinators share a port.
+  http->set_socket_options([listener](int fd) {
+    const int on = 1;
+    setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+    *listener = fd;
+  });
+  http->new_task_queue = [] { return new httplib::ThreadPool(kHttpThreads); };
+  http->set_address_family(Address::Resolve(endpoint).value_or(Address{}).storage.ss_family)
+      .set_tcp_nodelay(true)
+      .set_keep_alive_max_count(1)
+      .set_keep_alive_timeout(kHttpSilenceMax / 1s)
+      .set_read_timeout(kHttpSilenceMax)
+      .set_payload_max_length(kBodyBytesMax);
+  if (!http->bind_to_port(endpoint.host, endpoint.port)) {
+    return absl::UnavailableError("cannot listen on " + endpoint.ToString());
+  }
+  listen(*listener, SOMAXCONN);  // The library's backlog is 5.
+  return http;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<CoordinatorService>> CoordinatorService::Start(
+    const CoordinatorOptions& options) {
+  const Identity& identity = options.identity;
+  if (absl::Status valid = identity.Check(kCoordinatorPortCount); !valid.ok()) return valid;
+  RaiseDescriptorLimit();
+  auto peers = Socket::Listen(identity.Bound(CoordinatorPeerPort(identity.port)));
+  if (!peers.ok()) return peers.status();
+  auto http = ListenForHttp(identity.Bound(identity.port));
+  if (!http.ok()) return http.status();
+  spdlog::info("coordinator listening at {}:{}", identity.host, identity.port);
+  return std::make_unique<CoordinatorService>(options, *std::move(peers), *std::move(http));
+}
+
+CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket peer_listener,
+                                       std::unique_ptr<httplib::Server> http)
+    : http_(std::move(http)) {
+  const Identity& identity = options.identity;
+  const CoordinatorConfig config{.name = identity.name,
+                                 .address = Endpoint{identity.host, identity.port}.ToString(),
+                                 .seed = DrawIncarnation()};
+  coordinator_ =
+      std::make_unique<CoordinatorThread>(config, std::move(peer_listener), options.etcd);
+  for (const AdminRoute& route : AdminRoutes()) {
+    const auto handler = [this, &route](const httplib::Request& request,
+                                        httplib::Response& response) {
+      Respond(Ask(*coordinator_, route, request), request, response);
+    };
+    route.method == AdminRoute::Method::kGet ? http_->Get(route.path_pattern, handler)
+                                             : http_->Post(route.path_pattern, handler);
+  }
+  http_thread_ = std::thread([this] {
+    pthread_setname_np(pthread_self(), "http");
+    http_->listen_after_bind();
+  });
+  // A stop() that came before this would be lost.
+  while (!http_->is_running()) std::this_thread::sleep_for(1ms);
+}
+
+CoordinatorService::~CoordinatorService() {
+  http_->stop();
+  http_thread_.join();
+}
+
+}  // namespace gimbal

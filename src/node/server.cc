@@ -1,0 +1,94 @@
+#include "node/server.h"
+
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
+#include "node/shard_thread.h"
+
+namespace gimbal {
+namespace {
+
+absl::Status CheckCpus(const ServerOptions& options) {
+  if (!options.cpus.empty() && options.cpus.size() != options.threads) {
+    return absl::InvalidArgumentError(
+        fmt::format("--cpus must name one CPU for each of the {} threads", options.threads));
+  }
+  const std::vector<int> usable = UsableCpus();
+  for (const int cpu : options.cpus) {
+    if (!std::ranges::binary_search(usable, cpu)) {
+      return absl::InvalidArgumentError(fmt::format("--cpus: cannot run on CPU {}", cpu));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<ShardThread::Setup> PrepareShard(const ServerOptions& options,
+                                                const ServerInfo& info, uint16_t index) {
+  auto clients = Socket::Listen(options.identity.Bound(info.ClientPort(index)));
+  if (!clients.ok()) return clients.status();
+  auto peers = Socket::Listen(options.identity.Bound(info.PeerPort(index)));
+  if (!peers.ok()) return peers.status();
+
+  std::vector<Endpoint> coordinators = options.coordinators;
+  for (Endpoint& coordinator : coordinators)
+    coordinator.port = CoordinatorPeerPort(coordinator.port);
+  return ShardThread::Setup{
+      .shard = {.server = info,
+                .index = index,
+                .coordinators = static_cast<uint16_t>(coordinators.size())},
+      .client_listener = *std::move(clients),
+      .peer_listener = *std::move(peers),
+      .coordinators = coordinators,
+      .cpu = options.cpus.empty() ? std::nullopt : std::optional(options.cpus[index])};
+}
+
+}  // namespace
+
+std::vector<int> UsableCpus() {
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& options) {
+  absl::Status valid = options.identity.Check(ServerPortCount(options.threads));
+  valid.Update(CheckCpus(options));
+  if (!valid.ok()) return valid;
+  const size_t descriptors = RaiseDescriptorLimit();
+
+  const ServerInfo info{.id = ServerId{DrawIncarnation()},
+                        .name = options.identity.name,
+                        .host = options.identity.host,
+                        .zone = options.zone,
+                        .port = options.identity.port,
+                        .shards = options.threads,
+                        .memory_budget = options.memory_bytes};
+  // Every port is taken before any shard speaks: a second copy of a running server must fail
+  // without the coordinator taking it for a restart.
+  std::vector<ShardThread::Setup> setups;
+  for (uint16_t index = 0; index < info.shards; ++index) {
+    auto setup = PrepareShard(options, info, index);
+    if (!setup.ok()) return setup.status();
+    setups.push_back(*std::move(setup));
+  }
+
+  spdlog::info("serving at {}:{} as incarnation {:016x}: {} threads, {} MiB, {} descriptors",
+               info.host, info.port, static_cast<uint64_t>(info.id), info.shards,
+               info.memory_budget >> 20, descriptors);
+  auto server = std::make_unique<Server>(options.memory_bytes);
+  for (ShardThread::Setup& setup : setups) {
+    server->shards_.push_back(
+        std::make_unique<ShardThread>(std::move(setup), server->pool_, server->resolver_));
+  }
+  return server;
+}
+
+Server::Server(uint64_t memory_bytes) : pool_(memory_bytes, MemoryPool::Backing::kMapped) {}
+
+Server::~Server() = default;
+
+}  // namespace gimbal

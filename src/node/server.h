@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <vector>
+
+#include "io/resolver.h"
+#include "node/identity.h"
+#include "store/memory_pool.h"
+
+namespace gimbal {
+
+class ShardThread;
+
+struct ServerOptions {
+  Identity identity{.port = 7000};
+  std::string zone;
+  std::vector<Endpoint> coordinators;
+  uint16_t threads = 1;
+  uint64_t memory_bytes = uint64_t{4} << 30;
+  // One for each shard; if empty, the kernel places them.
+  std::vector<int> cpus;
+};
+
+// How many ports a server may use, from its --port up.
+constexpr int ServerPortCount(int threads) { return 2 * threads + 2; }
+
+// The CPUs that this process may run on.
+std::vector<int> UsableCpus();
+
+// A running server: a new incarnation, which serves until it is destroyed.
+class Server {
+ public:
+  static absl::StatusOr<std::unique_ptr<Server>> Start(const ServerOptions& options);
+
+  explicit Server(uint64_t memory_bytes);
+  ~Server();
+
+ private:
+  MemoryPool pool_;
+  Resolver resolver_;
+  std::vector<std::unique_ptr<ShardThread>> shards_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,83 @@
+#include "node/shard_thread.h"
+
+#include <fmt/format.h>
+#include <pthread.h>
+#include <sched.h>
+
+namespace gimbal {
+
+ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver)
+    : coordinators_(std::move(setup.coordinators)),
+      resolver_(resolver),
+      mesh_(loop_, {setup.shard.server.id, setup.shard.index}, std::move(setup.peer_listener),
+            *this),
+      shard_(setup.shard, clock_, mesh_, pool),
+      clients_(loop_, std::move(setup.client_listener), shard_),
+      map_log_({setup.shard.server.id, setup.shard.index}),
+      thread_(&ShardThread::Run, this, setup.shard.index, setup.cpu) {}
+
+ShardThread::~ShardThread() {
+  loop_.Post([this] { stopping_ = true; });
+  thread_.join();
+}
+
+void ShardThread::Run(uint16_t index, std::optional<int> cpu) {
+  pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
+  if (cpu) {
+    cpu_set_t only{};
+    CPU_SET(*cpu, &only);
+    sched_setaffinity(0, sizeof only, &only);
+  }
+  while (!stopping_) Turn();
+}
+
+// Requests first, then one slice of background work: a request waits for at most one slice.
+void ShardThread::Turn() {
+  const bool busy = shard_.HasWork() || mesh_.HasBulk() || mesh_.HasOwn() || clients_.CanResume();
+  loop_.Poll(busy ? Instant{} : shard_.NextDeadline());
+  mesh_.DeliverOwn();
+  clients_.Resume();
+  SendAll();
+  if (WorkInBackground()) SendAll();
+  mesh_.Tidy();
+  if (shard_.map().version() != map_version_) FollowMap();
+}
+
+bool ShardThread::WorkInBackground() {
+  const bool has_work = shard_.HasWork();
+  if (mesh_.HasBulk() && (bulk_goes_next_ || !has_work)) {
+    mesh_.ReceiveBulk();
+    bulk_goes_next_ = false;
+    return true;
+  }
+  bulk_goes_next_ = true;
+  if (has_work) shard_.Work();
+  return has_work;
+}
+
+// Peers go before clients, since a write still has their round trip ahead of it.
+void ShardThread::SendAll() {
+  shard_.EndTurn();
+  mesh_.Flush(Lane::kUrgent);
+  clients_.Flush();
+  mesh_.Flush(Lane::kBulk);
+}
+
+void ShardThread::FollowMap() {
+  const ClusterMap& map = shard_.map();
+  map_version_ = map.version();
+  for (const auto& [id, server] : map.servers()) resolver_.Prefetch({server.host, server.port});
+  map_log_.Update(map);
+}
+
+std::optional<Address> ShardThread::Locate(NodeId peer) {
+  if (peer.IsCoordinator()) {
+    if (peer.shard >= coordinators_.size()) return std::nullopt;
+    return resolver_.Find(coordinators_[peer.shard]);
+  }
+  const ServerInfo* server = shard_.map().FindServer(peer.server);
+  if (server == nullptr) return std::nullopt;
+  return resolver_.Find({server->host, server->PeerPort(peer.shard)});
+}
+
+}  // namespace gimbal

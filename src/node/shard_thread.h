@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "io/mesh.h"
+#include "io/resolver.h"
+#include "node/client_port.h"
+#include "node/map_log.h"
+#include "shard/shard.h"
+
+namespace gimbal {
+
+// One shard, with its thread and its sockets. Runs from construction until destruction.
+class ShardThread final : private Mesh::Node {
+ public:
+  struct Setup {
+    ShardOptions shard;
+    Socket client_listener;
+    Socket peer_listener;
+    // Their peer ports.
+    std::vector<Endpoint> coordinators;
+    std::optional<int> cpu;
+  };
+
+  ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver);
+  ~ShardThread() override;
+
+ private:
+  void Run(uint16_t index, std::optional<int> cpu);
+  void Turn();
+  bool WorkInBackground();
+  void SendAll();
+  void FollowMap();
+
+  void OnMessage(NodeId from, const Message& message) override { shard_.OnMessage(from, message); }
+  std::optional<Address> Locate(NodeId peer) override;
+
+  const std::vector<Endpoint> coordinators_;
+  Resolver& resolver_;
+  SystemClock clock_;
+  EventLoop loop_;
+  Mesh mesh_;
+  Shard shard_;
+  ClientPort clients_;
+  MapLog map_log_;
+  MapVersion map_version_ = 0;
+  bool bulk_goes_next_ = false;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace gimbal
