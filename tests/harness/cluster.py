@@ -1,9 +1,10 @@
 """etcd, coordinators and servers, as separate processes on free ports."""
 
 import json
+import urllib.request
 
 from .ports import PortBlock
-from .process import GIMBAL, Process, run_gimbal, wait_until
+from .process import GIMBAL, PATIENCE, Process, run_gimbal, wait_until
 from .resp import Client, Connection
 
 
@@ -83,6 +84,12 @@ class Cluster:
         assert result.returncode == 0, result.stderr
         return json.loads(result.stdout)
 
+    def http(self, path, coordinator="c1"):
+        """GETs JSON from the admin API."""
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with direct.open(f"http://{self[coordinator].address}{path}", timeout=PATIENCE) as response:
+            return json.load(response)
+
     def status(self):
         return self.wait_for(lambda status: True, "a coordinator to answer")
 
@@ -114,6 +121,25 @@ class Cluster:
         """The names of the servers that hold no copy of it."""
         holders = {tablet["owner"], *tablet["backups"], *tablet["donors"]}
         return [server.name for server in self.servers if server.name not in holders]
+
+    def assert_copies_identical(self, first=0, last=16383):
+        """Each slot has the same complete copy on its three members, and on no other server."""
+        self.wait_settled()
+        wait_until(lambda: not self._slots_that_differ(first, last), "identical copies")
+
+    def _slots_that_differ(self, first, last):
+        digests = {slot: {} for slot in range(first, last + 1)}
+        for server in filter(Process.running, self.servers):
+            for shard in range(self.threads):
+                with Connection(server.port + shard) as connection:
+                    for slot, digest in enumerate(connection.call("GIMBAL", "DIGEST", first, last), first):
+                        if digest:
+                            digests[slot][server.name] = digest
+        members = {slot: {tablet["owner"], *tablet["backups"]}
+                   for tablet in self.tablets(first, last)
+                   for slot in range(tablet["slots"][0], tablet["slots"][1] + 1)}
+        return [slot for slot, copies in digests.items()
+                if set(copies) != members[slot] or len(copies) != 3 or len(set(copies.values())) != 1]
 
     def client(self, server="s1"):
         self._to_close.append(Client(self[server].port))

@@ -65,8 +65,11 @@ class Process:
     def resume(self):
         self._popen.send_signal(signal.SIGCONT)
 
+    def running(self):
+        return self._popen.poll() is None
+
     def crashed(self):
-        return self._popen.poll() is not None and not self._ended_by_test
+        return not self.running() and not self._ended_by_test
 
     def log(self):
         return self.log_path.read_text(errors="replace")

@@ -1,0 +1,130 @@
+"""Bad input gets an error or a closed connection, in bounded memory, and costs others nothing."""
+
+import contextlib
+import random
+import resource
+import socket
+import struct
+
+import pytest
+
+from harness import Connection, encode, key_in, wait_until
+
+KEY = key_in(0)
+MIB = 2**20
+
+
+@pytest.fixture
+def server(new_cluster):
+    """The owner of KEY. Afterwards it must still serve a client that connected before."""
+    cluster = new_cluster(servers=3)
+    owner = cluster[cluster.tablet(0)["owner"]]
+    bystander = cluster.connect(owner.name)
+    assert bystander.call("SET", key_in(0, "bystander"), "1") == "OK"
+    yield owner
+    assert bystander.call("INCR", key_in(0, "bystander")) == 2
+
+
+def last_words(port, data):
+    """Sends the data, and returns what came back before the server closed the connection."""
+    received = b""
+    with Connection(port) as connection, contextlib.suppress(ConnectionError):
+        connection.socket.sendall(data)
+        while more := connection.socket.recv(MIB):
+            received += more
+    return received
+
+
+def test_malformed_requests_get_an_error_and_are_closed(server):
+    for request in (b"*x\r\n", b"*1\r\n+GET\r\n", b"*1\r\n$-5\r\n", b"*99999999999\r\n",
+                    b"*1\r\n$99999999999\r\n", b'GET "unclosed\r\n'):
+        reply = last_words(server.port, b"PING\r\n" + request)
+        assert reply.startswith(b"+PONG\r\n-ERR Protocol error"), request
+
+
+def test_endless_requests_are_cut_off(server):
+    for start, piece in [(b"", b"a"), (b"*", b"1"), (b"*1000\r\n", b"$%d\r\n%b\r\n" % (MIB, b"a" * MIB))]:
+        with Connection(server.port) as connection, pytest.raises(ConnectionError):
+            connection.socket.sendall(start)
+            for _ in range(100):
+                connection.socket.sendall(piece * max(1, MIB // len(piece)))
+
+
+def test_the_largest_key_and_value_fit_and_larger_do_not(server):
+    key, value = KEY.ljust(64 * 1024, "k"), "v" * MIB
+    with Connection(server.port) as connection:
+        assert connection.call("SET", key, value) == "OK"
+        assert connection.call("SET", key + "k", "v").code == "ERR"
+        assert connection.call("SET", key, value + "v").code == "ERR"
+        assert connection.call("GET", key) == value
+
+
+def test_a_client_that_never_reads_holds_little_and_loses_nothing(server):
+    value, count = "v" * MIB, 500
+    with Connection(server.port) as lazy, Connection(server.port) as other:
+        assert lazy.call("SET", KEY, value) == "OK"
+        before = server.resident_bytes()
+        lazy.socket.sendall(encode("GET", KEY) * count)
+        for _ in range(count):
+            assert other.call("PING") == "PONG"
+        assert server.resident_bytes() < before + 100 * MIB
+        assert all(lazy.read() == value for _ in range(count))
+
+
+def test_many_unfinished_requests_share_one_budget(server):
+    unfinished = encode("MSET", *[KEY, "v" * MIB] * 7)[:-10]
+    with contextlib.ExitStack() as stack:
+        for _ in range(80):
+            with contextlib.suppress(ConnectionError):
+                stack.enter_context(Connection(server.port)).socket.sendall(unfinished)
+        wait_until(lambda: "client buffers are full" in server.log(), "a connection to be closed")
+
+
+def test_a_client_that_dies_mid_request_changes_nothing_and_leaks_nothing(server):
+    before, request = server.descriptors(), encode("SET", KEY, "value")
+    for length in range(len(request)):
+        with Connection(server.port) as connection:
+            connection.socket.sendall(encode("INCR", key_in(0, "n")) + request[:length])
+            if length % 2:  # Ends with a reset.
+                connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    with Connection(server.port) as connection:
+        assert connection.call("GET", KEY) is None
+    wait_until(lambda: server.descriptors() <= before + 2, "the connections to close")
+
+
+def test_a_client_that_half_closes_gets_its_replies(server):
+    with Connection(server.port) as connection:
+        connection.socket.sendall(encode("INCR", KEY) * 2000)
+        connection.socket.shutdown(socket.SHUT_WR)
+        assert [connection.read() for _ in range(2000)] == list(range(1, 2001))
+        pytest.raises(ConnectionError, connection.read)
+
+
+def test_garbage_on_a_peer_port_is_closed(server):
+    for garbage in (b"GET / HTTP/1.1\r\n\r\n", bytes(100), b"\xff" * 100,
+                    struct.pack("<II", 60 * MIB, 0), random.Random(1).randbytes(MIB)):
+        assert last_words(server.port + 1, garbage) == b""
+
+
+def test_idle_connections_are_cheap(server):
+    count = 900
+    with contextlib.ExitStack() as stack:
+        before = server.resident_bytes()
+        for _ in range(count):
+            assert stack.enter_context(Connection(server.port)).call("PING") == "PONG"
+        assert server.resident_bytes() - before < count * 32 * 1024
+
+
+def test_running_out_of_descriptors_turns_new_clients_away(server):
+    limit = server.descriptors() + 20
+    resource.prlimit(server.pid, resource.RLIMIT_NOFILE, (limit, limit))
+
+    def accepts(stack):
+        with contextlib.suppress(ConnectionError):
+            return stack.enter_context(Connection(server.port)).call("PING") == "PONG"
+
+    with contextlib.ExitStack() as stack:
+        assert not all(accepts(stack) for _ in range(2 * limit))
+    with contextlib.ExitStack() as stack:
+        wait_until(lambda: accepts(stack), "descriptors to come back")
+    wait_until(lambda: "out of file descriptors" in server.log(), "the warning")

@@ -1,0 +1,63 @@
+"""gimbal local up and down."""
+
+import socket
+import subprocess
+
+import pytest
+
+from harness import Client, PortBlock, run_gimbal, wait_until
+
+
+@pytest.fixture
+def port(tmp_path):
+    ports = PortBlock(500)
+    yield ports.first
+    run_gimbal("local", "down", "--dir", tmp_path)
+    ports.release()
+
+
+def up(folder, port):
+    return run_gimbal("local", "up", "--dir", folder, "--port", port, "--servers", 3, "--threads", 1)
+
+
+def assert_ports_free(first, last):
+    for port in range(first, last + 1):
+        socket.create_server(("127.0.0.1", port)).close()
+
+
+def test_up_serves_and_down_leaves_nothing(tmp_path, port):
+    for _ in range(2):
+        result = up(tmp_path, port)
+        assert result.returncode == 0, result.stderr
+        client = Client(port)
+        assert client.call("INCR", "starts") == 1
+        client.close()
+        assert run_gimbal("status", "--at", f"127.0.0.1:{port + 400}").returncode == 0
+        assert "is running" in up(tmp_path, port).stderr
+
+        assert run_gimbal("local", "down", "--dir", tmp_path).returncode == 0
+        assert_ports_free(port, port + 499)
+
+
+def test_up_fails_cleanly_if_a_port_is_taken(tmp_path, port):
+    with socket.create_server(("127.0.0.1", port + 402)):
+        result = up(tmp_path, port)
+    assert result.returncode == 1 and str(port + 402) in result.stderr
+    assert_ports_free(port, port + 499)
+
+
+def test_up_stops_the_rest_if_a_process_cannot_start(tmp_path, port):
+    result = run_gimbal("local", "up", "--dir", tmp_path, "--port", port, "--memory", "1K")
+    assert result.returncode == 1 and "--memory must be" in result.stderr
+    assert_ports_free(port, port + 499)
+
+
+def test_down_stops_restarted_processes_but_no_stranger(tmp_path, port):
+    assert up(tmp_path, port).returncode == 0
+    assert run_gimbal("local", "down", "--dir", tmp_path).returncode == 0
+    with subprocess.Popen(["sleep", "60"]) as stranger, subprocess.Popen([tmp_path / "s1/run"]) as ours:
+        (tmp_path / "s2/pid").write_text(str(stranger.pid))
+        wait_until(lambda: (tmp_path / "s1/log").read_text().count("serving at") == 2, "the restart")
+        assert run_gimbal("local", "down", "--dir", tmp_path).returncode == 0
+        assert ours.wait(60) == 0 and stranger.poll() is None
+        stranger.kill()
