@@ -68,6 +68,7 @@ def test_init_waits_for_its_servers_and_may_be_repeated(new_cluster):
     assert_holds(cluster.client(), records)
 
 
+@pytest.mark.sanitized
 def test_standbys_point_to_the_active_coordinator_and_take_over(new_cluster):
     cluster = new_cluster(coordinators=3, etcd=3)
     active = cluster[cluster.status()["coordinator"]]
@@ -106,6 +107,7 @@ def test_the_api_refuses_malformed_requests(new_cluster):
     assert cluster.http("/v1/moves") == {"moves": []}
 
 
+@pytest.mark.sanitized
 def test_a_taken_port_is_an_error_and_sigterm_is_a_clean_exit(new_cluster):
     cluster = new_cluster(servers=3)
     for process in (cluster["s1"], cluster["c1"]):

@@ -80,6 +80,7 @@ def test_many_unfinished_requests_share_one_budget(server):
         wait_until(lambda: "client buffers are full" in server.log(), "a connection to be closed")
 
 
+@pytest.mark.sanitized
 def test_a_client_that_dies_mid_request_changes_nothing_and_leaks_nothing(server):
     before, request = server.descriptors(), encode("SET", KEY, "value")
     for length in range(len(request)):
@@ -100,6 +101,7 @@ def test_a_client_that_half_closes_gets_its_replies(server):
         pytest.raises(ConnectionError, connection.read)
 
 
+@pytest.mark.sanitized
 def test_garbage_on_a_peer_port_is_closed(server):
     for garbage in (b"GET / HTTP/1.1\r\n\r\n", bytes(100), b"\xff" * 100,
                     struct.pack("<II", 60 * MIB, 0), random.Random(1).randbytes(MIB)):

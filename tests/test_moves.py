@@ -26,6 +26,7 @@ def assert_moved(cluster, records, slots, owner):
 
 
 @pytest.mark.parametrize("flags", [[], ["--copy-first"], ["--new-backups"]], ids=str)
+@pytest.mark.sanitized
 def test_a_move_under_traffic(new_cluster, flags):
     cluster = new_cluster(servers=6, threads=2)
     before = cluster.tablet(SLOTS[0])
@@ -80,6 +81,7 @@ def test_max_rate_holds_a_move_back(cluster):
 
 
 @pytest.mark.parametrize("back", [True, False], ids=["A-B-A", "A-B-C"])
+@pytest.mark.sanitized
 def test_a_second_move_before_the_first_has_finished(cluster, back):
     before = cluster.tablet(SLOTS[0])
     second, third = cluster.outsiders(before)

@@ -58,6 +58,7 @@ def test_serving_needs_no_coordinator_and_no_etcd(cluster):
     cluster.assert_copies_identical()
 
 
+@pytest.mark.sanitized
 def test_a_killed_server_is_replaced_and_rejoins_under_its_name(cluster):
     records = load(cluster.client(), (0, 16383), 5000)
     cluster["s2"].kill()

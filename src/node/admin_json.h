@@ -11,7 +11,6 @@ namespace gimbal {
 
 using Json = nlohmann::ordered_json;
 
-// NOLINTBEGIN(readability-identifier-naming)
 void to_json(Json& json, const SlotRange& slots);
 void to_json(Json& json, const ServerStatus& server);
 void to_json(Json& json, const TabletStatus& tablet);
@@ -24,6 +23,5 @@ void to_json(Json& json, const Event& event);
 // These throw std::exception on malformed input, as the library does.
 void from_json(const Json& json, SlotRange& slots);
 void from_json(const Json& json, MoveRequest& request);
-// NOLINTEND(readability-identifier-naming)
 
 }  // namespace gimbal

@@ -111,7 +111,7 @@ void ClientPort::Resume() {
 
 void ClientPort::Flush() {
   // By index, since closing one connection may wake another.
-  for (size_t i = 0; i < woken_.size(); ++i) {  // NOLINT(modernize-loop-convert)
+  for (size_t i = 0; i < woken_.size(); ++i) {
     if (woken_[i]->Flush()) continue;
     std::erase(resumable_, woken_[i]);
     connections_.erase(woken_[i]);

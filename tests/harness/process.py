@@ -12,6 +12,9 @@ GIMBAL = Path(os.environ.get("GIMBAL", Path(__file__).parents[2] / "build/gimbal
 # For a loaded machine. Only a test that is going to fail waits this long.
 PATIENCE = 60
 
+# A race should end the process, so that the test notices.
+os.environ.setdefault("TSAN_OPTIONS", "halt_on_error=1")
+
 
 def wait_until(condition, what="the condition", timeout=PATIENCE):
     """Returns the condition's first true result."""
