@@ -15,7 +15,7 @@ class TestNode final : public Mesh::Node {
   void OnMessage(NodeId from, const Message& message) override {
     last_sender = from;
     if (const auto* wanted = std::get_if<MapWanted>(&message)) numbers.push_back(wanted->have);
-    if (const auto* chunk = std::get_if<SlotChunk>(&message)) chunks.emplace_back(chunk->records);
+    if (const auto* chunk = std::get_if<SlotChunk>(&message)) chunks.emplace_back(chunk->parts.at(0).records);
   }
   std::optional<Address> Locate(NodeId /*peer*/) override { return dials; }
 
@@ -103,7 +103,7 @@ TEST_F(MeshTest, BulkIsReadOneChunkAtATimeAndHoldsNothingUp) {
   std::vector<std::string> sent;
   for (int i = 0; i < 300; ++i) {
     sent.emplace_back(i == 7 ? 1'000'000 : 32'000 + i, static_cast<char>(i));
-    a_.mesh.Send(b_->id, SlotChunk{.records = sent.back()});
+    a_.mesh.Send(b_->id, SlotChunk{.parts = {{.records = sent.back()}}});
   }
   a_.mesh.Send(b_->id, MapWanted{1});
   RunUntil([&] { return !b_->numbers.empty(); });
