@@ -143,6 +143,7 @@ def test_split_tablets_merge_again(new_cluster):
 def test_interrupting_the_command_does_not_stop_the_move(cluster):
     target = cluster.outsiders(cluster.tablet(SLOTS[0]))[0]
     records = load(cluster.client(), SLOTS, RECORDS)
+    wait_until(lambda: cluster.tablet(SLOTS[0])["records"] == RECORDS, "the sizes to be reported")
     command = [GIMBAL, "move", RANGE, "--to", target, "--max-rate", "500K", "--at", cluster.at]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as move:
         assert any("/s" in line and " left" in line for line in move.stderr)
