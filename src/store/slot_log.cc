@@ -31,8 +31,8 @@ Location SlotLog::Append(const Record& record, Outlook outlook) {
   head.size += bytes;
   head_room_ -= bytes;
   end_ += bytes;
-  account_.Add(&Usage::log_bytes, bytes);
-  account_.Subtract(&Usage::loose_bytes, bytes);
+  account_.Add(&Footprint::log_bytes, bytes);
+  account_.Subtract(&Footprint::loose_bytes, bytes);
   if (record.IsTombstone()) {
     head.tombstone_bytes += bytes;
     tombstone_bytes_ += bytes;
@@ -53,7 +53,7 @@ void SlotLog::Kill(Location at) {
     segment.tombstone_bytes -= bytes;
     tombstone_bytes_ -= bytes;
   }
-  if (!tombstone || KeepsTombstones()) account_.Add(&Usage::dead_bytes, bytes);
+  if (!tombstone || KeepsTombstones()) account_.Add(&Footprint::dead_bytes, bytes);
   EncodedRecord::MarkDead(segment.block.Data() + at.offset);
   segment.dead_bytes += bytes;
   if (segment.dead_bytes == segment.size) Release(at.segment);
@@ -62,7 +62,7 @@ void SlotLog::Kill(Location at) {
 void SlotLog::KeepTombstones(bool keep) {
   if (keep == KeepsTombstones()) return;
   tombstones_from_ = keep ? end_ : kNoPosition;
-  account_.Add(&Usage::dead_bytes, keep ? -tombstone_bytes_ : tombstone_bytes_);
+  account_.Add(&Footprint::dead_bytes, keep ? -tombstone_bytes_ : tombstone_bytes_);
 }
 
 SlotLog::Victims SlotLog::PickVictims(WasteBar bar) {
@@ -72,7 +72,7 @@ SlotLog::Victims SlotLog::PickVictims(WasteBar bar) {
   auto next = by_position_.lower_bound(cleaning_hand_);
   for (size_t seen = 0; next != by_position_.end() && seen < kSegmentsSeenMax; ++next, ++seen) {
     const Segment& segment = segments_[next->second];
-    const Usage usage = UsageOf(segment);
+    const Footprint usage = UsageOf(segment);
     const bool wasteful = bar.IsMetBy(usage);
     if (!wasteful && segment.size >= kTinySegmentBytes) continue;  // Tiny ones come along.
     const size_t live_bytes = usage.log_bytes - usage.dead_bytes;
@@ -95,7 +95,7 @@ void SlotLog::SealHead() {
   if (head_ == kNoSegment) return;
   Segment& head = segments_[std::exchange(head_, kNoSegment)];
   account_.Shrink(head.block, head.size);
-  account_.Subtract(&Usage::loose_bytes, std::exchange(head_room_, 0));
+  account_.Subtract(&Footprint::loose_bytes, std::exchange(head_room_, 0));
 }
 
 bool SlotLog::FreeSome() {
@@ -116,7 +116,7 @@ void SlotLog::OpenHead(size_t record_bytes, Outlook outlook) {
   head_room_ = static_cast<uint32_t>(std::min(wanted, head.block.Capacity()));
   // What the cleaner makes never counts as tiny, or it could clean the same records for ever.
   if (!outlook.exact && head_room_ < kTinySegmentBytes) head.loose_bytes = kTinySegmentWaste;
-  account_.Add(&Usage::loose_bytes, head_room_ + head.loose_bytes);
+  account_.Add(&Footprint::loose_bytes, head_room_ + head.loose_bytes);
   by_position_.emplace_hint(by_position_.end(), end_, head_);
 }
 
@@ -147,15 +147,15 @@ uint32_t SlotLog::TakeSegmentNumber() {
 void SlotLog::Release(uint32_t number) {
   if (number == head_) SealHead();
   Segment& segment = segments_[number];
-  account_.Subtract(&Usage::log_bytes, segment.size);
-  account_.Subtract(&Usage::dead_bytes, segment.size);
-  account_.Subtract(&Usage::loose_bytes, segment.loose_bytes);
+  account_.Subtract(&Footprint::log_bytes, segment.size);
+  account_.Subtract(&Footprint::dead_bytes, segment.size);
+  account_.Subtract(&Footprint::loose_bytes, segment.loose_bytes);
   account_.Free(segment.block);
   by_position_.erase(segment.position);
   segment.position = std::exchange(first_unused_, number);
 }
 
-Usage SlotLog::UsageOf(const Segment& segment) const {
+Footprint SlotLog::UsageOf(const Segment& segment) const {
   return {.log_bytes = segment.size,
           .dead_bytes = segment.dead_bytes + (KeepsTombstones() ? 0 : segment.tombstone_bytes),
           .loose_bytes = segment.loose_bytes};

@@ -23,7 +23,7 @@ struct WasteBar {
   double share;
   bool counts_loose_bytes;
 
-  bool IsMetBy(const Usage& usage) const {
+  bool IsMetBy(const Footprint& usage) const {
     const size_t waste = usage.dead_bytes + (counts_loose_bytes ? usage.loose_bytes : 0);
     return waste > 0 && static_cast<double>(waste) >= share * static_cast<double>(usage.log_bytes);
   }
@@ -118,7 +118,7 @@ class SlotLog {
   size_t HeadBytesFor(size_t record_bytes, Outlook outlook) const;
   uint32_t TakeSegmentNumber();
   void Release(uint32_t number);
-  Usage UsageOf(const Segment& segment) const;
+  Footprint UsageOf(const Segment& segment) const;
   void ExportSegment(uint32_t number, size_t from, size_t to, Version newer_than,
                      std::string& out) const;
 

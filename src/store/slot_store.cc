@@ -146,7 +146,7 @@ void SlotStore::Retire(Location location) {
 void SlotStore::Count(const Record& record, int sign) {
   if (!IsUsers(record)) return;
   const auto times = static_cast<size_t>(sign);
-  account_.Add(&Usage::records, times);
+  account_.Add(&Footprint::records, times);
   key_value_bytes_ += times * (record.key.bytes.size() + record.value.size());
 }
 

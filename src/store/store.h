@@ -58,10 +58,10 @@ class Store {
   size_t room_wanted_;
   size_t negligible_bytes_;
   Arena arena_;
-  Usage usage_;
+  Footprint usage_;
   std::vector<SlotStore*> slots_;
   size_t cleaning_hand_ = 0;
-  Usage discarded_usage_;
+  Footprint discarded_usage_;
   std::deque<std::unique_ptr<SlotStore>> discarded_;
   bool compacting_after_discard_ = false;
 };
