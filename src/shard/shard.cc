@@ -67,7 +67,7 @@ Instant Shard::NextDeadline() const {
 bool Shard::HasWork() const { return tablets_.HasWork() || store_.HasWork() || expirer_.HasWork(); }
 
 void Shard::Work() {
-  if (store_.HasUrgentWork()) store_.Work();
+  store_.WorkUrgently();
   constexpr unsigned kKinds = 3;
   for (unsigned tried = 0; tried < kKinds; ++tried) {
     const unsigned kind = work_turn_++ % kKinds;

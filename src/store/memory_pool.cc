@@ -10,6 +10,9 @@ constexpr size_t kHeadroomShare = 64;
 // Below this, rounding each shard up to a huge page would overrun the headroom.
 constexpr size_t kHugePagesBudgetMin = 512 * kMiB;
 
+// In a virtual machine whose host must find the pages too, one thread faults in only 0.5 GB/s.
+constexpr size_t kPagerHelpers = 3;
+
 // Storing never fails, so a region has addresses for well over the budget. They cost nothing.
 constexpr size_t kSpareAddresses = 1024 * kMiB;
 
@@ -18,8 +21,9 @@ constexpr size_t kSpareAddresses = 1024 * kMiB;
 MemoryPool::MemoryPool(size_t budget_bytes, Backing backing)
     : budget_(budget_bytes), admitted_max_(budget_bytes - budget_bytes / kHeadroomShare) {
   if (backing == Backing::kMapped) {
-    pager_ =
-        std::make_unique<Pager>(regions_, [this] { return budget_ - std::min(budget_, Used()); });
+    const size_t helpers = budget_ >= kHugePagesBudgetMin ? kPagerHelpers : 0;
+    pager_ = std::make_unique<Pager>(regions_, helpers,
+                                     [this] { return budget_ - std::min(budget_, Used()); });
   }
 }
 

@@ -6,6 +6,10 @@ namespace gimbal {
 
 inline constexpr size_t kCacheLineBytes = 64;
 
+// Loops over records fetch a typical record's worth, this far ahead.
+inline constexpr size_t kLinesPerRecord = 4;
+inline constexpr size_t kPrefetchBytes = 2048;
+
 inline void PrefetchLines(const void* from, size_t lines) {
   for (size_t line = 0; line < lines; ++line) {
     __builtin_prefetch(static_cast<const char*>(from) + line * kCacheLineBytes);

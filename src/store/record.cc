@@ -20,16 +20,14 @@ void AppendRecord(const Record& record, std::string& out) {
 }
 
 std::optional<Record> TakeRecord(std::string_view& run) {
-  if (run.size() < EncodedRecord::kHeaderBytes) return std::nullopt;
+  if (!EncodedRecord::Starts(run)) return std::nullopt;
   const EncodedRecord record(run.data());
-  if (!record.IsWellFormed() || run.size() < record.Size()) return std::nullopt;
   run.remove_prefix(record.Size());
   return record.Decode();
 }
 
 bool IsValidRun(std::string_view run) {
-  while (TakeRecord(run)) {
-  }
+  while (EncodedRecord::Starts(run)) run.remove_prefix(EncodedRecord(run.data()).Size());
   return run.empty();
 }
 

@@ -8,6 +8,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <string_view>
 
 #include "store/record.h"
 
@@ -22,6 +23,15 @@ class EncodedRecord {
     std::memcpy(&head_, bytes, sizeof head_);
     std::memcpy(&sizes_, bytes + kHeaderBytes - sizeof sizes_, sizeof sizes_);
     sizes_ >>= kSizesShift;
+  }
+
+  // Whether `run` starts with a whole, well-formed record.
+  static bool Starts(std::string_view run) {
+    if (run.size() < kHeaderBytes) return false;
+    const EncodedRecord record(run.data());
+    return !record.IsDead() && record.Type() <= ValueType::kHash &&
+           record.KeySize() <= kKeyBytesMax && record.ValueSize() <= kValueBytesMax &&
+           record.Size() <= run.size();
   }
 
   static size_t SizeOf(const Record& record) {
@@ -46,11 +56,6 @@ class EncodedRecord {
   // The dead mark exists only inside segments: a record that bears it is malformed anywhere else.
   static void MarkDead(char* bytes) { bytes[kDeadShift / 8] |= 1 << kDeadShift % 8; }
   bool IsDead() const { return (head_ >> kDeadShift) != 0; }
-
-  bool IsWellFormed() const {
-    return !IsDead() && Type() <= ValueType::kHash && KeySize() <= kKeyBytesMax &&
-           ValueSize() <= kValueBytesMax;
-  }
 
   size_t Size() const { return KeyOffset(Expires()) + KeySize() + ValueSize(); }
 

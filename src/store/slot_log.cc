@@ -27,7 +27,9 @@ Location SlotLog::Append(const Record& record, Outlook outlook) {
   if (bytes > head_room_) OpenHead(bytes, outlook);
   Segment& head = segments_[head_];
   const Location at{head_, head.size};
-  EncodedRecord::Write(record, head.block.Data() + head.size);
+  char* out = head.block.Data() + head.size;
+  if (outlook.bytes > kPrefetchBytes) PrefetchLines(out + kPrefetchBytes, kLinesPerRecord);
+  EncodedRecord::Write(record, out);
   head.size += bytes;
   head_room_ -= bytes;
   end_ += bytes;
@@ -112,7 +114,8 @@ void SlotLog::OpenHead(size_t record_bytes, Outlook outlook) {
   const size_t wanted = HeadBytesFor(record_bytes, outlook);
   head_ = TakeSegmentNumber();
   Segment& head = segments_[head_];
-  head = {.block = account_.Allocate(std::max(record_bytes, wanted / 4), wanted), .position = end_};
+  const size_t least = std::max(record_bytes, std::min(wanted / 4, kTinySegmentBytes));
+  head = {.block = account_.Allocate(least, wanted), .position = end_};
   head_room_ = static_cast<uint32_t>(std::min(wanted, head.block.Capacity()));
   // What the cleaner makes never counts as tiny, or it could clean the same records for ever.
   if (!outlook.exact && head_room_ < kTinySegmentBytes) head.loose_bytes = kTinySegmentWaste;

@@ -75,7 +75,8 @@ class SlotLog {
     PrefetchLines(data, std::min<size_t>(size, kPrefetchBytes) / kCacheLineBytes);
     for (uint32_t offset = 0; offset < size;) {
       // Each header tells where the next is; unaided, that is one cache miss after another.
-      if (offset + kPrefetchBytes < size) PrefetchLines(data + offset + kPrefetchBytes, 4);
+      if (offset + kPrefetchBytes < size)
+        PrefetchLines(data + offset + kPrefetchBytes, kLinesPerRecord);
       const EncodedRecord record(data + offset);
       if (!record.IsDead()) visit(record.Decode(), Location{segment, offset});
       offset += static_cast<uint32_t>(record.Size());
@@ -101,7 +102,6 @@ class SlotLog {
   static constexpr uint64_t kNoPosition = std::numeric_limits<uint64_t>::max();
   static constexpr uint32_t kNoSegment = std::numeric_limits<uint32_t>::max();
   static constexpr WallMs kNever = std::numeric_limits<WallMs>::max();
-  static constexpr size_t kPrefetchBytes = 2048;
 
   struct Segment {
     Block block;

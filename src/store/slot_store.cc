@@ -42,9 +42,8 @@ void SlotStore::PrefetchIndex(const Key& key) const {
 }
 
 void SlotStore::PrefetchRecord(const Key& key) const {
-  constexpr size_t kLines = 4;
   index_.Find(IndexHashOf(key), [&](Location at) {
-    PrefetchLines(log_.BytesAt(at), kLines);
+    PrefetchLines(log_.BytesAt(at), kLinesPerRecord);
     return true;
   });
 }
@@ -59,11 +58,11 @@ bool SlotStore::MergeRun(std::string_view run) {
   const char* end = run.data() + run.size();
   for (size_t count = kPrefetchBatch; count == kPrefetchBatch;) {
     std::array<Arrival, kPrefetchBatch> batch;  // NOLINT(*-member-init): filled as far as read.
-    for (count = 0; count < kPrefetchBatch; ++count) {
-      const char* bytes = run.data();
-      const std::optional<Record> record = TakeRecord(run);
-      if (!record) break;
-      batch[count] = {bytes, IndexHashOf(record->key)};
+    for (count = 0; count < kPrefetchBatch && EncodedRecord::Starts(run); ++count) {
+      const EncodedRecord record(run.data());
+      batch[count] = {run.data(), IndexHashOf(record.Decode().key)};
+      run.remove_prefix(record.Size());
+      if (run.size() > kPrefetchBytes) PrefetchLines(run.data() + kPrefetchBytes, kLinesPerRecord);
       index_.Prefetch(batch[count].hash);
     }
     for (const auto [bytes, hash] : std::span(batch).first(count)) {
@@ -118,6 +117,7 @@ IndexEntry* SlotStore::Lookup(const Key& key, uint32_t hash) const {
 
 // `record` may be a view of this very log, so the old record goes only after the new is stored.
 void SlotStore::Merge(const Record& record, uint32_t hash, SlotLog::Outlook outlook) {
+  ++store_->writes_;
   IndexEntry* entry = Lookup(record.key, hash);
   const bool stays = !record.IsTombstone() || log_.KeepsTombstones();
   if (entry == nullptr) {

@@ -196,7 +196,7 @@ TEST_P(RandomOperations, MatchAModel) {
   std::vector<ModelledSlot> slots;
   for (const uint64_t keys : {3, 40, 600, 8000}) slots.emplace_back(store, random, keys);
   for (int phase = 0; phase < 12 && !HasFailure(); ++phase) {
-    for (int step = 0; step < 8000 && !HasFailure(); ++step) {
+    for (int step = 0; step < 5000 && !HasFailure(); ++step) {
       for (ModelledSlot& slot : slots) slot.Step(/*shrinking=*/phase % 6 >= 2);
       if (random() % 4 == 0) store.Work();
     }

@@ -6,26 +6,32 @@
 namespace gimbal {
 namespace {
 
-// Waste that is left alone, as one part in so many: while memory is plentiful, and while it is
-// short. Winning back one byte costs up to that many bytes of copying. See journal/the-cleaner.md.
-constexpr size_t kDeadShare = 8;
-constexpr size_t kHoleShare = 48;
-constexpr size_t kWasteShareWhenShort = 256;
+// Waste that is left alone while memory is plentiful. Winning back one byte costs about the inverse
+// of this in copying. See journal/the-cleaner.md.
+constexpr double kDeadShareMax = 1.0 / 8;
+constexpr double kHoleShareMax = 1.0 / 48;
+
+// As the pool fills, a shard tolerates waste only in proportion to the room that is left. So
+// cleaning is as lazy as it can afford to be, and falls to the shards that have the waste.
+constexpr double kCrowdedRoomShare = 1.0 / 16;
+constexpr double kWastePerRoom = 3;
+constexpr double kUrgentWastePerRoom = 8;
+constexpr double kWasteShareMin = 1.0 / 256;
+
+// Cleaning takes a few segments' worth of room before it gives any back.
+constexpr size_t kWorkingBytes = 4 * SlotLog::kSegmentBytesMax;
 
 // Beyond this, resident memory no longer follows the data, even if the pool has room.
-constexpr size_t kUrgentShare = 3;
-constexpr size_t kUrgentBytesMin = 4 * kMiB;
+constexpr double kBloatedShare = 1.0 / 3;
+constexpr size_t kBloatedBytesMin = 4 * kMiB;
 
-// The room that cleaning tries to keep: little, since dead space makes cleaning cheap, but enough
-// that the largest record is still admitted when work turns urgent at half of it.
-size_t RoomWanted(size_t budget) {
-  return std::min(budget / 16, std::max(budget / 128, 5 * kMiB / 2));
-}
+// A bound that is rarely reached: on average a write needs a fraction of one.
+constexpr size_t kSlicesPerWriteMax = 8;
 
 // What one slice may do.
 constexpr size_t kFreedBlocksMax = 48;
 constexpr size_t kCompactedBytesMax = 48 * kKiB;
-constexpr size_t kCostOfMovingABlock = 2 * kKiB;
+constexpr size_t kCostOfMovingABlock = kKiB;
 constexpr size_t kCleanedRecordsMax = 96;
 constexpr size_t kCostOfCleaningASlot = 16;
 
@@ -33,7 +39,7 @@ constexpr size_t kCostOfCleaningASlot = 16;
 
 Store::Store(MemoryPool& pool)
     : pool_(pool),
-      room_wanted_(RoomWanted(pool.Budget())),
+
       negligible_bytes_(std::min(pool.Budget() / 2048, 128 * kKiB)),
       arena_(pool) {}
 
@@ -61,15 +67,23 @@ void Store::Forget(SlotStore& slot) {
 
 size_t Store::DiscardedBytesLeft() const {
   if (!compacting_after_discard_) return 0;
-  return discarded_usage_.held_bytes + Excess(arena_.HoleBytes(), arena_.Bytes(), kHoleShare);
+  return discarded_usage_.held_bytes + Excess(arena_.HoleBytes(), kHoleShareMax);
 }
 
 bool Store::HasWork() const { return NextChore() != Chore::kNone; }
 
 bool Store::HasUrgentWork() const {
   const size_t waste = usage_.dead_bytes + (compacting_after_discard_ ? 0 : arena_.HoleBytes());
-  const bool bloated = waste > arena_.Bytes() / kUrgentShare + kUrgentBytesMin;
-  return (bloated || pool_.Room() < room_wanted_ / 2) && HasWork();
+  const bool bloated = Excess(waste, kBloatedShare) > kBloatedBytesMin;
+  return (bloated || IsCrowded(kUrgentWastePerRoom)) && HasWork();
+}
+
+void Store::WorkUrgently() {
+  size_t slices = std::exchange(writes_, 0) * kSlicesPerWriteMax;
+  if (!HasUrgentWork()) return;
+  do {
+    Work();
+  } while (slices-- > 0 && IsCrowded(kUrgentWastePerRoom));
 }
 
 void Store::Work() {
@@ -94,21 +108,28 @@ void Store::Work() {
 Store::Chore Store::NextChore() const {
   if (!discarded_.empty()) return Chore::kFree;
   const size_t holes = arena_.CanCompact() ? arena_.HoleBytes() : 0;
-  if (Excess(holes, arena_.Bytes(), kHoleShare) > 0) return Chore::kCompact;
-  if (!PoolIsShort()) {
-    const bool dirty = Excess(usage_.dead_bytes, usage_.log_bytes, kDeadShare) > 0;
-    return dirty ? Chore::kClean : Chore::kNone;
+  if (Excess(holes, kHoleShareMax) > 0) return Chore::kCompact;
+  if (IsCrowded(kWastePerRoom)) {
+    const size_t in_logs = usage_.dead_bytes + usage_.loose_bytes;
+    if (holes > in_logs / 2) return Chore::kCompact;
+    return in_logs > 0 ? Chore::kClean : Chore::kNone;
   }
-  const size_t waste = usage_.dead_bytes + usage_.loose_bytes;
-  const bool can_clean = Excess(waste, usage_.log_bytes, kWasteShareWhenShort) > 0;
-  const bool can_compact = Excess(holes, arena_.Bytes(), kWasteShareWhenShort) > 0;
-  // Moving a block costs about a quarter of what cleaning it does.
-  if (can_compact && (!can_clean || holes > waste / 4)) return Chore::kCompact;
-  return can_clean ? Chore::kClean : Chore::kNone;
+  return Excess(usage_.dead_bytes, kDeadShareMax) > 0 ? Chore::kClean : Chore::kNone;
 }
 
-size_t Store::Excess(size_t bytes, size_t whole, size_t share) const {
-  return bytes - std::min(bytes, std::max(whole / share, negligible_bytes_));
+bool Store::IsCrowded(double waste_per_room) const {
+  const size_t room_bytes = pool_.Room();
+  const size_t spare = room_bytes - std::min({room_bytes, kWorkingBytes, pool_.Budget() / 64});
+  const double room = static_cast<double>(spare) / static_cast<double>(pool_.Budget());
+  const double tolerated = std::max(kWasteShareMin, room * waste_per_room);
+  const size_t waste =
+      usage_.dead_bytes + usage_.loose_bytes + arena_.HoleBytes() + discarded_usage_.held_bytes;
+  return room < kCrowdedRoomShare && Excess(waste, tolerated) > 0;
+}
+
+size_t Store::Excess(size_t bytes, double share) const {
+  const auto tolerated = static_cast<size_t>(static_cast<double>(arena_.Bytes()) * share);
+  return bytes - std::min(bytes, std::max(tolerated, negligible_bytes_));
 }
 
 void Store::FreeSlice() {
@@ -126,10 +147,10 @@ void Store::CompactSlice() {
 // A hand goes round the slots, and round the segments of each, and takes whatever is at least as
 // wasteful as the shard's average. There always is such a thing, and nothing has to be ranked.
 void Store::CleanSlice() {
-  const bool is_short = PoolIsShort();
-  const size_t waste = usage_.dead_bytes + (is_short ? usage_.loose_bytes : 0);
+  const bool crowded = IsCrowded(kWastePerRoom);
+  const size_t waste = usage_.dead_bytes + (crowded ? usage_.loose_bytes : 0);
   const WasteBar bar{static_cast<double>(waste) / static_cast<double>(usage_.log_bytes + 1),
-                     is_short};
+                     crowded};
   for (size_t cost = 0, passed = 0; cost < kCleanedRecordsMax && passed < slots_.size(); ++cost) {
     cleaning_hand_ %= slots_.size();
     SlotStore& slot = *slots_[cleaning_hand_];

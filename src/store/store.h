@@ -27,13 +27,17 @@ class Store {
   size_t DiscardedBytesLeft() const;
 
   // Both cheap. Urgent work should run even when the shard is never idle, or writes will soon be
-  // refused although there is dead space. With the pool nearly full, a slice makes room for only a
-  // few writes.
+  // refused although there is dead space.
   bool HasWork() const;
   bool HasUrgentWork() const;
 
   // One slice of upkeep: about 20 microseconds, bounded by bytes rather than by a clock.
   void Work();
+
+  // For every turn of a shard: a slice if work is urgent. In a nearly full pool one slice makes
+  // room for only a few writes, so there it takes more, in proportion to the writes since the last
+  // call.
+  void WorkUrgently();
 
   // Sum of RecordCount() over the slots that are not discarded; cheap.
   size_t RecordCount() const { return usage_.records; }
@@ -46,21 +50,23 @@ class Store {
   void Forget(SlotStore& slot);
 
   Chore NextChore() const;
-  bool PoolIsShort() const { return pool_.Room() < room_wanted_; }
-  // Bytes beyond the given share of `whole`, or 0.
-  size_t Excess(size_t bytes, size_t whole, size_t share) const;
+  // Whether this shard wastes more than the pool can afford.
+  bool IsCrowded(double waste_per_room) const;
+  // How far `bytes` exceed the given share of the arena.
+  size_t Excess(size_t bytes, double share) const;
 
   void FreeSlice();
   void CompactSlice();
   void CleanSlice();
 
   MemoryPool& pool_;
-  size_t room_wanted_;
+
   size_t negligible_bytes_;
   Arena arena_;
   Footprint usage_;
   std::vector<SlotStore*> slots_;
   size_t cleaning_hand_ = 0;
+  size_t writes_ = 0;  // Since WorkUrgently().
   Footprint discarded_usage_;
   std::deque<std::unique_ptr<SlotStore>> discarded_;
   bool compacting_after_discard_ = false;

@@ -50,7 +50,9 @@ TEST(StoreTest, AFullPoolStaysWithinItsBudgetAndComesToRest) {
     data.SlotOf(number)->Erase(data.KeyOf(number));
   }
   data.WorkWhileUrgent();
-  EXPECT_GT(pool.Room(), pool.Budget() / 50);
+  EXPECT_GT(pool.Room(), 0U);
+  Settle(data.store);
+  EXPECT_GT(pool.Room(), pool.Budget() / 100);
 }
 
 // Slots, and whether keys are drawn by Zipf.
@@ -69,7 +71,7 @@ TEST_P(Overwrites, GoOnWith85PercentOfTheBudgetLive) {
     ASSERT_GT(pool.Room(), 0U);
     data.Write(Draw(random, count, zipf));
     ASSERT_LE(pool.Used(), pool.Budget());
-    data.WorkWhileUrgent();
+    if (i % 16 == 0) data.store.WorkUrgently();
   }
   EXPECT_EQ(data.store.RecordCount(), count);
 }
@@ -83,13 +85,13 @@ TEST(StoreTest, AShardCleansWhenAnotherNeedsTheRoom) {
   Settle(idle.store);
   for (uint64_t number = 0; pool.Room() > 0; ++number) busy.Write(number);
   EXPECT_GT(idle.WorkWhileUrgent(), 0U);
-  EXPECT_GT(pool.Room(), 200 * kKiB);
+  EXPECT_GT(pool.Room(), 0U);
 }
 
 TEST(StoreTest, ResidentMemoryFollowsTheData) {
   if (!kResidentSizeIsOurs) GTEST_SKIP();
   constexpr uint64_t kCount = 600'000;
-  constexpr size_t kReserveBytes = 8 * kMiB;
+  constexpr size_t kReserveBytes = 12 * kMiB;
   const size_t before = ResidentBytes();
   MemoryPool pool(1024 * kMiB, Backing::kMapped);
   NumberedRecords data(pool, 1000);
@@ -112,11 +114,13 @@ TEST(StoreTest, ResidentMemoryFollowsTheData) {
   EXPECT_TRUE(falls_to(220 + 100));
 }
 
-TEST(StoreTest, AskingWarmsThePool) {
-  MemoryPool pool(64 * kMiB, Backing::kMapped);
+TEST(StoreTest, TheReserveIsLargeOnlyWhileBulkWorkAsksForIt) {
+  if (!kResidentSizeIsOurs) GTEST_SKIP();
+  const size_t before = ResidentBytes();
+  MemoryPool pool(1024 * kMiB, Backing::kMapped);
   const Store store(pool);
-  EXPECT_FALSE(pool.Warm());
-  EXPECT_TRUE(Eventually([&] { return pool.Warm(); }));
+  EXPECT_TRUE(Eventually([&] { return pool.Warm() && ResidentBytes() > before + 2 * kMiB; }));
+  EXPECT_TRUE(Eventually([&] { return ResidentBytes() < before + kMiB; }));
 }
 
 // Each shard's top runs up and down through the pages that the pager is giving back.

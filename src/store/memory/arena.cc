@@ -29,7 +29,8 @@ Arena::Arena(MemoryPool& pool)
     : pool_(pool),
       region_(pool.AddRegion()),
       first_(reinterpret_cast<BlockHeader*>(region_.Base())),
-      end_(first_) {
+      end_(first_),
+      hand_(first_) {
   pool_.SetTop(region_, TopFor(end_));
   *end_ = {};
 }
@@ -65,18 +66,24 @@ size_t Arena::Compact() {
     MakeHole(last);
     return bytes;
   }
-  // No hole is large enough, so slide the largest upwards: it swallows those that it meets.
-  BlockHeader* hole = holes_.Largest();
-  while (hole->Next()->IsHole()) hole = hole->Next();
-  BlockHeader* above = hole->Next();
-  const BlockHeader moved = *above;
+  return Slide();
+}
+
+// The hand sweeps the whole arena from the bottom, pushing a hole that swallows those it meets.
+// Starting anywhere else would, sooner or later, push small holes through parts that have none.
+size_t Arena::Slide() {
+  if (hand_ == end_) hand_ = first_;
+  BlockHeader* hole = std::exchange(hand_, hand_->Next());
+  if (!hole->IsHole() || hand_->IsHole()) return 0;
+  const BlockHeader moved = *hand_;
   const uint32_t hole_units = hole->units;
   holes_.Remove(hole);
-  std::memmove(hole + 1, above + 1, moved.Bytes() - kUnitBytes);
+  std::memmove(hole + 1, hand_ + 1, moved.Bytes() - kUnitBytes);
   Resize(hole, moved.units);
   moved.owner->Bind(hole);
-  Resize(hole->Next(), hole_units);
-  MakeHole(hole->Next());
+  hand_ = hole->Next();
+  Resize(hand_, hole_units);
+  MakeHole(hand_);
   return moved.Bytes();
 }
 
@@ -129,6 +136,7 @@ void Arena::MakeHole(BlockHeader* header) {
     Resize(previous, previous->units + header->units);
     header = previous;
   }
+  if (header < hand_ && hand_ < header->Next()) hand_ = header;
   if (header->Next() != end_) {
     header->owner = nullptr;
     holes_.Add(header);
@@ -137,6 +145,7 @@ void Arena::MakeHole(BlockHeader* header) {
   for (end_ = header; end_ != first_ && end_->Previous()->IsHole(); end_ = end_->Previous()) {
     holes_.Remove(end_->Previous());
   }
+  hand_ = std::min(hand_, end_);
   pool_.SetTop(region_, TopFor(end_));
 }
 

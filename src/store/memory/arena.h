@@ -27,15 +27,16 @@ class Arena {
 
   // Holes included.
   size_t Bytes() const { return static_cast<size_t>(end_ - first_) * sizeof(BlockHeader); }
-  size_t HoleBytes() const { return holes_.Bytes(); }
+  size_t HoleBytes() const { return holes_.Bytes() + (skipped_ ? skipped_.Footprint() : 0); }
 
   // Whether Compact() can do anything now.
   bool CanCompact() const;
 
-  // Moves one block down, and returns its size.
+  // Moves at most one block down, and returns its size.
   size_t Compact();
 
  private:
+  size_t Slide();
   BlockHeader* Grow(uint32_t units);
   BlockHeader* Append(uint32_t units);
   size_t TopFor(const BlockHeader* end) const;
@@ -48,6 +49,7 @@ class Arena {
   Region& region_;
   BlockHeader* first_;
   BlockHeader* end_;
+  BlockHeader* hand_;  // Of Slide().
   HoleLists holes_;
   // Covers pages that the pager was giving back when the arena had to grow past them.
   Block skipped_;

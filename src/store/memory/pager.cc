@@ -1,8 +1,5 @@
 #include "store/memory/pager.h"
 
-#include <pthread.h>
-#include <sched.h>
-
 #include <algorithm>
 #include <ctime>
 #include <utility>
@@ -13,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // At rest a region's reserve is a small share of its size.
-constexpr size_t kRestingShare = 64;
+constexpr size_t kRestingShare = 8;
 constexpr size_t kRestingBytesMin = 64 * kKiB;
 constexpr size_t kRestingBytesMax = 4 * kMiB;
 
@@ -27,20 +24,18 @@ constexpr size_t kBulkBytes = 3 * kWarmBytes;
 constexpr auto kBulkLinger = 500ms;
 
 // On a machine with no idle core, waiting for this thread would stop a move for good.
-constexpr auto kColdMax = 20ms;
+constexpr auto kColdMax = 100ms;
 
 // Each release interrupts every core that runs a shard, to flush its TLB.
 constexpr auto kReleasePause = 400us;
 
 }  // namespace
 
-Pager::Pager(const RegionList& regions, std::function<size_t()> unused_bytes)
-    : regions_(regions), unused_bytes_(std::move(unused_bytes)) {
+Pager::Pager(const RegionList& regions, size_t helpers, std::function<size_t()> unused_bytes)
+    : regions_(regions), unused_bytes_(std::move(unused_bytes)), crew_(helpers) {
   sem_init(&wakeup_, 0, 0);
   thread_ = std::thread([this] { Run(); });
-  pthread_setname_np(thread_.native_handle(), "pager");
-  const sched_param no_priority{};
-  pthread_setschedparam(thread_.native_handle(), SCHED_IDLE, &no_priority);
+  MakeIdleThread(thread_, "pager");
 }
 
 Pager::~Pager() {
@@ -80,7 +75,7 @@ void Pager::Run() {
     bool faulted = false;
     regions_.ForEach([&](Region& region) {
       released = released || region.ReleaseStep();
-      faulted |= region.FaultStep();
+      faulted |= region.FaultStep(crew_);
     });
     if (faulted) continue;
     if (released) {

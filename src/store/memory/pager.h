@@ -9,6 +9,7 @@
 #include <functional>
 #include <thread>
 
+#include "store/memory/crew.h"
 #include "store/memory/region_list.h"
 
 namespace gimbal {
@@ -19,7 +20,7 @@ namespace gimbal {
 class Pager {
  public:
   // `unused_bytes` tells how much of the budget is left for reserves.
-  Pager(const RegionList& regions, std::function<size_t()> unused_bytes);
+  Pager(const RegionList& regions, size_t helpers, std::function<size_t()> unused_bytes);
   ~Pager();
 
   void OnTopMoved(const Region& region);
@@ -52,6 +53,7 @@ class Pager {
 
   // The thread's own.
   absl::flat_hash_map<const Region*, Demand> demands_;
+  Crew crew_;
   Time next_tick_;
   Time bulk_until_;
 

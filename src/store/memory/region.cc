@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "base/check.h"
+#include "store/memory/crew.h"
 
 namespace gimbal {
 namespace {
@@ -63,11 +64,16 @@ size_t Region::SurplusBytes() const {
   return edge - std::min(edge, SurplusFrom());
 }
 
-bool Region::FaultStep() {
+bool Region::FaultStep(Crew& crew) {
   const size_t from = edge_;
-  if (from >= std::min(capacity_, Top() + Reserve())) return false;
-  const size_t to = RoundUpToStep(from + 1);
-  for (size_t page = from; page < to; page += kPageBytes) Touch(base_ + page);
+  const size_t goal = RoundUpToStep(std::min(capacity_, Top() + Reserve()));
+  if (from >= goal) return false;
+  const size_t to = std::min(goal, EndOfHugePage(from) + (crew.Size() - 1) * kHugePageBytes);
+  crew.Run((to - from + kHugePageBytes - 1) / kHugePageBytes, [&](size_t job) {
+    const size_t start = from + job * kHugePageBytes;
+    const size_t end = std::min(to, start + kHugePageBytes);
+    for (size_t page = start; page < end; page += kPageBytes) Touch(base_ + page);
+  });
   RaiseEdge(to);
   return true;
 }

@@ -5,6 +5,8 @@
 
 namespace gimbal {
 
+class Crew;
+
 inline constexpr size_t kKiB = 1024;
 inline constexpr size_t kMiB = 1024 * kKiB;
 
@@ -38,10 +40,11 @@ class Region {
   size_t BytesAhead() const;
   size_t SurplusBytes() const;
 
-  // For the pager. A step is at most one huge page; both return whether there was one to take.
+  // For the pager. A step is at most one huge page a thread; both return whether there was one to
+  // take.
 
   void SetReserve(size_t bytes) { reserve_ = bytes; }
-  bool FaultStep();
+  bool FaultStep(Crew& crew);
   bool ReleaseStep();
 
  private:
