@@ -4,7 +4,7 @@
 
 #include "base/time.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // A coordinator looks at the world at least this often.
 inline constexpr Duration kCoordinatorTick = 25ms;
@@ -31,4 +31,4 @@ class AwakeClock : public Clock {
   Instant awake_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -10,6 +10,8 @@
 namespace gimbal {
 namespace {
 
+using namespace coordination;
+
 // News is acted on at once; but a round of decisions looks at every tablet, so in a large cluster
 // the rounds are spaced to leave most of the core for reports.
 constexpr Duration kRestPerTablet = 4us;

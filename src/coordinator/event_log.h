@@ -12,7 +12,7 @@
 #include "base/time.h"
 #include "coordinator/admin.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // The latest decisions, each with its reason.
 class EventLog {
@@ -44,4 +44,4 @@ inline std::string Describe(SlotRange slots) {
   return fmt::format("slots {}-{}", slots.first, slots.last);
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 // A handover that takes longer is not going well.
@@ -41,7 +41,7 @@ ServerStatus DescribeServer(const Context& context, const Roster& roster, const 
 }
 
 TabletStatus DescribeTablet(const Context& context, const Roster& roster, const Tablet& tablet) {
-  const Footprint usage = context.load.Of(tablet.slots);
+  const Usage usage = context.load.Of(tablet.slots);
   return {.slots = tablet.slots,
           .epoch = tablet.epoch,
           .owner = context.Server(tablet.Owner().server).name,
@@ -86,4 +86,4 @@ ClusterStatus DescribeCluster(const Context& context, const Roster& roster) {
   return status;
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -4,9 +4,9 @@
 #include "coordinator/decide/context.h"
 #include "coordinator/decide/roster.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // All but the coordinator's name.
 ClusterStatus DescribeCluster(const Context& context, const Roster& roster);
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

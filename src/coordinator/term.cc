@@ -10,7 +10,7 @@
 #include "coordinator/decide/upkeep.h"
 #include "coordinator/status.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 constexpr Duration kUpkeepInterval = 1s;
@@ -164,4 +164,4 @@ void Term::ReplyWhenRecorded(absl::StatusOr<T> result, Reply<T> reply) {
   });
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

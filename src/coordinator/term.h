@@ -14,7 +14,7 @@
 #include "coordinator/ledger/publisher.h"
 #include "coordinator/watch/senses.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // One spell as the active coordinator: it has the parts decide in turn, records what they decided,
 // and publishes what is recorded. It decides nothing itself.
@@ -60,7 +60,7 @@ class Term : public Admin {
   Draft draft_;
   const Context context_;
   Roster roster_;
-  gimbal::Moves moves_;
+  coordination::Moves moves_;
   Repair repair_;
   Balancer balancer_;
 
@@ -68,4 +68,4 @@ class Term : public Admin {
   Instant next_upkeep_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

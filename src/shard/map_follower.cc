@@ -1,12 +1,14 @@
 #include "shard/map_follower.h"
 
 #include "base/marks.h"
+#include "wire/timing.h"
 
 namespace gimbal {
 namespace {
 
-// Far longer than the coordinator takes to tell everyone, since a peer sends the whole map.
-constexpr Duration kLagTolerated = 80ms;
+// Longer than the coordinator takes to tell everyone, since a peer sends the whole map. In a large
+// cluster, a shard that a change does not concern hears of it in answer to its next report.
+constexpr Duration kLagTolerated = 2 * kReportInterval;
 
 }  // namespace
 

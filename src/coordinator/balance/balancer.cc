@@ -4,7 +4,7 @@
 
 #include "coordinator/balance/goals.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 constexpr Duration kRoundInterval = 500ms;
@@ -129,4 +129,4 @@ bool Balancer::AnyDraining() const {
   });
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

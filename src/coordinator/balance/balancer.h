@@ -11,7 +11,7 @@
 #include "coordinator/decide/moves.h"
 #include "coordinator/decide/roster.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // Decides when to pursue which of the goals in goals.h. See journal/balancing.md.
 class Balancer {
@@ -50,4 +50,4 @@ class Balancer {
   bool asked_ = false;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

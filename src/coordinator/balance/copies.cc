@@ -6,7 +6,7 @@
 #include "coordinator/balance/goals.h"
 #include "coordinator/decide/proposal.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 // The newcomer takes the leaver's place, as owner or as backup.
@@ -140,4 +140,4 @@ void PlanMemory(Plan& plan) {
   }
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -8,7 +8,7 @@
 #include "coordinator/balance/levels.h"
 #include "coordinator/balance/plan.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // Takes every copy off the draining servers. Says why, if some copy has nowhere to go.
 absl::Status PlanDrains(Plan& plan);
@@ -24,4 +24,4 @@ void PlanMemory(Plan& plan);
 Levels OwnershipLevels(const Plan& plan);
 void PlanOwnership(Plan& plan);
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

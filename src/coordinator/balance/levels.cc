@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 // All are fractions of a share. Moving starts outside the wide band and stops inside the narrow.
@@ -99,4 +99,4 @@ std::optional<Levels::Cut> Levels::FindCut(ServerId giver, ServerId taker, SlotR
   return best;
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

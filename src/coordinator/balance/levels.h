@@ -8,7 +8,7 @@
 
 #include "coordinator/decide/context.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // How some quantity is spread over the willing servers, against each one's fair share of it.
 class Levels {
@@ -52,4 +52,4 @@ class Levels {
   std::map<ServerId, Level> levels_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -5,7 +5,7 @@
 
 #include "coordinator/balance/goals.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 // Requests a second. Below this on every server, rates are mostly chance, and hurt nobody.
@@ -132,4 +132,4 @@ void PlanOwnership(Plan& plan) {
   }
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

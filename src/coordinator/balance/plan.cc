@@ -6,7 +6,7 @@
 #include "coordinator/decide/moves.h"
 #include "coordinator/decide/proposal.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 // Each step pauses its slots for a few round trips; few at a time keeps that out of the tail.
@@ -94,4 +94,4 @@ void Plan::CarryOut() const {
   }
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

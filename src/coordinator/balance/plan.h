@@ -9,7 +9,7 @@
 #include "coordinator/decide/context.h"
 #include "coordinator/decide/placement.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // One round of the balancer's steps, as they are being chosen. Its census shows the cluster as it
 // would be after them. The draft must not change while it lives, other than by CarryOut().
@@ -64,4 +64,4 @@ class Plan {
   std::map<Slot, std::vector<Tablet>> pieces_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 // Enough that a few megabytes under one hash tag do not make a new cluster look uneven.
@@ -10,7 +10,7 @@ constexpr double kWeightOfASlot = 8 * 1024;
 // The rest of the budget is for the cleaner, and for writes during the move.
 constexpr double kFillMax = 0.9;
 
-double WeightOf(const Footprint& usage, SlotRange slots) {
+double WeightOf(const Usage& usage, SlotRange slots) {
   return static_cast<double>(usage.memory_bytes) + kWeightOfASlot * slots.Size();
 }
 
@@ -34,7 +34,7 @@ double Census::Room(ServerId id) const {
 }
 
 void Census::Count(const Tablet& tablet, int sign) {
-  const Footprint usage = context_.load.Of(tablet.slots);
+  const Usage usage = context_.load.Of(tablet.slots);
   const double weight = sign * WeightOf(usage, tablet.slots);
   const Nodes& members = tablet.next_members.empty() ? tablet.members : tablet.next_members;
   for (const NodeId member : members) {
@@ -59,4 +59,4 @@ void Census::Count(const Tablet& tablet, int sign) {
   shard.slots_owned += slots;
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

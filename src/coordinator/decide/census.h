@@ -8,7 +8,7 @@
 
 #include "coordinator/decide/context.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // What a server carries, once the moves under way have ended.
 struct Share {
@@ -55,4 +55,4 @@ class Census {
   absl::flat_hash_map<ServerId, Share> shares_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

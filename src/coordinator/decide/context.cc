@@ -6,7 +6,7 @@
 
 #include "coordinator/decide/proposal.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 const ServerInfo* Context::FindByName(std::string_view name) const {
   const ServerInfo* found = nullptr;
@@ -70,4 +70,4 @@ bool Context::IsAtRest(const Tablet& tablet) const {
   return tablet.IsSettled() && HasEpochsLeft(tablet) && IsSound(tablet);
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -11,7 +11,7 @@
 #include "coordinator/watch/load.h"
 #include "coordinator/watch/reports.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // What every decision is made from, and where it goes.
 struct Context {
@@ -48,4 +48,4 @@ struct Context {
   bool IsAtRest(const Tablet& tablet) const;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

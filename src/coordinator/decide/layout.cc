@@ -8,7 +8,7 @@
 #include "coordinator/decide/placement.h"
 #include "coordinator/decide/proposal.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 // Every shard has a copy of the map, so a large cluster has fewer tablets for each shard.
@@ -93,4 +93,4 @@ std::vector<Tablet> LayOut(const Context& context, size_t tablets_per_shard) {
   return tablets;
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

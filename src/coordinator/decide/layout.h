@@ -4,10 +4,10 @@
 
 #include "coordinator/decide/context.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // The first tablets: equal in size, spread evenly over the willing servers, of which there must be
 // at least kCopies. Neighbours have different owners, so a hot range is spread from the start.
 std::vector<Tablet> LayOut(const Context& context, size_t tablets_per_shard);
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -5,7 +5,7 @@
 #include "coordinator/decide/placement.h"
 #include "coordinator/decide/proposal.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 template <typename... Args>
@@ -155,4 +155,4 @@ absl::StatusOr<MovePlan> PlanMove(const Context& context, const MoveRequest& req
   return Planner(context, request, id).Plan();
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -7,7 +7,7 @@
 #include "coordinator/admin.h"
 #include "coordinator/decide/context.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 struct MovePlan {
   ServerId target{};
@@ -19,4 +19,4 @@ struct MovePlan {
 // Changes nothing. kUnavailable if the tablets are changing hands, which is soon over.
 absl::StatusOr<MovePlan> PlanMove(const Context& context, const MoveRequest& request, MoveId id);
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -5,7 +5,7 @@
 
 #include "base/marks.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 constexpr std::string_view kNotePrefix = "move/";
@@ -264,4 +264,4 @@ void Moves::Save(const Record& record) {
   context_.draft.PutNote(NoteName(record.status.id), ToStored(record));
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -12,7 +12,7 @@
 #include "coordinator/decide/move_plan.h"
 #include "coordinator/ledger/schema.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // The balancer's moves all have this id, and no record. Operators' moves count on from it.
 inline constexpr MoveId kBalancerMove{1};
@@ -88,4 +88,4 @@ class Moves {
   std::deque<Waiting> waiting_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -6,7 +6,7 @@
 
 #include "coordinator/decide/proposal.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 // Bounds heartbeats, connections, and the chance that three crashes hit one tablet; and is still
@@ -142,4 +142,4 @@ Nodes Placement::HandOver(const Tablet& old, NodeId owner) const {
       serving, {}, [&](NodeId leaver) { return Crowding(context_, replacing(leaver)); }));
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

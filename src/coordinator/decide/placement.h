@@ -7,7 +7,7 @@
 #include "coordinator/decide/census.h"
 #include "coordinator/decide/context.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // How badly some copies would fail together: pairs in one zone, and, worse, pairs on one host.
 int Crowding(const Context& context, const Nodes& nodes);
@@ -68,4 +68,4 @@ class Placement {
   std::vector<ServerId> live_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

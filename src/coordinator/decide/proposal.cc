@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "base/marks.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 Tablet CarryOn(const Tablet& old, SlotRange slots) {
@@ -108,4 +108,4 @@ Tablet ProposeMerge(std::span<const Tablet> parts) {
   return merged;
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

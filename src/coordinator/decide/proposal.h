@@ -8,7 +8,7 @@
 
 #include "wire/cluster_map.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // Bounds the map, which must fit in one etcd request.
 inline constexpr size_t kTabletsMax = 6144;
@@ -39,4 +39,4 @@ std::vector<Tablet> WithRemainders(const Tablet& old, const std::vector<Tablet>&
 // The parts must be adjacent and settled, with the same members.
 Tablet ProposeMerge(std::span<const Tablet> parts);
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

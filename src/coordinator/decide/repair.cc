@@ -7,7 +7,7 @@
 #include "base/marks.h"
 #include "coordinator/decide/proposal.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 // For a proposal that stalls with nothing known to be wrong. It doubles with each one in a row,
@@ -150,4 +150,4 @@ void Repair::Replace(Placement& placement, const Tablet& old, const Tablet& next
                       context_.List(old.members), context_.List(next.members), why);
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

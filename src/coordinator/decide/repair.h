@@ -10,7 +10,7 @@
 #include "coordinator/decide/moves.h"
 #include "coordinator/decide/placement.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // Gives a working membership to each tablet that lacks one. The same proposal restores service and
 // begins the new copy, so none is ever queued.
@@ -36,4 +36,4 @@ class Repair {
   Moves& moves_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -5,7 +5,7 @@
 
 #include "base/marks.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 const std::string kDrainingNote = "draining";
@@ -171,4 +171,4 @@ void Roster::RemoveTheForgotten() {
   }
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

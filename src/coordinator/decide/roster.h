@@ -8,7 +8,7 @@
 #include "coordinator/decide/context.h"
 #include "coordinator/ledger/schema.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // Decides which servers are in the map, and which of them are up. See journal/who-is-down.md.
 class Roster {
@@ -43,4 +43,4 @@ class Roster {
   Instant next_removal_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

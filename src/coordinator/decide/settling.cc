@@ -5,7 +5,7 @@
 #include "base/marks.h"
 #include "coordinator/decide/proposal.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 bool ReportsComplete(const Context& context, NodeId member, const Tablet& tablet) {
@@ -60,4 +60,4 @@ void RecordProgress(const Context& context, Moves& moves) {
   if (!changed.empty()) context.draft.PutTablets(std::move(changed));
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -3,10 +3,10 @@
 #include "coordinator/decide/context.h"
 #include "coordinator/decide/moves.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // Records what members report of their epochs: that one has started, that a copy is complete, and,
 // when all are, that the lineage has ended. A copy-first move then takes its second step.
 void RecordProgress(const Context& context, Moves& moves);
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

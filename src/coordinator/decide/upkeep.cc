@@ -5,7 +5,7 @@
 #include "base/marks.h"
 #include "coordinator/decide/proposal.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 // Tablets that have just changed are the likeliest to change again.
@@ -51,4 +51,4 @@ void MergeTablets(const Context& context) {
   if (!merged.empty()) context.draft.PutTablets(std::move(merged));
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

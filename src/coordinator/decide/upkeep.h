@@ -2,7 +2,7 @@
 
 #include "coordinator/decide/context.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // New epochs that move nothing.
 
@@ -12,4 +12,4 @@ void RenewWornTablets(const Context& context);
 // Joins neighbours that have come to rest on the same shards.
 void MergeTablets(const Context& context);
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -1,6 +1,6 @@
 #include "coordinator/ledger/changes.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 void Changes::Add(const MapUpdate& update) {
   any_ = true;
@@ -29,4 +29,4 @@ MapUpdate Changes::ToUpdate(const ClusterMap& map, MapVersion from, MapVersion t
   return update;
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

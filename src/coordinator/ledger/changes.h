@@ -4,7 +4,7 @@
 
 #include "wire/cluster_map.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // Which parts of the map some updates have touched, so that one update can stand for them all.
 class Changes {
@@ -21,4 +21,4 @@ class Changes {
   std::set<SlotRange> ranges_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

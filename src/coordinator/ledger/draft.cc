@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 // etcd takes 128 operations in a transaction. The rest go with the next one.
@@ -56,4 +56,4 @@ Batch Draft::TakeBatch() {
   return batch;
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

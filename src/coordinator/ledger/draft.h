@@ -9,7 +9,7 @@
 #include "coordinator/ledger/ledger.h"
 #include "wire/cluster_map.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // The map as it will be once every decision so far is recorded. Decisions read and change this;
 // servers never see it. It ends with the term, so nothing is ever undone.
@@ -52,4 +52,4 @@ class Draft {
   std::vector<Admin::Done> waiters_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

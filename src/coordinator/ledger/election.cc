@@ -4,7 +4,7 @@
 
 #include "base/marks.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 constexpr Duration kReadInterval = 50ms;
@@ -138,4 +138,4 @@ void Election::SetObstacle(std::string obstacle) {
   obstacle_ = std::move(obstacle);
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

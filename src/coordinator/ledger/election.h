@@ -10,7 +10,7 @@
 #include "coordinator/ledger/schema.h"
 #include "coordinator/meta_store.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // What a standby does: it watches the head, claims it when the holder has stopped beating or
 // reaches fewer servers than it does itself, and then reads what is recorded.
@@ -55,4 +55,4 @@ class Election {
   std::string obstacle_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "base/marks.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 constexpr Duration kBeatInterval = 100ms;
@@ -140,4 +140,4 @@ void Ledger::Abandon(const Batch& batch) {
   }
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

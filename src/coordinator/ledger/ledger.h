@@ -10,7 +10,7 @@
 #include "coordinator/ledger/schema.h"
 #include "coordinator/meta_store.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // Decisions that are recorded together.
 struct Batch {
@@ -79,4 +79,4 @@ class Ledger {
   std::string why_ended_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

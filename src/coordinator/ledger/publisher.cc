@@ -5,7 +5,7 @@
 #include "base/marks.h"
 #include "coordinator/ledger/changes.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 // A shard that is further behind gets a snapshot.
@@ -97,4 +97,4 @@ const Message& Publisher::UpdateFrom(MapVersion version) {
   return prepared_[version] = changes.ToUpdate(map_, version, map_.version());
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -8,7 +8,7 @@
 #include "wire/cluster_map.h"
 #include "wire/message.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // Brings the recorded map to the shards. Those that a change concerns get it at once. In a large
 // cluster the others get it in answer to their next report, with all else that they have missed.
@@ -49,4 +49,4 @@ class Publisher {
   std::map<NodeId, Follower> followers_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

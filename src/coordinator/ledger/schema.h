@@ -15,7 +15,7 @@
 #include "wire/cluster_map.h"
 #include "wire/codec.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // Every transaction compares the head and replaces it by a value that it never had before. That
 // fences a deposed coordinator, and a transaction that arrives late.
@@ -72,4 +72,4 @@ std::optional<T> FromStored(std::string_view bytes) {
   return value;
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

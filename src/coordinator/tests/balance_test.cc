@@ -4,7 +4,7 @@
 
 #include "coordinator/tests/rig.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 using namespace testing;
@@ -204,4 +204,4 @@ TEST_F(Balance, CopiesAreInThreeZonesAgainAfterOneReturns) {
 }
 
 }  // namespace
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -4,7 +4,7 @@
 
 #include "coordinator/tests/rig.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 using namespace testing;
@@ -170,4 +170,4 @@ TEST_F(Failure, AWornEpochIsRenewed) {
 }
 
 }  // namespace
-}  // namespace gimbal
+}  // namespace gimbal::coordination

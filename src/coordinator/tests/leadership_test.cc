@@ -4,7 +4,7 @@
 
 #include "coordinator/tests/rig.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 using namespace testing;
@@ -108,4 +108,4 @@ TEST_F(Leadership, RefusesEverythingWithARolledBackStore) {
 }
 
 }  // namespace
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -4,7 +4,7 @@
 
 #include "coordinator/tests/rig.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 using namespace testing;
@@ -160,4 +160,4 @@ TEST_F(Move, IsRefusedWithTheReasonBeforeAnythingChanges) {
 }
 
 }  // namespace
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -16,7 +16,7 @@
 #include "base/marks.h"
 #include "coordinator/coordinator.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 class Rig : public testing::Test, public Clock, public Outbox, public MarkListener {
  protected:
@@ -119,4 +119,4 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   std::set<std::pair<ServerId, ServerId>> cuts_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -7,7 +7,7 @@
 
 #include "wire/timing.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 constexpr Duration kStep = 5ms;
@@ -235,4 +235,4 @@ MoveStatus Rig::EndOf(MoveId id) {
   return *admin().MoveProgress(id);
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

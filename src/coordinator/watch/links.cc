@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 // Both ends must report for this long while one complains. A crash, a pause, and the complaints of
@@ -68,4 +68,4 @@ size_t Links::CountBroken(ServerId id) const {
       broken_, [&](const auto& link) { return link.first == id || link.second == id; });
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

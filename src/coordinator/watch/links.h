@@ -8,7 +8,7 @@
 #include "base/time.h"
 #include "coordinator/watch/reports.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // What shards say of each other's silence. If the silent one still reports, the link is at fault.
 class Links {
@@ -44,4 +44,4 @@ class Links {
   std::map<ServerId, Instant> broken_at_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

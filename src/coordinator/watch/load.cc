@@ -4,7 +4,7 @@
 #include <chrono>
 #include <cmath>
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 // Long enough to even out chance, short enough to follow a shift within a few reports.
@@ -20,7 +20,7 @@ void Load::Take(NodeId from, const LoadReport& report, const ClusterMap& map) {
 
   const Tablet* tablet = nullptr;
   for (const SlotLoad& load : report.slots) {
-    Footprint& usage = slots_[load.slot];
+    Usage& usage = slots_[load.slot];
     usage.traffic.reads += weight * (load.reads / seconds - usage.traffic.reads);
     usage.traffic.writes += weight * (load.writes / seconds - usage.traffic.writes);
 
@@ -34,11 +34,11 @@ void Load::Take(NodeId from, const LoadReport& report, const ClusterMap& map) {
   }
 }
 
-Footprint Load::Of(SlotRange slots) const {
-  Footprint sum;
+Usage Load::Of(SlotRange slots) const {
+  Usage sum;
   if (slots_.empty()) return sum;
   for (const Slot slot : slots.Each()) {
-    const Footprint& usage = slots_[slot];
+    const Usage& usage = slots_[slot];
     sum.traffic.reads += usage.traffic.reads;
     sum.traffic.writes += usage.traffic.writes;
     sum.records += usage.records;
@@ -48,4 +48,4 @@ Footprint Load::Of(SlotRange slots) const {
   return sum;
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

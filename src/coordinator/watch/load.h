@@ -7,10 +7,10 @@
 #include "wire/cluster_map.h"
 #include "wire/report_messages.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // Of one copy of some slots.
-struct Footprint {
+struct Usage {
   Traffic traffic;
   uint64_t records = 0;
   uint64_t key_value_bytes = 0;
@@ -25,11 +25,11 @@ class Load {
   // `map` may be old or empty.
   void Take(NodeId from, const LoadReport& report, const ClusterMap& map);
 
-  Footprint Of(SlotRange slots) const;
+  Usage Of(SlotRange slots) const;
 
  private:
   // Empty until the first report.
-  std::vector<Footprint> slots_;
+  std::vector<Usage> slots_;
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace gimbal {
+namespace gimbal::coordination {
 namespace {
 
 // Bounds the memory that one report can claim.
@@ -91,4 +91,4 @@ bool Reports::HasHeardRival(const ServerInfo& server) const {
   });
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

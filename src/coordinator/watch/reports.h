@@ -7,7 +7,7 @@
 #include "wire/report_messages.h"
 #include "wire/timing.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // Two reports in a row are missing, and the third is due.
 inline constexpr Duration kUnheard = 3 * kReportInterval;
@@ -69,4 +69,4 @@ inline bool IsForeign(const Reports::Server& server, const ClusterMap& map) {
   return server.map_version > 0 && server.cluster != map.cluster();
 }
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination

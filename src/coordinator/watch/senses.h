@@ -6,7 +6,7 @@
 #include "coordinator/watch/load.h"
 #include "coordinator/watch/reports.h"
 
-namespace gimbal {
+namespace gimbal::coordination {
 
 // What a coordinator gathers whether it is active or not.
 struct Senses {
@@ -20,4 +20,4 @@ struct Senses {
   EventLog events{clock};
 };
 
-}  // namespace gimbal
+}  // namespace gimbal::coordination
