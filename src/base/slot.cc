@@ -7,14 +7,18 @@ namespace {
 
 constexpr uint16_t kXmodemPolynomial = 0x1021;
 
-constexpr std::array<uint16_t, 256> kCrcTable = [] {
-  std::array<uint16_t, 256> table{};
-  for (unsigned byte = 0; byte < table.size(); ++byte) {
+// Row n is the CRC of a byte followed by n zero bytes. Four lookups then need not wait for each
+// other, as they do when the CRC is taken a byte at a time.
+constexpr auto kCrcTables = [] {
+  std::array<std::array<uint16_t, 256>, 4> tables{};
+  for (unsigned byte = 0; byte < 256; ++byte) {
     unsigned crc = byte << 8;
-    for (int bit = 0; bit < 8; ++bit) crc = (crc << 1) ^ ((crc & 0x8000) ? kXmodemPolynomial : 0);
-    table[byte] = static_cast<uint16_t>(crc);
+    for (auto& table : tables) {
+      for (int bit = 0; bit < 8; ++bit) crc = (crc << 1) ^ ((crc & 0x8000) ? kXmodemPolynomial : 0);
+      table[byte] = static_cast<uint16_t>(crc);
+    }
   }
-  return table;
+  return tables;
 }();
 
 std::string_view HashedPart(std::string_view key) {
@@ -28,9 +32,15 @@ std::string_view HashedPart(std::string_view key) {
 }  // namespace
 
 Slot SlotOfKey(std::string_view key) {
+  std::string_view rest = HashedPart(key);
+  const auto byte = [&](size_t i) { return static_cast<uint8_t>(rest[i]); };
   uint16_t crc = 0;
-  for (const unsigned char byte : HashedPart(key)) {
-    crc = static_cast<uint16_t>(crc << 8) ^ kCrcTable[(crc >> 8) ^ byte];
+  for (; rest.size() >= 4; rest.remove_prefix(4)) {
+    crc = kCrcTables[3][byte(0) ^ (crc >> 8)] ^ kCrcTables[2][byte(1) ^ (crc & 0xff)] ^
+          kCrcTables[1][byte(2)] ^ kCrcTables[0][byte(3)];
+  }
+  for (; !rest.empty(); rest.remove_prefix(1)) {
+    crc = static_cast<uint16_t>(crc << 8) ^ kCrcTables[0][byte(0) ^ (crc >> 8)];
   }
   return crc % kSlotCount;
 }

@@ -9,3 +9,7 @@ add_dependencies(unit_tests command_docs)
 add_test(NAME command_docs_are_current
          COMMAND sh -c "\"$0\" | diff \"$1\" -" $<TARGET_FILE:command_docs>
                  ${PROJECT_SOURCE_DIR}/docs/commands.md)
+
+find_package(benchmark REQUIRED)
+add_executable(request_benchmark EXCLUDE_FROM_ALL request_benchmark.cc)
+target_link_libraries(request_benchmark PRIVATE gimbal_command benchmark::benchmark)
