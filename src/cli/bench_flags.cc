@@ -23,7 +23,7 @@ CLI::Option* AddSeconds(CLI::App& app, const std::string& name, Duration& durati
 
 CLI::App& AddGroup(CLI::App& app, const std::string& name) {
   CLI::App& group = *app.add_option_group(name);
-  group.option_defaults()->always_capture_default();
+  group.option_defaults()->always_capture_default()->take_last();
   return group;
 }
 

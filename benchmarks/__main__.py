@@ -1,0 +1,60 @@
+"""./dev bench NAME [flags]. Each benchmark is a module with define(parser) and run(args, folder)."""
+
+import argparse
+import json
+import os
+import resource
+import shutil
+import sys
+from pathlib import Path
+
+from harness import GIMBAL
+
+from . import failover, handover, memory, move, priority_pulls, saturation
+from .rig import table
+
+BENCHMARKS = {
+    "move": move,
+    "saturation": saturation,
+    "handover": handover,
+    "failover": failover,
+    "memory": memory,
+    "priority-pulls": priority_pulls,
+}
+
+
+def parse_args():
+    parser = argparse.ArgumentParser(prog="./dev bench", description="See docs/bench.md.")
+    names = parser.add_subparsers(dest="name", required=True)
+    for name, module in BENCHMARKS.items():
+        own = names.add_parser(name, help=module.__doc__.splitlines()[0], description=module.__doc__,
+                               formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+        own.add_argument("--servers", type=int, default=5, help="how many")
+        own.add_argument("--threads", type=int, default=2, help="of each server")
+        own.add_argument("--generators", type=int, default=14, help="the most threads that send load")
+        own.add_argument("--no-pin", action="store_true", help="for a quick try on a busy machine")
+        own.add_argument("--server-flags", default="", help="added to every Gimbal server's")
+        own.add_argument("--bench-flags", default="", help="added to every gimbal bench's")
+        own.add_argument("--out", type=Path, default=GIMBAL.parent / "bench",
+                         help="logs, summaries and pictures replace the folder OUT/NAME")
+        module.define(own)
+    return parser.parse_args()
+
+
+def main():
+    args = parse_args()
+    sys.stdout.reconfigure(line_buffering=True)
+    _, descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptors, descriptors))
+    folder = args.out / args.name
+    shutil.rmtree(folder, ignore_errors=True)
+    folder.mkdir(parents=True)
+
+    busy = os.getloadavg()[0]
+    rows = BENCHMARKS[args.name].run(args, folder)
+    (folder / "results.json").write_text(json.dumps({"flags": vars(args), "rows": rows}, default=str))
+    print(f"\n== {args.name} (load average before: {busy:.1f}; details in {folder})")
+    print(table.render(rows))
+
+
+main()

@@ -1,0 +1,1 @@
+"""What the benchmarks share: cores, clusters, the load generator and the floors."""

@@ -1,0 +1,46 @@
+"""Gives the servers, the load generator and everything else separate CPUs."""
+
+import contextlib
+import os
+
+# Taken before this process confines itself.
+USABLE = sorted(os.sched_getaffinity(0))
+# For etcd, the coordinator, the commands that events run, and the generator's bookkeeping.
+SPARE_LEAST = 3
+
+
+class Cores:
+    """Lists of CPUs, which are empty if nothing is pinned."""
+
+    def __init__(self, args):
+        self.threads = args.threads
+        shards = args.servers * args.threads
+        generators = min(args.generators, len(USABLE) - shards - SPARE_LEAST)
+        self.servers, self.generators = [], []
+        if args.no_pin or generators < 1:
+            print("Nothing is pinned, so the latencies mean little.")
+            self.generator_flags = ["--threads", max(1, min(args.generators, len(USABLE) // 4))]
+            return
+        spare = USABLE[:-shards - generators]
+        self.servers, self.generators = USABLE[len(spare):-generators], USABLE[-generators:]
+        self.generator_flags = cpus_flag(self.generators)
+        os.sched_setaffinity(0, spare)
+        print(f"CPUs: servers {self.servers}, generator {self.generators}, the rest {spare}")
+
+    def of_server(self, index):
+        return self.servers[index * self.threads:(index + 1) * self.threads]
+
+
+def cpus_flag(cpus):
+    return ["--cpus", ",".join(map(str, cpus))] if cpus else []
+
+
+@contextlib.contextmanager
+def confined_to(cpus):
+    """Processes that are started inside stay on these CPUs."""
+    before = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cpus or before)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, before)

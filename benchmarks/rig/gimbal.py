@@ -1,0 +1,87 @@
+"""A Gimbal cluster on pinned CPUs."""
+
+import contextlib
+import dataclasses
+import shlex
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from harness import GIMBAL, Cluster
+
+from .cores import confined_to, cpus_flag
+from .generator import as_events, shell
+
+
+def budget_for(held_bytes):
+    """A --memory with room for this much in keys and values, and for the garbage of overwrites."""
+    return f"{int(held_bytes * 1.8 / 2**20) + 768}M"
+
+
+@contextlib.contextmanager
+def gimbal_cluster(args, cores, folder, memory, flags_of=lambda name: [], before_init=None):
+    """Yields a harness.Cluster that serves, with the balancer off."""
+    cluster = Cluster(Path(tempfile.mkdtemp(prefix="cluster-", dir=folder)), args.threads, memory)
+    try:
+        cluster.start(servers=0, init=False)
+        for index in range(args.servers):
+            cpus = cores.of_server(index)
+            with confined_to(cpus):
+                cluster.add_server(*cpus_flag(cpus), *flags_of(f"s{index + 1}"),
+                                   *shlex.split(args.server_flags))
+        if before_init:
+            before_init(cluster)
+        cluster.init()
+        yield cluster
+    finally:
+        cluster.stop()
+        shutil.rmtree(cluster.folder / "etcd1", ignore_errors=True)
+
+
+def await_command(cluster, *gone):
+    """A shell command that waits until these servers are replaced or, with none, all is settled."""
+    return shell(sys.executable, Path(__file__).with_name("await_cluster.py"), GIMBAL, cluster.at, *gone)
+
+
+@dataclasses.dataclass
+class Shuttle:
+    """A range of slots that can go back and forth between two servers, neither keeping a copy."""
+
+    cluster: Cluster
+    first: int
+    last: int
+    source: str
+    target: str
+
+    @classmethod
+    def find(cls, cluster, targets=None):
+        """The longest run of one owner's tablets of which some other server holds nothing."""
+        found = []
+        tablets = cluster.status()["tablets"]
+        for target in targets or [server.name for server in cluster.servers]:
+            run = None
+            for tablet in tablets:
+                if target not in cluster.outsiders(tablet):
+                    run = None
+                elif run and run.source == tablet["owner"]:
+                    run.last = tablet["slots"][1]
+                else:
+                    found.append(run := cls(cluster, *tablet["slots"], tablet["owner"], target))
+        return max(found, key=lambda run: run.last - run.first)
+
+    @property
+    def slots(self):
+        return f"{self.first}-{self.last}"
+
+    def rehearse(self):
+        """There and back, so that it is cut into the tablets that it will have from now on."""
+        for server in (self.target, self.source):
+            self.cluster.admin("move", self.slots, "--to", server)
+
+    def event_flags(self, *flags):
+        """For `gimbal bench`: move there, move back."""
+        log = shell(self.cluster.folder / "moves.log")
+        return as_events(
+            shell(GIMBAL, "move", self.slots, "--to", server, "--at", self.cluster.at, "--json", *flags)
+            + f" 2>>{log}" for server in (self.target, self.source))

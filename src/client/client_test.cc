@@ -1,0 +1,257 @@
+#include "gimbal/client.h"
+
+#include <gmock/gmock.h>
+
+#include <array>
+#include <thread>
+
+#include "client/fake_shard.h"
+#include "client/hedging.h"
+#include "client/hot_keys.h"
+#include "client/reactor.h"
+
+namespace gimbal::client {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::MatchesRegex;
+
+// Shards 0 to 3 each answer reads with their own number. One tablet holds every slot.
+class ClientTest : public testing::Test {
+ protected:
+  struct Answer {
+    Outcome outcome;
+    std::string value;
+    uint64_t version;
+    bool may_repeat;
+  };
+
+  ClientTest() {
+    for (size_t i = 0; i < shards_.size(); ++i) shards_[i].usual = fmt::format("$1\r\n{}\r\n", i);
+  }
+
+  void SetMembers(std::vector<int> members, int filling = -1) {
+    map_ = fmt::format("*2\r\n:{}\r\n*1\r\n*4\r\n:0\r\n:16383\r\n:1\r\n*{}\r\n", ++map_version_,
+                       members.size());
+    for (const int member : members) {
+      map_ += fmt::format("*3\r\n$9\r\n127.0.0.1\r\n:{}\r\n:{:d}\r\n", shards_[member].port(),
+                          member == filling);
+    }
+  }
+
+  void SetStockOwner(int owner) {
+    map_ = fmt::format("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$9\r\n127.0.0.1\r\n:{}\r\n",
+                       shards_[owner].port());
+  }
+
+  void Connect(Options options = {.timeout = 30s}) {
+    options.seeds = {shards_[0].address()};
+    client_.emplace(std::move(options));
+    RunUntil([&] { return client_->ready(); });
+  }
+
+  // The shards answer between polls, so no answer is late however busy the machine is.
+  void RunUntil(const std::function<bool()>& condition) {
+    const Instant deadline = Reactor::Now() + 40s;
+    while (!condition()) {
+      ASSERT_LT(Reactor::Now(), deadline);
+      client_->Poll();
+      for (FakeShard& shard : shards_) shard.Serve(map_);
+      std::this_thread::yield();
+    }
+  }
+
+  Client::Callback Keep() {
+    answer_.reset();
+    return [this](const Result& result) {
+      EXPECT_FALSE(answer_);
+      answer_ = {result.outcome, std::string(result.value), result.version, result.may_repeat};
+    };
+  }
+
+  Answer Await(bool accepted) {
+    EXPECT_TRUE(accepted);
+    RunUntil([&] { return answer_.has_value(); });
+    return answer_.value_or(Answer{Outcome::kRefused});
+  }
+
+  std::string Get(std::string_view key = "k") { return Await(client_->Get(key, Keep())).value; }
+  Answer Set(const WriteOptions& options = {}) {
+    return Await(client_->Set("k", "v", Keep(), options));
+  }
+  std::string Redirect(std::string_view code, int to) {
+    return fmt::format("-{} 7629 {}\r\n", code, shards_[to].address());
+  }
+
+  std::array<FakeShard, 4> shards_;
+  std::string map_;
+  int map_version_ = 0;
+  std::optional<Client> client_;
+  std::optional<Answer> answer_;
+};
+
+TEST_F(ClientTest, ReadsFromCompleteBackupsWhileTheOwnerFillsAndThenReturnsToIt) {
+  SetMembers({0, 1, 2}, /*filling=*/0);
+  Connect();
+  for (int i = 0; i < 20; ++i) EXPECT_THAT(Get(std::to_string(i)), MatchesRegex("[12]"));
+
+  SetMembers({0, 1, 2});
+  int key = 0;
+  RunUntil([&] { return Get(std::to_string(++key)) == "0"; });
+}
+
+TEST_F(ClientTest, ARedirectedReadGoesToAnOldBackupAndAWriteToTheNewOwner) {
+  SetMembers({0, 1, 2});
+  Connect();
+  SetMembers({3, 1, 2}, /*filling=*/3);
+  shards_[0].usual = Redirect("MOVED", 3);
+  shards_[3].usual = ":9\r\n";
+  EXPECT_THAT(Get(), MatchesRegex("[12]"));
+  EXPECT_EQ(Set().version, 9);
+}
+
+TEST_F(ClientTest, APausedOwnerIsAvoidedUntilItAnswers) {
+  SetMembers({0, 1, 2});
+  Connect();
+  shards_[0].paused = true;
+  EXPECT_THAT(Get(), MatchesRegex("[12]"));
+  std::this_thread::sleep_for(10ms);
+  for (int i = 0; i < 20; ++i) EXPECT_THAT(Get(std::to_string(i)), MatchesRegex("[12]"));
+  EXPECT_THAT(shards_[0].received, ElementsAre("GET k"));
+
+  shards_[0].paused = false;
+  int key = 0;
+  RunUntil([&] { return Get(std::to_string(++key)) == "0"; });
+}
+
+TEST_F(ClientTest, ReadsSurviveTwoDeadMembers) {
+  SetMembers({0, 1, 2});
+  Connect();
+  shards_[0].Kill();
+  shards_[1].Kill();
+  EXPECT_EQ(Get(), "2");
+}
+
+TEST_F(ClientTest, AHotKeyIsSpreadOverEveryMember) {
+  SetMembers({0, 1, 2});
+  Connect();
+  for (int i = 0; i < 600; ++i) Get();
+  for (int i = 0; i < 3; ++i) EXPECT_GT(shards_[i].received.size(), 100);
+}
+
+TEST_F(ClientTest, AWriteKeepsItsNameThroughEveryKindOfRetry) {
+  SetMembers({0, 1, 2});
+  Connect();
+  shards_[0].script = {std::string(FakeShard::kHangUp), "-UNCERTAIN x\r\n", "-TRYAGAIN 1 x\r\n",
+                       ":7\r\n", "-CONFLICT 7\r\n"};
+  const Answer first = Set();
+  EXPECT_EQ(first.version, 7);
+  EXPECT_FALSE(first.may_repeat);
+  const Answer second = Set({.if_version = 3, .expiry = 50ms});
+  EXPECT_EQ(second.outcome, Outcome::kConflict);
+  EXPECT_EQ(second.version, 7);
+
+  const auto& received = shards_[0].received;
+  ASSERT_EQ(received.size(), 5);
+  EXPECT_THAT(received[0], MatchesRegex("SETV k v ONCE [0-9]+ 1"));
+  EXPECT_EQ(std::ranges::count(received, received[0]), 4);
+  EXPECT_THAT(received[4], MatchesRegex("SETV k v IFVERSION 3 PX 50 ONCE [0-9]+ 2"));
+}
+
+TEST_F(ClientTest, AWriteStuckAtAPausedOwnerGoesToItsSuccessor) {
+  SetMembers({0, 1, 2});
+  Connect();
+  shards_[0].paused = true;
+  SetMembers({1, 2, 3});
+  shards_[1].usual = ":5\r\n";
+  EXPECT_EQ(Set().version, 5);
+  EXPECT_EQ(shards_[1].received, shards_[0].received);
+}
+
+TEST_F(ClientTest, ARefusalAfterALostAttemptIsUncertain) {
+  SetMembers({0, 1, 2});
+  Connect();
+  shards_[0].script = {"-OOM x\r\n", std::string(FakeShard::kHangUp), "-OOM x\r\n"};
+  EXPECT_EQ(Set().outcome, Outcome::kRefused);
+  EXPECT_EQ(Set().outcome, Outcome::kUncertain);
+}
+
+TEST_F(ClientTest, WaitsAsLongAsTheHintSays) {
+  SetMembers({0, 1, 2});
+  Connect();
+  shards_[0].script = {"-TRYAGAIN 150 overloaded\r\n", ":1\r\n"};
+  const Instant start = Reactor::Now();
+  EXPECT_EQ(Set().outcome, Outcome::kOk);
+  EXPECT_GE(Reactor::Now() - start, 150ms);
+}
+
+TEST_F(ClientTest, AMultiGetGivesWhatItHasAtTheDeadline) {
+  SetMembers({0});
+  Connect();
+  const std::string large(300'000, 'x');
+  shards_[0].script = {fmt::format("${}\r\n{}\r\n", large.size(), large), "$-1\r\n", "$999999\r\n"};
+  const std::array<std::string_view, 3> keys = {"found", "absent", "unanswered"};
+  bool done = false;
+  ASSERT_TRUE(client_->MultiGet(keys, 1s, [&](std::span<const Result> results) {
+    EXPECT_EQ(results[0].value, large);
+    EXPECT_EQ(results[1].outcome, Outcome::kNotFound);
+    EXPECT_EQ(results[2].outcome, Outcome::kTimedOut);
+    done = true;
+  }));
+  RunUntil([&] { return done; });
+}
+
+TEST_F(ClientTest, TurnsRequestsAwayBeyondItsBound) {
+  SetMembers({0});
+  Connect({.requests_max = 1});
+  const bool accepted = client_->Get("k", Keep());
+  EXPECT_FALSE(client_->Get("k", [](const Result&) { FAIL(); }));
+  Await(accepted);
+  EXPECT_EQ(Get(), "0");
+}
+
+TEST_F(ClientTest, StockFollowsAskOnceAndMovedForGood) {
+  SetStockOwner(0);
+  Connect({.policy = Policy::kStock, .timeout = 30s});
+  shards_[0].script = {Redirect("ASK", 1), Redirect("MOVED", 2)};
+  EXPECT_EQ(Get(), "1");
+  EXPECT_THAT(shards_[1].received, ElementsAre("ASKING", "GET k"));
+  SetStockOwner(2);
+  EXPECT_EQ(Get(), "2");
+  EXPECT_EQ(Get(), "2");
+  EXPECT_EQ(shards_[0].received.size(), 2);
+  EXPECT_THAT(shards_[3].received, IsEmpty());
+}
+
+TEST_F(ClientTest, StockSendsALostWriteAgainAndSaysSo) {
+  SetStockOwner(0);
+  Connect({.policy = Policy::kStock, .timeout = 30s});
+  shards_[0].script = {std::string(FakeShard::kHangUp), "+OK\r\n"};
+  EXPECT_TRUE(Set().may_repeat);
+  EXPECT_THAT(shards_[0].received, ElementsAre("SET k v", "SET k v"));
+}
+
+TEST(Hedging, FindsThe99thPercentileAndKeepsToItsShare) {
+  Hedging hedging(0.05);
+  int hedges = 0;
+  for (int i = 0; i < 100'000; ++i) {
+    hedging.NoteAnswer(i * 617 % 1000 * 2us);
+    hedges += hedging.TakeCredit();
+  }
+  EXPECT_NEAR(hedging.delay() / 1us, 1980, 200);
+  EXPECT_NEAR(hedges, 5000, 110);
+}
+
+TEST(HotKeys, NoticesOneKeyInFiftyAndNoOther) {
+  HotKeys hot_keys;
+  bool hot = false;
+  for (int i = 0; i < 50'000; ++i) {
+    ASSERT_FALSE(hot_keys.Note(std::to_string(i % 10'000)));
+    if (i % 50 == 0) hot = hot_keys.Note("hot");
+  }
+  EXPECT_TRUE(hot);
+}
+
+}  // namespace
+}  // namespace gimbal::client

@@ -1,0 +1,102 @@
+#pragma once
+
+// For tests: a server on loopback that answers as it is told, on the test's own thread.
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <deque>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/check.h"
+#include "client/resp_reader.h"
+
+namespace gimbal::client {
+
+class FakeShard {
+ public:
+  // In `script`: close the connection instead of answering.
+  static constexpr std::string_view kHangUp = "hang up";
+
+  FakeShard() : listener_(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0)) {
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof address;
+    auto* generic = reinterpret_cast<sockaddr*>(&address);
+    CHECK(bind(listener_, generic, size) == 0 && listen(listener_, 64) == 0);
+    CHECK(getsockname(listener_, generic, &size) == 0);
+    port_ = ntohs(address.sin_port);
+  }
+  FakeShard(const FakeShard&) = delete;
+  ~FakeShard() { Kill(); }
+
+  uint16_t port() const { return port_; }
+  std::string address() const { return fmt::format("127.0.0.1:{}", port_); }
+
+  void Kill() {
+    for (const Connection& connection : std::exchange(connections_, {})) close(connection.socket);
+    close(std::exchange(listener_, -1));
+  }
+
+  // Reads what has come and answers it, unless paused.
+  void Serve(const std::string& map) {
+    for (int socket; (socket = accept4(listener_, nullptr, nullptr, SOCK_NONBLOCK)) >= 0;) {
+      connections_.push_back({socket});
+    }
+    for (Connection& connection : connections_) {
+      char buffer[4096];
+      for (ssize_t size; (size = recv(connection.socket, buffer, sizeof buffer, 0)) > 0;) {
+        connection.input.append(buffer, static_cast<size_t>(size));
+      }
+      for (RespValue words; const size_t size = ReadResp(connection.input, words).size;) {
+        connection.output += Answer(words, map);
+        connection.input.erase(0, size);
+      }
+      if (connection.output.ends_with(kHangUp)) {
+        shutdown(connection.socket, SHUT_RDWR);
+      } else if (!paused) {
+        const std::string& output = connection.output;
+        const ssize_t sent = send(connection.socket, output.data(), output.size(), MSG_NOSIGNAL);
+        if (sent > 0) connection.output.erase(0, static_cast<size_t>(sent));
+      }
+    }
+  }
+
+  // Replies for the next data commands; after those, `usual`.
+  std::deque<std::string> script;
+  std::string usual;
+  bool paused = false;
+  // Data commands and ASKING, with spaces between the words.
+  std::vector<std::string> received;
+
+ private:
+  struct Connection {
+    int socket;
+    std::string input;
+    std::string output;
+  };
+
+  std::string Answer(const RespValue& words, const std::string& map) {
+    const std::string_view name = words.elements[0].text;
+    if (name == "CLUSTER" || name == "GIMBAL") return map;
+    if (name == "READONLY") return "+OK\r\n";
+    std::string& command = received.emplace_back();
+    for (const RespValue& word : words.elements) {
+      command.append(command.empty() ? "" : " ").append(word.text);
+    }
+    if (name == "ASKING") return "+OK\r\n";
+    if (script.empty()) return usual;
+    const std::string reply = script.front();
+    script.pop_front();
+    return reply;
+  }
+
+  int listener_;
+  uint16_t port_;
+  std::vector<Connection> connections_;
+};
+
+}  // namespace gimbal::client
