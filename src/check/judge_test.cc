@@ -135,6 +135,13 @@ TEST_F(JudgeTest, ExpiryIsNeitherEarlyNorLateNorUndone) {
   EXPECT_THAT(story(600ms, {"1"}), ElementsAre(kLinearizable));
 }
 
+TEST_F(JudgeTest, VersionsRiseOverAnExpiryWhichTakesNoneItself) {
+  SetV(1, ":7").ttl_ms = 1, Get(""), SetV(2, ":8").ttl_ms = 1, Get("");
+  EXPECT_THAT(Broken(), IsEmpty());
+  SetV(3, ":8");
+  EXPECT_THAT(Broken(), ElementsAre(kVersionsRise));
+}
+
 TEST_F(JudgeTest, TornGroup) {
   Ask({.verb = Verb::kMGet}, "*3\r\n$1\r\n1\r\n$-1\r\n$1\r\n1");
   EXPECT_THAT(Broken(), ElementsAre(kAtomicGroups));

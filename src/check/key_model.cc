@@ -26,7 +26,7 @@ bool KeyModel::ConditionFails(KeyState& state, const Operation& op) const {
 }
 
 std::optional<KeyState> KeyModel::Write(const KeyState& state, const Operation& op) const {
-  KeyState next = Deleted(state);
+  KeyState next{.version = state.version + 1};
   if (op.verb == Verb::kIncr) {
     next = {state.value + 1, next.version, false, state.may_expire, state.must_expire};
     if (op.Answered() && op.value != next.value) return std::nullopt;
@@ -48,7 +48,7 @@ std::optional<KeyState> KeyModel::Write(const KeyState& state, const Operation& 
 }
 
 std::optional<KeyState> KeyModel::Step(KeyState state, const Operation& op) const {
-  if (op.invoked > state.must_expire) state = Deleted(state);
+  if (op.invoked > state.must_expire) state = Expired(state);
   if (op.IsRead()) {
     if (op.value != state.value) return std::nullopt;
     if (op.version != 0 && !ShowVersion(state, op.version)) return std::nullopt;

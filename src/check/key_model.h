@@ -25,7 +25,8 @@ struct KeyModel {
   // outcome is unknown: the state if it takes effect here, or nothing if it cannot.
   std::optional<KeyState> Step(KeyState state, const Operation& op) const;
 
-  static KeyState Deleted(const KeyState& state) { return {.version = state.version + 1}; }
+  // Unlike a deletion, an expiry need not take a version: the next write may log both at once.
+  static KeyState Expired(const KeyState& state) { return {.version = state.version}; }
 
   Duration expiry_slack{0};
   // False to learn whether a history's values make sense even though its versions do not.

@@ -96,7 +96,7 @@ class Search {
     }
     if (choice == open.size()) {
       if (now < point.state.may_expire) return std::nullopt;
-      return After(point, KeyModel::Deleted(point.state), 0);
+      return After(point, KeyModel::Expired(point.state), 0);
     }
     const uint32_t kind = choice - open.size() - 1;
     const Timeline::Alike& alike = timeline_.unknowns()[kind];

@@ -17,7 +17,7 @@ bool BruteForce(const History& left, const KeyState& state, const KeyModel& mode
     if (op.Answered()) deadline = std::min(deadline, op.completed);
   }
   if (deadline == Instant::max()) return true;
-  if (state.may_expire <= deadline && BruteForce(left, KeyModel::Deleted(state), model))
+  if (state.may_expire <= deadline && BruteForce(left, KeyModel::Expired(state), model))
     return true;
   for (size_t i = 0; i < left.size(); ++i) {
     if (left[i].Refused() || left[i].invoked > deadline) continue;
