@@ -31,6 +31,7 @@ def parse_args():
                                formatter_class=argparse.ArgumentDefaultsHelpFormatter)
         own.add_argument("--servers", type=int, default=5, help="how many")
         own.add_argument("--threads", type=int, default=2, help="of each server")
+        own.add_argument("--background-cpus", type=int, default=0, help="of each server, besides its shards'")
         own.add_argument("--generators", type=int, default=14, help="the most threads that send load")
         own.add_argument("--no-pin", action="store_true", help="for a quick try on a busy machine")
         own.add_argument("--server-flags", default="", help="added to every Gimbal server's")

@@ -14,7 +14,8 @@ class Cores:
 
     def __init__(self, args):
         self.threads = args.threads
-        shards = args.servers * args.threads
+        self.per_server = args.threads + args.background_cpus
+        shards = args.servers * self.per_server
         generators = min(args.generators, len(USABLE) - shards - SPARE_LEAST)
         self.servers, self.generators = [], []
         if args.no_pin or generators < 1:
@@ -28,7 +29,8 @@ class Cores:
         print(f"CPUs: servers {self.servers}, generator {self.generators}, the rest {spare}")
 
     def of_server(self, index):
-        return self.servers[index * self.threads:(index + 1) * self.threads]
+        """One for each shard, and then those for background threads."""
+        return self.servers[index * self.per_server:(index + 1) * self.per_server]
 
 
 def cpus_flag(cpus):

@@ -28,7 +28,7 @@ def gimbal_cluster(args, cores, folder, memory, flags_of=lambda name: [], before
         for index in range(args.servers):
             cpus = cores.of_server(index)
             with confined_to(cpus):
-                cluster.add_server(*cpus_flag(cpus), *flags_of(f"s{index + 1}"),
+                cluster.add_server(*cpus_flag(cpus[:args.threads]), *flags_of(f"s{index + 1}"),
                                    *shlex.split(args.server_flags))
         if before_init:
             before_init(cluster)
