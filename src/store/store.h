@@ -60,7 +60,6 @@ class Store {
   void CleanSlice();
 
   MemoryPool& pool_;
-
   size_t negligible_bytes_;
   Arena arena_;
   Footprint usage_;

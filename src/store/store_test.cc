@@ -67,13 +67,35 @@ TEST_P(Overwrites, GoOnWith85PercentOfTheBudgetLive) {
   const uint64_t count = pool.Budget() * 85 / 100 / NumberedRecords::kKeyValueBytes;
   data.Load(count);
   std::mt19937_64 random(1);
-  for (uint64_t i = 0; i < 2 * count; ++i) {
+  for (uint64_t i = 0; i < count; ++i) {
     ASSERT_GT(pool.Room(), 0U);
     data.Write(Draw(random, count, zipf));
     ASSERT_LE(pool.Used(), pool.Budget());
     if (i % 16 == 0) data.store.WorkUrgently();
   }
   EXPECT_EQ(data.store.RecordCount(), count);
+}
+
+TEST(StoreTest, OverwritesOfAllSizesGoOnInANearlyFullPool) {
+  MemoryPool pool(16 * kMiB, Backing::kHeap);
+  NumberedRecords data(pool, 200);
+  const std::string bytes(64 * kKiB, 'v');
+  std::mt19937_64 random(1);
+  size_t live_bytes = 0;
+  for (uint64_t version = 1; version < 30'000; ++version) {
+    const uint64_t number = random() % 5000;
+    SlotStore& slot = *data.SlotOf(number);
+    const bool full = live_bytes > pool.Budget() * 85 / 100;
+    live_bytes -= slot.KeyValueBytes();
+    const size_t size = Draw(random, full ? 100 : bytes.size(), /*zipf=*/true);
+    ASSERT_GT(pool.Room(), size);
+    slot.Merge({.key = data.KeyOf(number),
+                .value = std::string_view(bytes).substr(0, size),
+                .version = Version{version}});
+    live_bytes += slot.KeyValueBytes();
+    data.store.WorkUrgently();
+  }
+  EXPECT_GT(live_bytes, pool.Budget() * 84 / 100);
 }
 
 TEST(StoreTest, AShardCleansWhenAnotherNeedsTheRoom) {

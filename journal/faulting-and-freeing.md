@@ -1,0 +1,54 @@
+# Faulting pages in, and giving them back
+
+## The problem
+
+A move pours about 1 GB/s into one server and frees as much at another, and no shard may wait for the
+kernel meanwhile. Yet resident memory has to follow the data, so faulting the budget in at the start
+is not an option.
+
+## Huge pages or small
+
+Measured with a small test program, over 1 GB, in a busy virtual machine:
+
+| | huge pages | 4 KiB pages |
+|---|---|---|
+| random read | 172 ns | 320 ns |
+| giving back, 2 MiB a call | over 70 GB/s | 14 GB/s |
+| faulting in, one thread | 0.48 to 0.84 GB/s | 1.2 to 2.5 GB/s |
+| two threads | 0.8 to 1.1 GB/s | 1.2 GB/s |
+| four threads | 1.5 to 1.8 GB/s | 1.7 GB/s |
+
+In the store, `Find` took 950 ns on huge pages and 1,220 ns on small ones. So huge pages it is, from
+4 MiB into an arena and in budgets from 512 MiB; below that, rounding up costs too much.
+
+The surprise was the third row. We expected huge pages to fault in faster. Some did, in 0.35 ms, but
+most took about 4 ms, presumably because the host had to find the memory too. One pager thread
+(bac5d6b) therefore held a copy into 60 large slots to 0.4 to 0.5 GB/s, with merges that stalled for up
+to 8.8 ms. With three helpers that fault side by side when the pager is behind (e5a5d59), it ran at 1.2 to
+1.4 GB/s and the longest merge took 0.3 ms; into 16,384 small slots, at 1.65 GB/s. That commit also made
+merging faster and `Warm()` more patient. With more threads than cores on the machine, it fell back to
+0.3 to 0.6 GB/s.
+
+## No waiting for the pager
+
+The pager runs at idle priority, so it may be stopped anywhere for any time, and a shard must never
+need anything that it holds.
+
+- It faults by touching pages, which locks only that mapping. `MADV_POPULATE_WRITE` would hold the
+  lock that a shard's `malloc` needs in order to grow the heap.
+- It gives back one huge page at a time from the far end of the reserve, with a pause between. If a
+  shard grows into that very page, it steps over it rather than wait. The stress test reaches this
+  only now and then; with `madvise` slowed by 1.5 ms it did six times in three runs, and lost nothing.
+- `Warm()` holds bulk work back until the reserve is there, but gives up after 100 ms without a sign of
+  the pager: on a machine with no idle core, a move would otherwise never end.
+
+The reserve is an eighth of the arena, from 64 KiB to 4 MiB, plus what the arena grew by in the last
+40 ms or so, plus 6 MiB while bulk work asks.
+
+## Limits
+
+- With no idle core, shards take their own faults, and here one can cost 4 ms. Leave the process a
+  core that its shards do not fill.
+- Descriptors come from `malloc`, so a shard still takes about 500 small faults while it merges 730 MB.
+- Pages on their way back do not count against `Room()`. If the pager is starved while one shard
+  shrinks and another grows, resident memory can pass the budget until it runs.
