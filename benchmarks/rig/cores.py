@@ -15,18 +15,22 @@ class Cores:
     def __init__(self, args):
         self.threads = args.threads
         self.per_server = args.threads + args.background_cpus
-        shards = args.servers * self.per_server
-        generators = min(args.generators, len(USABLE) - shards - SPARE_LEAST)
+        wanted = args.servers * self.per_server
+        generators = min(args.generators, len(USABLE) - wanted - SPARE_LEAST)
         self.servers, self.generators = [], []
         if args.no_pin or generators < 1:
             print("Nothing is pinned, so the latencies mean little.")
             self.generator_flags = ["--threads", max(1, min(args.generators, len(USABLE) // 4))]
             return
-        spare = USABLE[:-shards - generators]
+        spare = USABLE[:-wanted - generators]
         self.servers, self.generators = USABLE[len(spare):-generators], USABLE[-generators:]
         self.generator_flags = cpus_flag(self.generators)
         os.sched_setaffinity(0, spare)
         print(f"CPUs: servers {self.servers}, generator {self.generators}, the rest {spare}")
+
+    @property
+    def shards(self):
+        return [cpu for at, cpu in enumerate(self.servers) if at % self.per_server < self.threads]
 
     def of_server(self, index):
         """One for each shard, and then those for background threads."""

@@ -27,9 +27,9 @@ def stream_speed(cores, folder):
     def listen(port):
         return ["iperf3", "--server", "--bind", "127.0.0.1", "--port", port, "--forceflush"]
 
-    with _serving("iperf3", folder, 1, listen, cores.servers[:1]) as server:
+    with _serving("iperf3", folder, 1, listen, cores.shards[:1]) as server:
         wait_until(lambda: "listening" in server.log(), "iperf3 to start")
-        with confined_to(cores.servers[-1:]):
+        with confined_to(cores.shards[-1:]):
             report = subprocess.run(["iperf3", "--client", "127.0.0.1", "--port", str(server.port),
                                      "--time", "2", "--json"], capture_output=True, check=True)
     return json.loads(report.stdout)["end"]["sum_received"]["bits_per_second"] / 8
@@ -40,9 +40,9 @@ def floor_reads(args, cores, folder, name, *flags):
     shards = args.servers * args.threads
 
     def listen(port):
-        return [GIMBAL, "bench", "floor", "--port", port, "--threads", shards, *cpus_flag(cores.servers)]
+        return [GIMBAL, "bench", "floor", "--port", port, "--threads", shards, *cpus_flag(cores.shards)]
 
-    with _serving("floor", folder, shards, listen, cores.servers) as server:
+    with _serving("floor", folder, shards, listen, cores.shards) as server:
         generator = Generator(args, cores, folder, server.address, connections=args.connections)
         summary = generator.run(f"{name}-floor", *flags, "--writes", 0, "--duration", 3, quiet=True)
     return summary["phases"]["before"]["reads"]

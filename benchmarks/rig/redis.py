@@ -33,7 +33,7 @@ def redis_cluster(args, cores, folder):
     try:
         for index in range(COPIES * primaries):
             name, port = f"redis{index + 1}", ports.take(2)
-            with confined_to(cores.servers[index % primaries:][:1]):
+            with confined_to(cores.shards[index % primaries:][:1]):
                 nodes.append(Process(name, port, [
                     "redis-server", "--bind", "127.0.0.1", "--port", port, "--cluster-port", port + 1,
                     "--cluster-enabled", "yes", "--cluster-config-file", f"{name}-{port}.conf",
