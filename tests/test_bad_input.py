@@ -71,6 +71,15 @@ def test_a_client_that_never_reads_holds_little_and_loses_nothing(server):
         assert all(lazy.read() == value for _ in range(count))
 
 
+@pytest.mark.sanitized
+def test_a_huge_pipeline_may_be_sent_before_any_reply_is_read(server):
+    words = [f"{number:01000}" for number in range(30_000)]
+    with Connection(server.port) as connection:
+        connection.socket.sendall(b"".join(encode("ECHO", word) for word in words))
+        connection.socket.shutdown(socket.SHUT_WR)
+        assert all(connection.read() == word for word in words)
+
+
 def test_many_unfinished_requests_share_one_budget(server):
     unfinished = encode("MSET", *[KEY, "v" * MIB] * 7)[:-10]
     with contextlib.ExitStack() as stack:

@@ -1,5 +1,6 @@
 #include "io/socket.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -14,6 +15,7 @@ namespace {
 // Thousands of clients reconnect at once after a failover. The kernel caps it at somaxconn.
 constexpr int kListenBacklog = 65535;
 constexpr int kKeepAliveSeconds = 10;
+constexpr rlim_t kDescriptorsExpectedMax = 131072;
 
 absl::Status LastError(std::string_view doing) {
   return absl::UnavailableError(
@@ -92,7 +94,13 @@ size_t RaiseDescriptorLimit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   const rlimit raised{limit.rlim_max, limit.rlim_max};
-  return setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised.rlim_cur : limit.rlim_cur;
+  if (setrlimit(RLIMIT_NOFILE, &raised) == 0) limit = raised;
+
+  // Each time the kernel doubles a threaded process's table of descriptors, the thread that asked
+  // sleeps for milliseconds. It never shrinks the table, so grow it now.
+  const auto high = static_cast<int>(std::min(limit.rlim_cur, kDescriptorsExpectedMax) - 1);
+  const Descriptor placeholder(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, high));
+  return limit.rlim_cur;
 }
 
 }  // namespace gimbal

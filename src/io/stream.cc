@@ -16,13 +16,13 @@ bool Stream::Read(Consumer consume, size_t bytes_max) {
   const std::span<char> scratch = loop_.Scratch();
   bytes_max = std::min(bytes_max, scratch.size());
   if (!Unconsumed().empty()) {
-    const auto count = socket_.Receive(MakeRoom(bytes_max));
+    const auto count = Receive(MakeRoom(bytes_max));
     if (count.value_or(0) == 0) return count.has_value();
     kept_end_ += *count;
     Reoffer(consume);
     return true;
   }
-  const auto count = socket_.Receive(scratch.first(bytes_max));
+  const auto count = Receive(scratch.first(bytes_max));
   if (count.value_or(0) == 0) return count.has_value();
   std::string_view input(scratch.data(), *count);
   input.remove_prefix(consume(input));
@@ -31,6 +31,24 @@ bool Stream::Read(Consumer consume, size_t bytes_max) {
     kept_end_ += input.size();
   }
   return true;
+}
+
+bool Stream::ReadAhead() {
+  const std::span<char> scratch = loop_.Scratch();
+  const auto count = socket_.Receive(scratch);
+  if (count.value_or(0) == 0) return count.has_value();
+  if (ahead_.empty() || ahead_.back().size() + *count > scratch.size()) ahead_.emplace_back();
+  ahead_.back().append(scratch.data(), *count);
+  bytes_ahead_ += *count;
+  return true;
+}
+
+std::optional<size_t> Stream::Receive(std::span<char> into) {
+  if (ahead_.empty()) return socket_.Receive(into);
+  const size_t count = ahead_.front().copy(into.data(), into.size());
+  if (ahead_.front().erase(0, count).empty()) ahead_.pop_front();
+  bytes_ahead_ -= count;
+  return count;
 }
 
 void Stream::Reoffer(Consumer consume) {

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstddef>
+#include <list>
 #include <memory>
 #include <span>
 #include <string>
@@ -41,6 +42,11 @@ class Stream {
   }
   void SetReading(bool reading);
 
+  // Takes a piece of input off the socket and sets it aside for later calls to Read(), for which
+  // the watcher is then not woken. Returns false at the end of the input.
+  [[nodiscard]] bool ReadAhead();
+  size_t BytesAhead() const { return bytes_ahead_; }
+
   // Append here, then Flush().
   std::string& Output() { return output_; }
   // Sends what the socket takes, and has the watcher told when it can take the rest.
@@ -52,6 +58,7 @@ class Stream {
   Socket& socket() { return socket_; }
 
  private:
+  std::optional<size_t> Receive(std::span<char> into);
   std::span<char> MakeRoom(size_t bytes);
   void Recycle(std::string& buffer) const;
   void UpdateInterest();
@@ -65,6 +72,10 @@ class Stream {
   size_t kept_capacity_ = 0;
   size_t kept_begin_ = 0;
   size_t kept_end_ = 0;
+
+  // In pieces, since growing one large buffer would stall the thread.
+  std::list<std::string> ahead_;
+  size_t bytes_ahead_ = 0;
 
   std::string output_;
   // Output that the socket took only up to `sent_`; set aside so that it is never shifted.

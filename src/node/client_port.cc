@@ -10,6 +10,11 @@ namespace {
 // A deep pipeline gets a few hundred requests a turn, so that it cannot hold up other clients.
 constexpr size_t kReadBytesMax = size_t{16} * 1024;
 
+// Some clients send a whole pipeline before they read any reply, and would wait for us while we
+// wait for them. Up to this much of it is set aside unparsed, which is cheaper than keeping its
+// replies.
+constexpr size_t kReadAheadBytesMax = size_t{32} * 1024 * 1024;
+
 // Each connection's buffers are bounded, but there can be many connections. Beyond this total for a
 // shard, those that hold more than a small share are closed.
 constexpr size_t kBufferedBytesMax = size_t{256} * 1024 * 1024;
@@ -30,8 +35,11 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   ~Connection() override { port_.buffered_bytes_ -= buffered_bytes_; }
 
   void Resume() {
-    stalled_ = false;
-    stream_.Reoffer([this](std::string_view input) { return Receive(input); });
+    if (std::exchange(stalled_, false)) {
+      stream_.Reoffer([this](std::string_view input) { return Receive(input); });
+    } else {
+      Read();
+    }
     Wake();
   }
 
@@ -43,8 +51,8 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
     if (finished && stream_.Unsent() == 0) return false;
 
     const bool ready = !finished && session_->Ready();
-    if (ready && stalled_) port_.resumable_.push_back(this);
-    stream_.SetReading(ready && !input_ended_);
+    if (ready && (stalled_ || stream_.BytesAhead() > 0)) port_.resumable_.push_back(this);
+    stream_.SetReading(ready ? !input_ended_ : ShouldReadAhead());
     woken_ = false;
     return true;
   }
@@ -59,13 +67,23 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   void OnReady(Readiness ready) override {
     broken_ |= ready.failed;
     writable_ |= ready.write;
-    if (ready.read && !stalled_) {
-      // The rest of one large request may come in larger pieces.
-      const size_t bytes_max = std::max(kReadBytesMax, stream_.Unconsumed().size());
-      input_ended_ =
-          !stream_.Read([this](std::string_view input) { return Receive(input); }, bytes_max);
+    if (ready.read && !stalled_ && session_->Ready()) {
+      Read();
+    } else if (ready.read && ShouldReadAhead()) {
+      socket_ended_ = !stream_.ReadAhead();
     }
     Wake();
+  }
+
+  void Read() {
+    // The rest of one large request may come in larger pieces.
+    const size_t bytes_max = std::max(kReadBytesMax, stream_.Unconsumed().size());
+    input_ended_ =
+        !stream_.Read([this](std::string_view input) { return Receive(input); }, bytes_max);
+  }
+
+  bool ShouldReadAhead() const {
+    return stream_.Blocked() && !socket_ended_ && stream_.BytesAhead() < kReadAheadBytesMax;
   }
 
   size_t Receive(std::string_view input) {
@@ -75,7 +93,7 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   }
 
   bool WithinBudget() {
-    const size_t buffered = stream_.Unconsumed().size() + stream_.Unsent();
+    const size_t buffered = stream_.Unconsumed().size() + stream_.BytesAhead() + stream_.Unsent();
     const size_t before = std::exchange(buffered_bytes_, buffered);
     port_.buffered_bytes_ += buffered - before;
     if (port_.buffered_bytes_ <= kBufferedBytesMax || buffered <= kSmallShareBytes) return true;
@@ -92,6 +110,8 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   bool stalled_ = false;
   // The client may have closed only its sending half, and still want its replies.
   bool input_ended_ = false;
+  // The same, but found by reading ahead: there is input left to run.
+  bool socket_ended_ = false;
   bool broken_ = false;
   std::unique_ptr<Session> session_;
 };
