@@ -115,7 +115,7 @@ void Term::Init(size_t servers, Done done) {
     return done(absl::InvalidArgumentError("a cluster needs at least three servers"));
   }
   if (draft_.map().tablets().empty()) {
-    const size_t up = context_.CountWilling();
+    const size_t up = context_.Willing().size();
     if (up < servers) {
       return done(absl::UnavailableError(fmt::format("{} of {} servers are up", up, servers)));
     }

@@ -79,7 +79,7 @@ absl::Status Balancer::Drain(const std::string& name) {
   if (server->state == ServerState::kDown) return absl::FailedPreconditionError(name + " is down");
   if (server->state == ServerState::kDraining) return absl::OkStatus();
   const ServerId id = server->id;
-  const size_t others = context_.CountWilling() - (context_.IsWilling(id) ? 1 : 0);
+  const size_t others = context_.Willing().size() - (context_.IsWilling(id) ? 1 : 0);
   if (others < kCopies && !context_.map().tablets().empty()) {
     return absl::FailedPreconditionError(
         fmt::format("three copies need three servers, and only {} would be left", others));

@@ -41,11 +41,11 @@ bool MayBegin(const Plan& plan, const Plan::Stock& stock, const Nodes& members) 
   });
 }
 
-bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, ServerId giver, ServerId taker) {
+bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, const Levels& ownership,
+                           ServerId giver, ServerId taker) {
   const Context& context = plan.context();
   if (context.links.IsShaky(taker)) return false;
   // Ownership goes with the copy if it would otherwise have to follow.
-  const Levels ownership = OwnershipLevels(plan);
   const bool wants_owner =
       ownership.Surplus(giver) > 0 && ownership.Ratio(taker) <= levels.Ratio(taker);
 
@@ -79,10 +79,12 @@ bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, ServerId giver, Ser
 
 bool StepTowardsEvenMemory(Plan& plan) {
   const Levels levels = MemoryLevels(plan);
+  const Levels ownership = OwnershipLevels(plan);
   const std::vector<ServerId> givers = levels.Givers();
   return std::ranges::any_of(levels.Takers(), [&](ServerId taker) {
-    return std::ranges::any_of(
-        givers, [&](ServerId giver) { return StepTowardsEvenMemory(plan, levels, giver, taker); });
+    return std::ranges::any_of(givers, [&](ServerId giver) {
+      return StepTowardsEvenMemory(plan, levels, ownership, giver, taker);
+    });
   });
 }
 
@@ -130,9 +132,8 @@ void PlanSeparation(Plan& plan) {
 }
 
 Levels MemoryLevels(const Plan& plan) {
-  return {
-      plan.context(), [&](ServerId id) { return plan.census().Of(id).weight; },
-      [&](ServerId id) { return static_cast<double>(plan.context().Server(id).memory_budget); }};
+  return {plan, [](const Share& share) { return share.weight; },
+          [](const ServerInfo& server) { return static_cast<double>(server.memory_budget); }};
 }
 
 void PlanMemory(Plan& plan) {

@@ -24,38 +24,43 @@ constexpr size_t kExtremesMax = 12;
 
 }  // namespace
 
-Levels::Levels(const Context& context, Measure amount, Measure capacity, double noise)
+Levels::Levels(const Plan& plan, absl::FunctionRef<double(const Share&)> amount,
+               absl::FunctionRef<double(const ServerInfo&)> capacity, double noise)
     : noise_(noise) {
   double total_amount = 0;
   double total_capacity = 0;
-  for (const auto& [id, server] : context.map().servers()) {
-    if (!context.IsWilling(id)) continue;
-    const Level& level = levels_[id] = {amount(id), std::max(1.0, capacity(id))};
-    total_amount += level.amount;
-    total_capacity += level.share;
+  for (const ServerInfo* server : plan.willing()) {
+    levels_.push_back(
+        {server->id, amount(plan.census().Of(server->id)), std::max(1.0, capacity(*server))});
+    total_amount += levels_.back().amount;
+    total_capacity += levels_.back().share;
   }
-  for (auto& [id, level] : levels_) level.share *= total_amount / total_capacity;
+  for (Level& level : levels_) level.share *= total_amount / total_capacity;
+}
+
+const Levels::Level* Levels::Find(ServerId id) const {
+  const auto found = std::ranges::lower_bound(levels_, id, {}, &Level::id);
+  return found != levels_.end() && found->id == id ? &*found : nullptr;
 }
 
 double Levels::Surplus(ServerId id) const {
-  const auto found = levels_.find(id);
-  return found == levels_.end() ? 0 : found->second.amount - found->second.share;
+  const Level* level = Find(id);
+  return level == nullptr ? 0 : level->amount - level->share;
 }
 
-double Levels::Ratio(ServerId id) const { return levels_.at(id).amount / levels_.at(id).share; }
+double Levels::Ratio(ServerId id) const { return Find(id)->amount / Find(id)->share; }
 
 bool Levels::IsUneven() const {
-  return std::ranges::any_of(levels_, [&](const auto& entry) {
-    const auto& [amount, share] = entry.second;
-    return amount - share > std::max(noise_, kStartOver * share) ||
-           share - amount > std::max(noise_, kStartUnder * share);
+  return std::ranges::any_of(levels_, [&](const Level& level) {
+    return level.amount - level.share > std::max(noise_, kStartOver * level.share) ||
+           level.share - level.amount > std::max(noise_, kStartUnder * level.share);
   });
 }
 
 std::vector<ServerId> Levels::Extremes(int sign) const {
   std::vector<std::pair<double, ServerId>> found;
-  for (const auto& [id, level] : levels_) {
-    if (sign * (level.amount - level.share) > 0) found.emplace_back(-sign * Ratio(id), id);
+  for (const auto& [id, amount, share] : levels_) {
+    if (sign * (amount - share) > 0) found.emplace_back(-sign * amount / share, id);
   }
   const size_t count = std::min(found.size(), kExtremesMax);
   std::ranges::partial_sort(found, found.begin() + static_cast<ptrdiff_t>(count));
@@ -69,8 +74,8 @@ std::optional<Levels::Cut> Levels::FindCut(ServerId giver, ServerId taker, SlotR
   const double surplus = Surplus(giver);
   const double deficit = -Surplus(taker);
   if (surplus <= 0 || deficit <= 0) return std::nullopt;
-  const double giver_share = levels_.at(giver).share;
-  const double taker_share = levels_.at(taker).share;
+  const double giver_share = Find(giver)->share;
+  const double taker_share = Find(taker)->share;
   if (surplus <= std::max(noise_, kStopWithin * giver_share) &&
       deficit <= std::max(noise_, kStopWithin * taker_share)) {
     return std::nullopt;

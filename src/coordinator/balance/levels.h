@@ -2,21 +2,19 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <map>
 #include <optional>
 #include <vector>
 
-#include "coordinator/decide/context.h"
+#include "coordinator/balance/plan.h"
 
 namespace gimbal::coordination {
 
 // How some quantity is spread over the willing servers, against each one's fair share of it.
 class Levels {
  public:
-  using Measure = absl::FunctionRef<double(ServerId)>;
-
   // Shares are in proportion to `capacity`. Differences within `noise` mean nothing.
-  Levels(const Context& context, Measure amount, Measure capacity, double noise = 0);
+  Levels(const Plan& plan, absl::FunctionRef<double(const Share&)> amount,
+         absl::FunctionRef<double(const ServerInfo&)> capacity, double noise = 0);
 
   // Over its share, or, if negative, under. 0 for a server that is not willing.
   double Surplus(ServerId id) const;
@@ -42,14 +40,17 @@ class Levels {
 
  private:
   struct Level {
+    ServerId id{};
     double amount = 0;
     double share = 0;
   };
 
+  const Level* Find(ServerId id) const;
   std::vector<ServerId> Extremes(int sign) const;
 
   const double noise_;
-  std::map<ServerId, Level> levels_;
+  // In order of id.
+  std::vector<Level> levels_;
 };
 
 }  // namespace gimbal::coordination

@@ -17,19 +17,16 @@ constexpr double kOneHotSlot = 0.85;
 
 double BusiestServer(const Plan& plan) {
   double busiest = 0;
-  for (const auto& [id, server] : plan.context().map().servers()) {
-    busiest = std::max(busiest, plan.census().Of(id).requests);
+  for (const ServerInfo* server : plan.willing()) {
+    busiest = std::max(busiest, plan.census().Of(server->id).requests);
   }
   return busiest;
 }
 
 Levels LevelsOf(const Plan& plan, bool busy) {
-  const Context& context = plan.context();
-  const auto amount = [&](ServerId id) {
-    return busy ? plan.census().Of(id).requests : plan.census().Of(id).slots_owned;
-  };
-  const auto shards = [&](ServerId id) { return static_cast<double>(context.Server(id).shards); };
-  return {context, amount, shards, busy ? kNoiseDeviations * std::sqrt(BusiestServer(plan)) : 0};
+  return {plan, [&](const Share& share) { return busy ? share.requests : share.slots_owned; },
+          [](const ServerInfo& server) { return static_cast<double>(server.shards); },
+          busy ? kNoiseDeviations * std::sqrt(BusiestServer(plan)) : 0};
 }
 
 // Looks for one step that takes work off one server.

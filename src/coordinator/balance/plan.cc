@@ -11,13 +11,16 @@ namespace {
 
 // Each step pauses its slots for a few round trips; few at a time keeps that out of the tail.
 constexpr size_t kStepsPerRoundMin = 4;
+// A round must not hold up the coordinator's beats, or a failover.
+constexpr size_t kStepsPerRoundMax = 32;
+constexpr size_t kStepsShownMax = 512;
 // A server paces all its filling together, so more at once would only make each last longer.
 constexpr int kFillingPerServerMax = 2;
 
 }  // namespace
 
 Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pace)
-    : context_(context), pace_(pace), placement_(context) {
+    : context_(context), pace_(pace), placement_(context), willing_(context.Willing()) {
   for (const Tablet& tablet : context.map().tablets()) {
     if (!tablet.filling.empty()) ++copying_;
     if (!context.IsAtRest(tablet)) continue;
@@ -39,8 +42,8 @@ bool Plan::MayStep() const {
   // Operators keep some room for their own splits.
   if (context_.map().tablets().size() + steps_.size() >= kTabletsMax - kTabletsMax / 8)
     return false;
-  return pace_ == Pace::kUnlimited ||
-         steps_.size() < std::max(kStepsPerRoundMin, context_.map().servers().size() / 4);
+  if (pace_ == Pace::kUnlimited) return steps_.size() < kStepsShownMax;
+  return steps_.size() < std::clamp(willing_.size() / 4, kStepsPerRoundMin, kStepsPerRoundMax);
 }
 
 bool Plan::MayCopyTo(ServerId server, SlotRange slots) const {

@@ -35,6 +35,8 @@ class Plan {
   const Context& context() const { return context_; }
   const Placement& placement() const { return placement_; }
   const Census& census() const { return placement_.census(); }
+  // In order of id.
+  const std::vector<const ServerInfo*>& willing() const { return willing_; }
   const std::vector<PlannedMove>& steps() const { return steps_; }
 
   std::deque<Stock>& stocks() { return stocks_; }
@@ -55,6 +57,7 @@ class Plan {
   const Context& context_;
   const Pace pace_;
   Placement placement_;
+  const std::vector<const ServerInfo*> willing_;
   std::deque<Stock> stocks_;
   std::map<ServerId, std::vector<Stock*>> stocks_by_server_;
   size_t copying_ = 0;

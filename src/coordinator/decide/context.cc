@@ -42,9 +42,12 @@ bool Context::IsWilling(ServerId id) const {
   return Server(id).state == ServerState::kUp && reports.Hears(id);
 }
 
-size_t Context::CountWilling() const {
-  return std::ranges::count_if(map().servers(),
-                               [&](const auto& entry) { return IsWilling(entry.first); });
+std::vector<const ServerInfo*> Context::Willing() const {
+  std::vector<const ServerInfo*> willing;
+  for (const auto& [id, server] : map().servers()) {
+    if (IsWilling(id)) willing.push_back(&server);
+  }
+  return willing;
 }
 
 bool Context::IsStranded(const Tablet& tablet) const {

@@ -36,7 +36,7 @@ struct Context {
   bool AllLive(const Nodes& nodes) const;
   // Up, not draining, and heard: fit to be given new work.
   bool IsWilling(ServerId id) const;
-  size_t CountWilling() const;
+  std::vector<const ServerInfo*> Willing() const;
 
   // Nobody who could be asked for the log of one of its epochs is live.
   bool IsStranded(const Tablet& tablet) const;

@@ -32,10 +32,7 @@ void Interleave(Ring& ring, std::string ServerInfo::*field) {
 }
 
 Ring MakeRing(const Context& context) {
-  Ring ring;
-  for (const auto& [id, server] : context.map().servers()) {
-    if (context.IsWilling(id)) ring.push_back(&server);
-  }
+  Ring ring = context.Willing();
   std::ranges::sort(ring, {}, &ServerInfo::name);
   Interleave(ring, &ServerInfo::host);
   Interleave(ring, &ServerInfo::zone);

@@ -26,7 +26,7 @@ absl::Status CheckTarget(const Context& context, const MoveRequest& request) {
   if (!context.reports.Hears(target->id)) {
     return absl::UnavailableError(request.to + " is not answering");
   }
-  if (const size_t up = context.CountWilling(); request.new_backups && up < 2 * kCopies) {
+  if (const size_t up = context.Willing().size(); request.new_backups && up < 2 * kCopies) {
     return Refusal("--new-backups needs six servers, and {} are up", up);
   }
   return absl::OkStatus();

@@ -45,13 +45,12 @@ int LeastCrowding(const Context& context) {
   std::set<std::string_view> hosts;
   std::set<std::string_view> zones;
   size_t unzoned = 0;
-  for (const auto& [id, server] : context.map().servers()) {
-    if (!context.IsWilling(id)) continue;
-    hosts.insert(server.host);
-    if (server.zone.empty()) {
+  for (const ServerInfo* server : context.Willing()) {
+    hosts.insert(server->host);
+    if (server->zone.empty()) {
       ++unzoned;
     } else {
-      zones.insert(server.zone);
+      zones.insert(server->zone);
     }
   }
   const auto pairs = [](size_t places) { return places >= kCopies ? 0 : places == 2 ? 1 : 3; };

@@ -85,7 +85,7 @@ bool Repair::IsOverdue(const Tablet& tablet) const {
   });
   const size_t doublings = std::clamp<size_t>(earlier, 1, kDoublingsMax) - 1;
   return context_.draft.Age(tablet) > kStallTimeout * (1 << doublings) &&
-         !context_.IsStranded(tablet) && context_.CountWilling() >= kCopies;
+         !context_.IsStranded(tablet) && context_.Willing().size() >= kCopies;
 }
 
 size_t Repair::CountComplete(const Tablet& tablet, const Nodes& nodes) const {

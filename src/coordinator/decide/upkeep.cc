@@ -29,7 +29,7 @@ void RenewWornTablets(const Context& context) {
 void MergeTablets(const Context& context) {
   const std::span<const Tablet> tablets = context.map().tablets();
   // A server keeps several tablets, so that its failure is repaired by several others.
-  const size_t slots_max = kSlotCount / std::max(kCopies, context.CountWilling()) / 2;
+  const size_t slots_max = kSlotCount / std::max(kCopies, context.Willing().size()) / 2;
   const auto may_merge = [&](const Tablet& tablet) {
     return context.IsAtRest(tablet) && context.draft.Age(tablet) >= kRestBeforeMerge;
   };

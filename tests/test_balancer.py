@@ -1,0 +1,78 @@
+"""The balancer and drains, on real processes, with every answer checked."""
+
+from harness import Traffic, assert_holds, load, wait_until
+
+ALL_SLOTS = (0, 16383)
+
+
+def peak(status, amount):
+    """The largest of the servers' amounts, as a multiple of their mean."""
+    amounts = [amount(server) for server in status["servers"] if server["state"] == "up"]
+    return max(amounts) * len(amounts) / max(1, sum(amounts))
+
+
+def records_held(server):
+    return server["records"]
+
+
+def members(tablet):
+    return [tablet["owner"], *tablet["backups"]]
+
+
+def test_a_hot_range_is_spread_over_the_servers(new_cluster):
+    cluster = new_cluster()
+    hot = (100, 199)
+    records = load(cluster.client(), hot, 5_000)
+    assert len(cluster.tablets(*hot)) == 1
+    cluster.admin("balancer", "on")
+    with Traffic(cluster.client(), records):
+        wait_until(lambda: len({t["owner"] for t in cluster.tablets(*hot)}) == 5, "five owners")
+    cluster.admin("balancer", "off")
+    cluster.assert_copies_identical()
+    assert_holds(cluster.client(), records)
+
+
+def test_new_servers_take_their_share_and_give_it_back(new_cluster):
+    cluster = new_cluster(servers=3)
+    records = load(cluster.client(), ALL_SLOTS, 20_000)
+    cluster.admin("balancer", "on")
+    with Traffic(cluster.client(), records):
+        added = [cluster.add_server(), cluster.add_server()]
+        cluster.wait_for(lambda s: len(s["servers"]) == 5 and peak(s, records_held) < 1.15, "even shares")
+        for server in added:
+            cluster.admin("drain", server.name)
+    for server in added:
+        server.kill()
+    cluster.admin("balancer", "off")
+    cluster.assert_copies_identical()
+    assert_holds(cluster.client(), records)
+
+
+def test_a_drain_that_would_leave_two_servers_is_refused(new_cluster):
+    cluster = new_cluster(servers=3)
+    refused = cluster.gimbal("drain", "s1")
+    assert refused.returncode == 1 and "three servers" in refused.stderr
+    assert cluster.server_status("s1")["state"] == "up"
+
+
+def test_losing_a_zone_loses_nothing_and_copies_part_again_when_it_returns(new_cluster):
+    cluster = new_cluster(servers=0, init=False)
+    zones = {cluster.add_server("--zone", zone).name: zone for zone in "aabbcc"}
+    cluster.init(balancer=True)
+
+    def apart(status):
+        return all(sorted(zones[name] for name in members(t)) == list("abc") for t in status["tablets"])
+
+    assert apart(cluster.status())
+    records = load(cluster.client(), ALL_SLOTS, 10_000)
+    lost = [cluster["s1"], cluster["s2"]]
+    for server in lost:
+        server.kill()
+    cluster.wait_for(
+        lambda s: s["healthy"] and not any({"s1", "s2"} & set(members(t)) for t in s["tablets"]), "repair")
+    assert_holds(cluster.client("s3"), records)
+
+    for server in lost:
+        server.start()
+    cluster.wait_for(apart, "three zones again")
+    assert_holds(cluster.client("s3"), records)
