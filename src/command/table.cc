@@ -181,9 +181,9 @@ constexpr Command kCluster[] = {
     Node("asking", 1, h::Ok, "Does nothing.", "Gimbal never sends ASK: ownership moves first."),
     Family("cluster", "Describes the cluster."),
     Node("cluster|slots", 2, h::ClusterSlots, "Lists each tablet with its owner and backups.",
-         "A node is the primary of some ranges and a replica of others. So that they count every "
-         "owner as a primary, redis-py is first sent an empty range for each, and node-redis is "
-         "not sent the replicas."),
+         "A node is the primary of some ranges and a replica of others. So that they scan every "
+         "owner, redis-py is first sent an empty range for each, and node-redis and GLIDE are not "
+         "sent the replicas."),
     Node("cluster|shards", 2, h::ClusterShards, "The same in Redis 7's form.",
          "One entry for each tablet."),
     Node("cluster|nodes", 2, h::ClusterNodes, "Lists the live nodes and the slots they own.",

@@ -45,7 +45,7 @@ def encode(*words):
 
 
 class Connection:
-    """To one shard, in RESP2. Strings come back as str."""
+    """To one shard. Strings come back as str."""
 
     def __init__(self, port, connected=None):
         self.socket = connected or socket.create_connection(("127.0.0.1", port), PATIENCE)
@@ -63,6 +63,13 @@ class Connection:
         self.socket.sendall(b"".join(encode(*words) for words in commands))
         return [self.read() for _ in commands]
 
+    def scan(self, *options):
+        cursor, keys = self.call("SCAN", 0, *options)
+        while cursor != "0":
+            cursor, more = self.call("SCAN", cursor, *options)
+            keys += more
+        return keys
+
     def read(self):
         line = self._input.readline()
         if not line.endswith(b"\r\n"):
@@ -70,8 +77,10 @@ class Connection:
         kind, text = chr(line[0]), line[1:-2].decode("latin-1")
         if kind in "+-:":
             return {"+": str, "-": Error, ":": int}[kind](text)
-        if int(text) < 0:
+        if kind == "_" or int(text) < 0:
             return None
+        if kind == "%":
+            return dict((self.read(), self.read()) for _ in range(int(text)))
         if kind == "$":
             return self._input.read(int(text) + 2)[:-2].decode("latin-1")
         return [self.read() for _ in range(int(text))]

@@ -10,12 +10,13 @@ namespace {
 
 using Kind = MapReplies::Kind;
 
-// A shard owns some slots and backs up others, which no Redis node does. Two libraries give a node
-// the role that they first see it in, and would leave owners out of a SCAN or FLUSHALL of the
-// cluster. See journal/one-node-two-roles.md.
+// A shard owns some slots and backs up others, which no Redis node does. Some libraries give a node
+// only one role, and would leave slots out of a SCAN or FLUSHALL of the cluster without a word.
+// See journal/one-node-two-roles.md.
 Kind SlotsFormFor(const ClientState& client) {
   const std::string_view library = client.library_name;
-  if (library.starts_with("node-redis")) return Kind::kSlotsOwnersOnly;
+  if (library.starts_with("node-redis") || library.starts_with("Glide"))
+    return Kind::kSlotsOwnersOnly;
   const bool redis_py = library.empty()
                             ? client.asked_info
                             : library.starts_with("redis-py") || library.starts_with("valkey-py");

@@ -63,6 +63,17 @@ TEST_F(MapRepliesTest, SlotsWithNoLiveMemberStayCovered) {
   EXPECT_EQ(ClientNodeId(Node(1)).size(), 40);
 }
 
+TEST_F(MapRepliesTest, OnlyTheLibrariesThatNeedItGetAnotherFormOfSlots) {
+  const std::string plain = node_("cluster slots");
+  node_("info");
+  EXPECT_THAT(node_("cluster slots"), testing::StartsWith("*3\r\n*5\r\n:100\r\n:99\r\n"));
+  EXPECT_EQ(node_("cluster slots"), plain);
+  node_("client setinfo lib-name ioredis\ninfo");
+  EXPECT_EQ(node_("cluster slots"), plain);
+  node_("client setinfo lib-name node-redis");
+  EXPECT_THAT(node_("cluster slots"), Not(HasSubstr("h3")));
+}
+
 TEST_F(MapRepliesTest, GimbalMapSaysWhoIsFilling) {
   EXPECT_THAT(node_("gimbal map"),
               HasSubstr("*4\r\n:100\r\n:16383\r\n:5\r\n*3\r\n*3\r\n$2\r\nh2\r\n:7000\r\n:1\r\n"

@@ -1,0 +1,131 @@
+"""Unmodified client libraries, through a move and a crash."""
+
+import fcntl
+import itertools
+import json
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from redis.cluster import RedisCluster
+from redis.exceptions import RedisClusterException, RedisError
+
+from harness import key_in, wait_until
+
+from .test_tools import EXAMPLE_OUTPUT, EXAMPLES, output_of
+
+HERE = Path(__file__).parent
+# Ten in the slots that move, and the rest all over the cluster.
+KEYS = [key_in(slot) for slot in [*range(10, 210, 20), *range(300, 16384, 300)]]
+
+
+@pytest.fixture(scope="session")
+def node_modules():
+    with open(HERE / "package.json") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if subprocess.run(["npm", "ls"], cwd=HERE, capture_output=True).returncode != 0:
+            output_of("npm", "install", "--no-package-lock", "--ignore-scripts", "--no-audit", cwd=HERE)
+    return HERE / "node_modules"
+
+
+class NodeLibrary:
+    def __init__(self, name, port):
+        self._process = subprocess.Popen(["node", HERE / "driver.mjs", name, str(port)], text=True,
+                                         stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+
+    def run(self, calls):
+        """Makes the calls, and returns their results; a failure is a dict."""
+        print(json.dumps(calls), file=self._process.stdin, flush=True)
+        return json.loads(self._process.stdout.readline())
+
+    def close(self):
+        self._process.kill()
+        self._process.communicate()
+
+
+class RedisPy:
+    def __init__(self, port):
+        redis = RedisCluster("127.0.0.1", port, decode_responses=True)
+        self.close = redis.close
+        # This release has no transactions on a cluster.
+        self._methods = {"get": redis.get, "swap": redis.getset, "keys": lambda: list(redis.scan_iter())}
+
+    def run(self, calls):
+        return [self._call(*call) for call in calls]
+
+    def _call(self, method, *arguments):
+        try:
+            return self._methods[method](*arguments)
+        except (RedisError, RedisClusterException) as error:
+            return {"error": repr(error)}
+
+
+@pytest.fixture(params=["redis-py", "ioredis", "node-redis", "valkey-glide"])
+def library(request, cluster):
+    if request.param != "redis-py":
+        request.getfixturevalue("node_modules")
+    port = cluster["s1"].port
+    client = RedisPy(port) if request.param == "redis-py" else NodeLibrary(request.param, port)
+    yield client
+    client.close()
+
+
+class Writer:
+    """Replaces and reads back every key, and knows what each may hold."""
+
+    def __init__(self, library):
+        self._library, self._values = library, map(str, itertools.count())
+        self._possible = {key: {None} for key in KEYS}
+        self.errors = []
+
+    def round(self):
+        """Returns whether every call succeeded."""
+        errors_before, value = len(self.errors), next(self._values)
+        for key, old in zip(KEYS, self._library.run([["swap", key, value] for key in KEYS])):
+            # A library that resends after a broken connection may meet its own write.
+            self._possible[key].add(value)
+            if self._check(key, old):
+                self._possible[key] = {value}
+        for key, read in zip(KEYS, self._library.run([["get", key] for key in KEYS])):
+            self._check(key, read)
+        return len(self.errors) == errors_before
+
+    def rounds_during(self, action):
+        with ThreadPoolExecutor() as pool:
+            done = pool.submit(action)
+            while not done.done():
+                self.round()
+        done.result()
+
+    def _check(self, key, result):
+        if isinstance(result, dict):
+            self.errors.append(result["error"])
+            return False
+        assert result in self._possible[key], key
+        return True
+
+
+def test_a_move_is_invisible_and_a_crash_loses_nothing(cluster, library):
+    writer, tablet = Writer(library), cluster.tablet(10)
+    target = cluster.outsiders(tablet)[0]
+    writer.round()
+    assert sorted(library.run([["keys"]])[0]) == sorted(KEYS)
+    writer.rounds_during(lambda: cluster.admin("move", "10-209", "--to", target))
+    writer.round()
+    assert writer.errors == []
+
+    def crash():
+        cluster[target].kill()
+        cluster.wait_for(lambda status: all(t["owner"] != target for t in status["tablets"]), "a failover")
+
+    writer.rounds_during(crash)
+    wait_until(writer.round, "the library to find the new owners")
+    print(f"{len(writer.errors)} errors: {set(writer.errors)}")
+
+
+def test_the_node_example(cluster, node_modules, tmp_path):
+    (tmp_path / "node_modules").symlink_to(node_modules)
+    example = shutil.copy(EXAMPLES / "node/budget.mjs", tmp_path)
+    assert output_of("node", example, "127.0.0.1", cluster["s1"].port) == EXAMPLE_OUTPUT

@@ -1,0 +1,68 @@
+"""The same random requests go to Gimbal and to a real Redis, and must get the same replies."""
+
+import pytest
+
+from harness import Connection, Error, PortBlock, Process, slot_of, wait_until
+
+from .random_commands import CLOCK_READERS, KEYS, RandomCommands
+
+REQUESTS = 20_000
+# Deadlines are an hour apart at least, so this cannot hide a wrong one.
+CLOCK_TOLERANCE_SECONDS = 600
+
+
+@pytest.fixture
+def redis(tmp_path):
+    ports = PortBlock()
+    command = ["redis-server", "--bind", "127.0.0.1", "--port", ports.first, "--save", ""]
+    server = Process("redis", ports.first, command, tmp_path).start()
+    wait_until(lambda: "Ready to accept connections" in server.log(), "Redis to start")
+    with Connection(server.port) as connection:
+        yield connection
+    server.kill()
+    ports.release()
+
+
+def typed(reply):
+    """Tells apart what Python would call equal, such as an error and a string."""
+    if isinstance(reply, dict):
+        return {name: typed(value) for name, value in reply.items()}
+    return [typed(element) for element in reply] if isinstance(reply, list) else (type(reply), reply)
+
+
+def agree(request, ours, theirs):
+    if request[0] in CLOCK_READERS and not isinstance(theirs, Error) and min(ours, theirs) >= 0:
+        return abs(ours - theirs) <= CLOCK_TOLERANCE_SECONDS * CLOCK_READERS[request[0]]
+    return typed(ours) == typed(theirs)
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("protocol, depth", [(2, 1), (3, 1), (2, 100), (3, 100)])
+def test_replies_are_those_of_redis(new_cluster, redis, protocol, depth):
+    cluster = new_cluster()
+    gimbal = cluster.connect(cluster.tablet(slot_of(KEYS[0].decode()))["owner"])
+    for connection in (gimbal, redis):
+        connection.call("HELLO", protocol)
+
+    requests = list(RandomCommands(seed=protocol * depth).requests(REQUESTS))
+    for start in range(0, len(requests), depth):
+        batch = requests[start:start + depth]
+        for i, replies in enumerate(zip(gimbal.pipeline(batch), redis.pipeline(batch)), start):
+            lately = "\n".join(map(str, requests[max(0, i - 12):i + 1]))
+            assert agree(requests[i], *replies), f"(ours, theirs) = {replies} after\n{lately}"
+
+
+def test_scan_finds_what_redis_does(new_cluster, redis):
+    cluster = new_cluster()
+    keys = [f"{kind}:{i}" for kind in ("user", "u*er", "[u]") for i in range(200)]
+    writes = [("HSET", key, "f", 1) if key.endswith("7") else ("SET", key, 1) for key in keys]
+    cluster.client().pipeline(writes)
+    redis.pipeline(writes)
+    nodes = [cluster.connect(server.name) for server in cluster.servers]
+
+    for options in ["", "MATCH user:1*", r"MATCH u\*er:?", "MATCH *[^1-8]", r"MATCH \[*5 COUNT 1",
+                    "TYPE hash", "match u?er:[19][0-3] type STRING count 5000"]:
+        found = [key for node in nodes for key in node.scan(*options.split())]
+        assert found and sorted(found) == sorted(set(redis.scan(*options.split()))), options
+    for bad in ["SCAN x", "SCAN 0 COUNT 0", "SCAN 0 COUNT x", "SCAN 0 MATCH", "FLUSHALL NOW"]:
+        assert nodes[0].call(*bad.split()) == redis.call(*bad.split())

@@ -1,0 +1,78 @@
+"""SCAN, FLUSHALL, DBSIZE and SLOWLOG."""
+
+import time
+
+import pytest
+
+from harness import key_in, load, wait_until
+
+SLOTS = (10, 109)
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    return new_cluster()
+
+
+@pytest.fixture
+def filling(cluster):
+    """A connection to the target of a move that has some seconds to go, and the moving records."""
+    records = load(cluster.client(), SLOTS, 10_000)
+    target = cluster.outsiders(cluster.tablet(SLOTS[0]))[0]
+    cluster.admin("move", "10-109", "--to", target, "--max-rate", "500K", "--no-wait")
+    connection = cluster.connect(target)
+    wait_until(lambda: connection.call("EXISTS", next(iter(records))) == 1, "the handover")
+    assert connection.call("DBSIZE") < len(records)
+    return connection, records
+
+
+@pytest.mark.sanitized
+def test_scan_misses_nothing_in_slots_that_are_filling(filling):
+    connection, records = filling
+    deleted = list(records)[-50:]
+    assert connection.pipeline([("DEL", key) for key in deleted]) == [1] * len(deleted)
+    assert sorted(connection.scan()) == sorted(records.keys() - deleted)
+
+
+def test_flushall_does_not_claim_keys_that_have_not_arrived(cluster, filling):
+    connection, _ = filling
+    wait_until(lambda: connection.call("FLUSHALL") == "OK", "the flush")
+    cluster.assert_copies_identical(*SLOTS)
+    assert connection.call("DBSIZE") == 0
+
+
+@pytest.mark.sanitized
+def test_flushall_deletes_every_copy_and_versions_go_on_rising(cluster):
+    client = cluster.client()
+    records = load(client, (0, 16383), 20_000) | load(client, (7, 7), 10_000)
+    version = client.call("SETV", key_in(7), "v", "ONCE", 1, 1)
+    nodes = [cluster.connect(server.name) for server in cluster.servers]
+    assert sum(node.call("DBSIZE") for node in nodes) == len(records) + 1
+
+    assert [node.call("FLUSHALL") for node in nodes] == ["OK"] * len(nodes)
+    cluster.wait_for(lambda status: not any(s["records"] for s in status["servers"]), "no records")
+    assert client.call("SETV", key_in(7), "v", "ONCE", 1, 1) == version
+    assert client.call("SETV", key_in(7), "v", "NX") > version
+
+
+def test_they_keep_their_place_in_a_pipeline(cluster):
+    connection, key = cluster.connect(cluster.tablet(0)["owner"]), key_in(0)
+    replies = connection.pipeline([
+        ("SET", key, 1), ("SCAN", 0), ("INCR", key), ("FLUSHALL",), ("INCR", key), ("PING",)])
+    assert replies[1][1] == [key]
+    assert replies[2:] == [2, "OK", 1, "PONG"]
+
+
+def test_slowlog_shows_a_write_that_waited(cluster):
+    tablet = cluster.tablet(5)
+    connection, backup = cluster.connect(tablet["owner"]), cluster[tablet["backups"][0]]
+    connection.call("CLIENT", "SETNAME", "bidder")
+    backup.pause()
+    connection.send("SET", key_in(5), "v")
+    time.sleep(0.15)
+    backup.resume()
+    connection.read()
+
+    [(_, _, microseconds, request, _, name)] = connection.call("SLOWLOG", "GET")
+    assert (request, name) == (["set", "(slot 5)"], "bidder") and microseconds >= 10_000
+    assert connection.pipeline([("SLOWLOG", "RESET"), ("SLOWLOG", "LEN")]) == ["OK", 0]
