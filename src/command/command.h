@@ -77,6 +77,7 @@ struct Route {
 };
 
 // Runs requests for one shard, and keeps what they share, such as the cached map replies.
+// It must outlive the ClientStates that it is given.
 class Commands {
  public:
   explicit Commands(NodeView& node);
@@ -99,6 +100,7 @@ class Commands {
 
   NodeView& node_;
   SlowLog slow_log_;
+  MultiBudget multi_budget_;
   std::vector<std::string> exec_request_;
   std::vector<std::string_view> exec_args_;
   std::unique_ptr<MapReplies> map_replies_;

@@ -13,6 +13,8 @@
 namespace gimbal {
 
 class FakeNode : public NodeView, private Transaction {
+  Commands commands_{*this};
+
  public:
   ServerInfo server{.id = ServerId{1}, .name = "s1", .host = "h1", .port = 7000};
   ClusterMap map;
@@ -136,7 +138,6 @@ class FakeNode : public NodeView, private Transaction {
   Version WriteVersion() const override { return Version{static_cast<uint64_t>(commits) + 1}; }
   WallMs Now() const override { return now; }
 
-  Commands commands_{*this};
   Records records_;
   DeletionCounts deletions_;
   Slot slot_ = 0;

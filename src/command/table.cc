@@ -179,6 +179,8 @@ constexpr Command kCluster[] = {
          "Those reads are linearizable, never stale."),
     Node("readwrite", 1, h::ReadWrite, "Undoes READONLY."),
     Node("asking", 1, h::Ok, "Does nothing.", "Gimbal never sends ASK: ownership moves first."),
+    Node("wait replicas ms", 3, h::Wait, "Returns 2.",
+         "Never needed: a write is acknowledged only when both backups have it."),
     Family("cluster", "Describes the cluster."),
     Node("cluster|slots", 2, h::ClusterSlots, "Lists each tablet with its owner and backups.",
          "A node is the primary of some ranges and a replica of others. So that they scan every "

@@ -18,6 +18,7 @@ struct NodeCall {
   ClientState& client;
   MapReplies& map_replies;
   SlowLog& slow_log;
+  MultiBudget& multi_budget;
   Reply reply;
 };
 

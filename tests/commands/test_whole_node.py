@@ -1,4 +1,4 @@
-"""SCAN, FLUSHALL, DBSIZE and SLOWLOG."""
+"""SCAN, FLUSHALL, DBSIZE, SLOWLOG, and expiry in the background."""
 
 import time
 
@@ -55,12 +55,24 @@ def test_flushall_deletes_every_copy_and_versions_go_on_rising(cluster):
     assert client.call("SETV", key_in(7), "v", "NX") > version
 
 
+def test_expired_keys_give_their_memory_back_without_being_read(cluster):
+    def used():
+        return sum(server["memory_used"] for server in cluster.status()["servers"])
+
+    client, empty = cluster.client(), used()
+    keys = load(client, (0, 999), 20_000, value_bytes=1000)
+    wait_until(lambda: used() > empty + 60e6, "the records to be counted")
+    assert set(client.pipeline([("PEXPIRE", key, 500) for key in keys])) == {1}
+    wait_until(lambda: used() < empty + 6e6, "the memory to come back")
+
+
 def test_they_keep_their_place_in_a_pipeline(cluster):
     connection, key = cluster.connect(cluster.tablet(0)["owner"]), key_in(0)
     replies = connection.pipeline([
-        ("SET", key, 1), ("SCAN", 0), ("INCR", key), ("FLUSHALL",), ("INCR", key), ("PING",)])
+        ("SET", key, 1), ("SCAN", 0), ("INCR", key), ("FLUSHALL",), ("INCR", key), ("DBSIZE",),
+        ("WAIT", 2, 0), ("PING",)])
     assert replies[1][1] == [key]
-    assert replies[2:] == [2, "OK", 1, "PONG"]
+    assert replies[2:] == [2, "OK", 1, 1, 2, "PONG"]
 
 
 def test_slowlog_shows_a_write_that_waited(cluster):

@@ -9,22 +9,23 @@
 namespace gimbal {
 namespace {
 
-constexpr std::string_view kTooLarge = "ERR a transaction may send 8 MiB and write 8 MiB";
-
 // The request made by PrepareExec(): its name, these two, then the watched keys and stamps.
 constexpr size_t kCountArgument = 1;
 constexpr size_t kQueuedArgument = 2;
 constexpr size_t kWatchedArguments = 3;
 
-void Queue(Args args, MultiState& multi, Reply& reply) {
-  Reply encoder(multi.queued, Protocol::kResp2);
+void Queue(Args args, MultiState& multi, MultiBudget& budget, Reply& reply) {
+  std::string encoded;
+  Reply encoder(encoded, Protocol::kResp2);
   encoder.Array(args.size());
   for (const std::string_view argument : args) encoder.Bulk(argument);
+  if (!budget.Take(encoded.size(), multi.share)) {
+    multi.refused = true;
+    return reply.Error(kNoRoomForTransaction);
+  }
+  multi.queued += encoded;
   ++multi.queued_count;
-  if (multi.queued.size() <= kRequestBytesMax) return reply.Simple("QUEUED");
-  multi.refused = true;
-  multi.queued = {};
-  reply.Error(kTooLarge);
+  reply.Simple("QUEUED");
 }
 
 // Calls `run` with each queued request, until it returns false.
@@ -48,14 +49,15 @@ bool IsUnchanged(Args watched, Transaction& transaction) {
 
 }  // namespace
 
-void QueueRequest(const Route& route, Args args, MultiState& multi, Reply& reply) {
+void QueueRequest(const Route& route, Args args, MultiState& multi, MultiBudget& budget,
+                  Reply& reply) {
   multi.AddSlot(*route.slot);
   multi.writes |= route.writes;
-  Queue(args, multi, reply);
+  Queue(args, multi, budget, reply);
 }
 
-void QueueResult(std::string_view result, MultiState& multi, Reply& reply) {
-  Queue(std::array<std::string_view, 2>{"", result}, multi, reply);
+void QueueResult(std::string_view result, MultiState& multi, MultiBudget& budget, Reply& reply) {
+  Queue(std::array<std::string_view, 2>{"", result}, multi, budget, reply);
 }
 
 Route PrepareExec(const Command& exec, MultiState& multi, std::vector<std::string>& request,
@@ -64,7 +66,7 @@ Route PrepareExec(const Command& exec, MultiState& multi, std::vector<std::strin
     reply.Error("ERR EXEC without MULTI");
     return {};
   }
-  MultiState ended = std::exchange(multi, {});
+  MultiState ended = multi.End();
   if (ended.refused) {
     reply.Error("EXECABORT Transaction discarded because of previous errors.");
   } else if (ended.cross_slot) {
@@ -101,7 +103,7 @@ void Multi(NodeCall& call) {
 
 void Discard(NodeCall& call) {
   if (!call.client.multi.open) return call.reply.Error("ERR DISCARD without MULTI");
-  call.client.multi = {};
+  call.client.multi.End();
   call.reply.Ok();
 }
 
@@ -117,7 +119,7 @@ void Exec(Args args, Transaction& transaction, Reply& reply) {
     }
     // A short request can rewrite a large record, and all of it goes into one log entry.
     if (transaction.WrittenBytes() > kRequestBytesMax) {
-      reply.ReplaceWithError(kTooLarge);
+      reply.ReplaceWithError("ERR a transaction may write at most 8 MiB");
     } else if (!reply.RefuseIfTooLarge()) {
       return true;
     }

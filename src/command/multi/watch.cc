@@ -6,8 +6,7 @@
 namespace gimbal::handlers {
 namespace {
 
-// Kept for as long as the connection likes, and all looked up by one EXEC.
-constexpr size_t kWatchedBytesMax = size_t{1} * 1024 * 1024;
+// The key's string and its stamp's.
 constexpr size_t kBytesPerWatch = 2 * sizeof(std::string);
 
 // Notes the keys' stamps, once the shard has vouched for reading them.
@@ -51,16 +50,17 @@ void Watch(NodeCall& call) {
   MultiState& multi = call.client.multi;
   if (multi.open) return call.reply.Error("ERR WATCH inside MULTI is not allowed");
   const Args keys = call.args.subspan(1);
-  for (const std::string_view key : keys) multi.watched_bytes += key.size() + kBytesPerWatch;
-  if (multi.watched_bytes > kWatchedBytesMax) {
+  size_t bytes = 0;
+  for (const std::string_view key : keys) bytes += key.size() + kBytesPerWatch;
+  if (!call.multi_budget.Take(bytes, multi.share)) {
     multi.watch_failed = true;
-    return call.reply.Error("ERR too many keys are watched");
+    return call.reply.Error(kNoRoomForTransaction);
   }
   call.client.procedure = std::make_unique<WatchKeys>(keys, multi);
 }
 
 void Unwatch(NodeCall& call) {
-  if (!call.client.multi.open) call.client.multi = {};
+  if (!call.client.multi.open) call.client.multi.End();
   call.reply.Ok();
 }
 

@@ -20,7 +20,7 @@ NodeHandler ClusterSlots, ClusterShards, ClusterNodes, ClusterInfo, ClusterMyId,
 NodeHandler GimbalMap, GimbalDigest;
 
 // server.cc
-NodeHandler Info, ConfigGet, DbSize;
+NodeHandler Info, ConfigGet, DbSize, Wait;
 
 // sweeps.cc
 NodeHandler Scan, FlushAll;

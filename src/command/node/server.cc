@@ -1,6 +1,8 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include <functional>
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -54,6 +56,21 @@ Settings ConfigSettings(const NodeView& node) {
   };
 }
 
+// Has no steps: being a procedure is what makes it wait for the connection's earlier writes.
+class CountLater final : public Procedure {
+ public:
+  explicit CountLater(std::function<size_t()> count) : count_(std::move(count)) {}
+
+  std::vector<Slot> NextRound(const RoundOutcome& /*last*/, Reply& reply) override {
+    reply.Integer(static_cast<int64_t>(count_()));
+    return {};
+  }
+  void RunStep(Slot /*slot*/, Transaction& /*transaction*/) override {}
+
+ private:
+  std::function<size_t()> count_;
+};
+
 }  // namespace
 
 void Info(NodeCall& call) {
@@ -85,6 +102,15 @@ void ConfigGet(NodeCall& call) {
   }
 }
 
-void DbSize(NodeCall& call) { call.reply.Integer(static_cast<int64_t>(call.node.Facts().keys)); }
+void DbSize(NodeCall& call) {
+  call.client.procedure =
+      std::make_unique<CountLater>([&node = call.node] { return node.Facts().keys; });
+}
+
+void Wait(NodeCall& call) {
+  if (!IntegerArgument(call.args[1], call.reply) || !IntegerArgument(call.args[2], call.reply))
+    return;
+  call.client.procedure = std::make_unique<CountLater>([] { return kCopies - 1; });
+}
 
 }  // namespace gimbal::handlers
