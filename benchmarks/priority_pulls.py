@@ -18,7 +18,6 @@ from .rig.generator import RECORD_BYTES, Generator
 from .rig.gimbal import Shuttle, budget_for, gimbal_cluster
 
 TARGET = "s1"
-PROXY_HOST = "127.0.0.2"
 # Longer than the interval at which shards report their counts.
 REPORT_SECONDS = 0.5
 
@@ -32,16 +31,21 @@ def define(parser):
     parser.set_defaults(servers=4, generators=4)
 
 
+def host_of(name):
+    """One for each server, or placement would give the lone target a copy of everything."""
+    return f"127.0.0.{name[1:]}"
+
+
 def behind_proxy(name):
-    return [] if name == TARGET else ["--host", PROXY_HOST, "--bind", "127.0.0.1"]
+    return [] if name == TARGET else ["--host", host_of(name), "--bind", "127.0.0.1"]
 
 
 def start_proxy(args, cluster):
     """A server's first ports are for clients, and the next as many for its peers."""
-    routes = [f"{server.port + offset}:{args.round_trip if offset >= args.threads else 0}"
+    routes = [f"{host_of(server.name)}:{server.port + offset}:{args.round_trip if offset >= args.threads else 0}"
               for server in cluster.servers if server.name != TARGET for offset in range(2 * args.threads)]
     script = Path(__file__).with_name("rig") / "delay_proxy.py"
-    return Process("proxy", 0, [sys.executable, script, PROXY_HOST, *routes], cluster.folder).start()
+    return Process("proxy", 0, [sys.executable, script, *routes], cluster.folder).start()
 
 
 def run(args, folder):

@@ -1,4 +1,4 @@
-"""delay_proxy.py HOST PORT:MS...: listens on HOST and forwards to the same ports of 127.0.0.1.
+"""delay_proxy.py HOST:PORT:MS...: listens there, and forwards to the same ports of 127.0.0.1.
 
 Bytes towards the listener are held for MS. It stands in for netem, which many kernels lack and
 which needs root. It never sleeps, since timers are too coarse for a millisecond.
@@ -45,10 +45,10 @@ class Direction:
 
 
 class Proxy:
-    def __init__(self, host, routes):
+    def __init__(self, routes):
         self.poller = select.epoll()
         self.listeners, self.directions, self.busy = {}, {}, set()
-        for port, milliseconds in (route.split(":") for route in routes):
+        for host, port, milliseconds in (route.split(":") for route in routes):
             listener = socket.create_server((host, int(port)))
             self.listeners[listener.fileno()] = listener, float(milliseconds) / 1000
             self.poller.register(listener, select.EPOLLIN)
@@ -77,6 +77,6 @@ class Proxy:
 
 
 if __name__ == "__main__":
-    proxy = Proxy(sys.argv[1], sys.argv[2:])
+    proxy = Proxy(sys.argv[1:])
     while True:
         proxy.turn()

@@ -44,17 +44,17 @@ class Generator:
         self.folder = folder
         self.shards = args.servers * args.threads
         self.connections = max(1, connections // args.threads)
-        self.command = [GIMBAL, "bench", "--servers", address, *cores.generator_flags, *flags,
-                        *shlex.split(args.bench_flags)]
+        self.command = [GIMBAL, "bench", "--servers", address, *cores.generator_flags, *flags]
+        self.overrides = shlex.split(args.bench_flags)
 
     def load(self):
-        subprocess.run(list(map(str, [*self.command, "--load", "--duration", 0])), check=True)
+        subprocess.run(list(map(str, [*self.command, *self.overrides, "--load", "--duration", 0])), check=True)
 
     def run(self, name, *flags, quiet=False, connections=None):
         """Returns the summary. A wrong answer or a failed event ends the benchmark."""
         summary = self.folder / f"{name}.json"
         command = [*self.command, "--connections", connections or self.connections,
-                   "--summary", summary, "--svg", summary.with_suffix(".svg"), *flags]
+                   "--summary", summary, "--svg", summary.with_suffix(".svg"), *flags, *self.overrides]
         result = subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, text=True)
         summary.with_suffix(".txt").write_text(f"{shell(*command)}\n\n{result.stdout}")
         if not quiet or result.returncode != 0:

@@ -1,2 +1,24 @@
 gimbal_layer(client gimbal_base)
 target_include_directories(gimbal_client PUBLIC ${CMAKE_CURRENT_SOURCE_DIR}/include)
+
+# What users install: the same code, with the one file that it needs from base, so that they need
+# none of Gimbal's dependencies.
+include(CMakePackageConfigHelpers)
+include(GNUInstallDirs)
+set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/GimbalClient)
+
+set_target_properties(gimbal_client PROPERTIES POSITION_INDEPENDENT_CODE ON)
+add_library(client_package STATIC $<TARGET_OBJECTS:gimbal_client> ../base/slot.cc)
+set_target_properties(client_package PROPERTIES
+                      OUTPUT_NAME gimbal-client EXPORT_NAME client POSITION_INDEPENDENT_CODE ON)
+target_include_directories(client_package PRIVATE .. INTERFACE
+                           $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+target_compile_features(client_package PUBLIC cxx_std_20)
+
+write_basic_package_version_file(GimbalClientConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+install(TARGETS client_package EXPORT GimbalClient COMPONENT client)
+install(DIRECTORY include/ TYPE INCLUDE COMPONENT client)
+install(EXPORT GimbalClient NAMESPACE Gimbal:: FILE GimbalClientConfig.cmake
+        DESTINATION ${package_folder} COMPONENT client)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/GimbalClientConfigVersion.cmake
+        DESTINATION ${package_folder} COMPONENT client)

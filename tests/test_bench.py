@@ -1,0 +1,109 @@
+"""gimbal bench against real servers: it notices what it claims to, and both its clients hold up."""
+
+import json
+import shlex
+import time
+import xml.etree.ElementTree
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import GIMBAL, Connection, PortBlock, Process, run_gimbal, wait_until
+
+# Light, and patient enough for a loaded machine.
+TRAFFIC = ["--keys", 2000, "--rate", 2000, "--timeout", 40, "--warmup", 0.1, "--before", 0.3, "--after", 0.3]
+
+
+def bench(address, *flags):
+    result = run_gimbal("bench", "--servers", address, "--json", *TRAFFIC, *flags)
+    assert result.stdout, result.stderr
+    return result.returncode, json.loads(result.stdout)
+
+
+def failures(summary):
+    return sum(phase["all"]["failed"] for phase in summary["phases"].values())
+
+
+@pytest.fixture
+def floor(tmp_path):
+    ports = PortBlock()
+    command = [GIMBAL, "bench", "floor", "--port", ports.first, "--threads", 2]
+    server = Process("floor", ports.first, command, tmp_path).start()
+
+    def listening():
+        try:
+            with Connection(ports.first + 1):
+                return True
+        except OSError:
+            return False
+
+    wait_until(listening, "the floor server to start")
+    yield server
+    server.kill()
+    ports.release()
+
+
+def test_a_server_that_forgets_writes_is_caught(floor):
+    code, summary = bench(floor.address, "--duration", 1, "--keys", 10)
+    assert code == 1
+    assert summary["wrong_answers"] > 0 and summary["wrong_examples"][0].endswith("stale")
+
+
+def test_keys_that_were_never_loaded_are_caught(cluster):
+    code, summary = bench(cluster["s1"].address, "--duration", 1, "--writes", 0)
+    assert code == 1 and summary["wrong_examples"][0].endswith("missing")
+
+
+def test_a_stall_is_charged_to_every_request_that_was_due(floor, tmp_path):
+    stall = f"kill -STOP {floor.pid}; sleep 1; kill -CONT {floor.pid}"
+    code, summary = bench(floor.address, "--writes", 0, "--absent", 0.2, "--event", stall,
+                          "--svg", tmp_path / "timeline.svg")
+    during = summary["phases"]["during"]
+    assert code == 0
+    # A closed loop would have sent one request, and waited.
+    assert during["all"]["count"] > 1500 and during["all"]["p99_us"] > 900_000
+    assert summary["phases"]["control"]["seconds"] >= 1
+    assert xml.etree.ElementTree.parse(tmp_path / "timeline.svg").findall("{*}polyline")
+
+
+def test_a_request_that_fails_is_infinitely_late(floor):
+    _, summary = bench(floor.address, "--writes", 0, "--timeout", 2, "--no-control",
+                       "--event", f"kill -KILL {floor.pid}")
+    after = summary["phases"]["after"]["all"]
+    assert after["failed"] > 0 and after["p99_us"] is None
+
+
+def test_a_failed_event_ends_the_run(floor):
+    code, summary = bench(floor.address, "--writes", 0, "--event", "exit 3", "--repeat", 5)
+    assert code == 1 and [event["exit_code"] for event in summary["events"]] == [3]
+
+
+def test_runs_from_two_machines_merge(cluster, tmp_path):
+    address = cluster["s1"].address
+    bench(address, "--load", "--duration", 0.1)
+    together = ["--start-at", time.time() + 5, "--keys", 50, "--writes", 0.5]
+    with ThreadPoolExecutor() as machines:
+        leader = machines.submit(bench, address, *together, "--event", "sleep 1", "--save", tmp_path / "a")
+        other = machines.submit(bench, address, *together, "--duration", 3, "--save", tmp_path / "b")
+    assert leader.result()[0] == other.result()[0] == 0
+    merged = json.loads(run_gimbal("bench", "merge", tmp_path / "a", tmp_path / "b", "--json").stdout)
+    alone, both = (summary["phases"]["during"]["all"]["count"] for summary in (leader.result()[1], merged))
+    assert both - alone > 1000
+
+
+@pytest.mark.parametrize("client", ["stock", "gimbal"])
+def test_no_request_fails_through_a_move_a_pause_and_a_crash(cluster, client):
+    tablet = cluster.tablet(0)
+    slots, target = "{}-{}".format(*tablet["slots"]), cluster[cluster.outsiders(tablet)[0]]
+    backup = cluster[tablet["backups"][0]]
+    code, summary = bench(
+        cluster["s1"].address, "--load", "--client", client, "--range", slots, "--moving", slots,
+        "--auction", 10, "--zipf", 0.99, "--writes", 0.3, "--value-size", "100:9,20000", "--maps", 3,
+        "--no-control",
+        "--event", shlex.join([str(GIMBAL), "move", slots, "--to", target.name, "--at", cluster.at, "--json"]),
+        "--event", f"kill -STOP {backup.pid}; sleep 1; kill -CONT {backup.pid}",
+        "--event", f"kill -KILL {target.pid}; sleep 1")
+    target.kill()
+    assert (code, summary["wrong_examples"], failures(summary)) == (0, [], 0), summary["failure_examples"]
+    assert summary["events"][0]["output"]["records"] > 0
+    assert sum(phase["redirects"] for phase in summary["phases"].values()) > 0
