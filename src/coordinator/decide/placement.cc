@@ -13,7 +13,7 @@ namespace {
 // enough for a repair to run in parallel.
 constexpr size_t kPeersMax = 16;
 // Enough choice for an even spread, at a cost that does not grow with the cluster.
-constexpr size_t kGoodCandidatesMax = 32;
+constexpr size_t kCandidatesMax = 64;
 
 // More than any number of pairs in one zone.
 constexpr int kSameHost = 4;
@@ -57,8 +57,7 @@ int LeastCrowding(const Context& context) {
   return kSameHost * pairs(hosts.size()) + pairs(zones.size() + unzoned);
 }
 
-Placement::Placement(const Context& context)
-    : context_(context), census_(context), least_crowding_(LeastCrowding(context)) {
+Placement::Placement(const Context& context) : context_(context), census_(context) {
   for (const auto& [id, server] : context.map().servers()) {
     if (server.state != ServerState::kDown) live_.push_back(id);
   }
@@ -78,9 +77,8 @@ std::optional<ServerId> Placement::Recruit(SlotRange slots, const Nodes& members
                                            const Nodes& avoid) const {
   const auto bytes = static_cast<double>(context_.load.Of(slots).memory_bytes);
   const double weight = census_.Weight(slots);
-  const int crowding_before = Crowding(context_, members);
   std::optional<std::pair<Rank, ServerId>> best;
-  size_t good = 0;
+  size_t fit_seen = 0;
 
   const auto consider = [&](ServerId id) {
     if (!context_.map().IsLive(id) || NodeOn(members, id) || NodeOn(avoid, id)) return;
@@ -91,22 +89,22 @@ std::optional<ServerId> Placement::Recruit(SlotRange slots, const Nodes& members
                     .shaky = context_.links.IsShaky(id),
                     .full = census_.Room(id) < bytes,
                     .draining = context_.Server(id).state == ServerState::kDraining,
-                    .crowding = Crowding(context_, joined) - crowding_before,
+                    .crowding = Crowding(context_, joined),
                     .strains_peers = StrainsPeers(id, members),
                     // What it is already filling counts again, so that a repair is spread.
                     .burden = census_.Fullness(id, weight * (1 + census_.Of(id).tablets_filling))};
     const bool fit = !rank.unheard && !rank.full && !rank.draining;
     if (!fit && need == Need::kOptional) return;
-    if (fit && !rank.shaky && crowding_before + rank.crowding <= least_crowding_) ++good;
+    if (fit) ++fit_seen;
     if (!best || rank < best->first) best = {rank, id};
   };
 
   for (const NodeId member : members) {
     for (const auto& [peer, tablets] : census_.Of(member.server).peers) consider(peer);
   }
-  good = 0;
+  fit_seen = 0;
   const size_t start = slots.first * live_.size() / kSlotCount;
-  for (size_t i = 0; i < live_.size() && good < kGoodCandidatesMax; ++i) {
+  for (size_t i = 0; i < live_.size() && fit_seen < kCandidatesMax; ++i) {
     consider(live_[(start + i) % live_.size()]);
   }
   return best ? std::optional(best->second) : std::nullopt;

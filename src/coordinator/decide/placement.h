@@ -64,7 +64,6 @@ class Placement {
 
   const Context& context_;
   Census census_;
-  const int least_crowding_;
   std::vector<ServerId> live_;
 };
 
