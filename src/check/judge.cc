@@ -14,7 +14,7 @@ namespace {
 constexpr uint64_t kExamplesPerPromiseMax = 3;
 
 // If nobody asked for a range for this long, nobody knows that it was unavailable meanwhile.
-constexpr Duration kSilenceMax = 300ms;
+constexpr Duration kSilenceMax = 500ms;
 
 double Milliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
@@ -51,7 +51,11 @@ void JudgeAlone(const Operation& op, const JudgeOptions& options, Verdict& verdi
   }
 }
 
-// Follows the reads, or the writes, of one range in order of completion.
+// A request that fails shows that the range was unavailable when it was sent, but not for as long
+// as it waited: a deposed owner may hold it while another serves.
+Instant ShownAt(const Operation& op) { return op.Answered() ? op.completed : op.invoked; }
+
+// Follows the reads, or the writes, of one range in order of ShownAt().
 class AvailabilityMeter {
  public:
   // A client waited in vain from `from` to `to`, and then was `served` or not.
@@ -75,20 +79,17 @@ class AvailabilityMeter {
 
 void JudgeAvailability(std::vector<Operation>& history, const JudgeOptions& options,
                        Verdict& verdict) {
-  std::ranges::sort(history, {}, &Operation::completed);
+  std::ranges::sort(history, {}, ShownAt);
   std::array<std::array<AvailabilityMeter, 2>, kRangeCount> meters;
   std::array<bool, kRangeCount> present{};
   for (const Operation& op : history) {
     // A failed condition is neither a committed write nor a sign that none could be made.
     if (op.outcome == Outcome::kMoved || op.outcome == Outcome::kNoEffect) continue;
+    if (!op.Answered() && std::ranges::count(options.stranded, op.recorder) > 0) continue;
     const size_t range = op.slot / kSlotsPerRange;
     present[range] = true;
-    // Waiting for a server that is gone says nothing about how soon another took over.
-    const bool in_vain = op.completed - op.invoked > kSilenceMax && !Reachable(op, options);
-    if (in_vain && !op.Answered()) continue;
     auto& longest = op.IsRead() ? verdict.reads_unavailable : verdict.writes_unavailable;
-    meters[range][op.IsRead()].Add(in_vain ? op.completed : op.invoked, op.completed, op.Answered(),
-                                   longest[range]);
+    meters[range][op.IsRead()].Add(op.invoked, ShownAt(op), op.Answered(), longest[range]);
   }
   for (size_t range = 0; range < kRangeCount && options.available_within; ++range) {
     const Unavailability worst =

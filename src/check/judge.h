@@ -45,6 +45,8 @@ struct JudgeOptions {
   std::vector<Outage> outages;
   // Without it, unavailability is only measured.
   std::optional<Duration> available_within;
+  // Recorders left on the wrong side of a cut: that they were not served shows no unavailability.
+  std::vector<uint16_t> stranded;
   // Set if the run lost more copies than the promises cover.
   bool cluster_down_allowed = false;
   // Counterexamples count their times from here.

@@ -164,6 +164,11 @@ TEST_F(JudgeTest, SlowAnswerIsExcusedOnlyByThatServersOutage) {
   EXPECT_THAT(Broken(), IsEmpty());
 }
 
+TEST_F(JudgeTest, WaitingAtADeposedOwnerWhileNobodyElseAsksIsNoUnavailability) {
+  Set(1), Set(2, "-TRYAGAIN 10 cut off").completed += 1800ms;
+  EXPECT_EQ(Judge(history_).writes_unavailable[0].length, 1ms);
+}
+
 TEST_F(JudgeTest, MeasuresHowLongWritesWentUnserved) {
   Set(1);
   for (int i = 0; i < 250; ++i) Set(2, "-TRYAGAIN 10 recovering"), Get("1");
@@ -173,6 +178,8 @@ TEST_F(JudgeTest, MeasuresHowLongWritesWentUnserved) {
   EXPECT_EQ(verdict.reads_unavailable[0].length, 1ms);
   options_.available_within = 1s;
   EXPECT_THAT(Broken(), ElementsAre(kAvailable));
+  options_.stranded = {0};
+  EXPECT_THAT(Broken(), IsEmpty());
 }
 
 }  // namespace

@@ -91,7 +91,7 @@ class Search {
     const Instant now = entries_[point.next].op.completed;
     if (choice < open.size()) {
       const Timeline::Entry& entry = entries_[open[choice]];
-      if (point.ordered & entry.lane) return std::nullopt;
+      if (IsOrdered(point, open[choice]) || TooEarlyFor(point, open[choice])) return std::nullopt;
       return After(point, model_.Step(point.state, entry.op), entry.lane);
     }
     if (choice == open.size()) {
@@ -101,10 +101,47 @@ class Search {
     const uint32_t kind = choice - open.size() - 1;
     const Timeline::Alike& alike = timeline_.unknowns()[kind];
     const size_t used = std::ranges::equal_range(point.unknowns_used, kind).size();
-    if (used == alike.size() || alike[used].invoked > now) return std::nullopt;
+    if (used == alike.size() || alike[used].invoked > now || HasRipeTwin(point, kind, now))
+      return std::nullopt;
     std::optional<Point> next = After(point, model_.Step(point.state, alike[used]), 0);
     if (next) next->unknowns_used.insert(std::ranges::upper_bound(next->unknowns_used, kind), kind);
     return next;
+  }
+
+  bool IsOrdered(const Point& point, uint32_t index) const {
+    const Timeline::Entry& entry = entries_[index];
+    return index < point.next ||
+           (entry.op.invoked <= entries_[point.next].op.completed && (point.ordered & entry.lane));
+  }
+
+  // Whether an entry that completes sooner would then overwrite a value that is still to be read,
+  // or show a lower version.
+  bool TooEarlyFor(const Point& point, uint32_t index) const {
+    const Timeline::Entry& entry = entries_[index];
+    for (uint32_t i = point.next; i < index; ++i) {
+      if (IsOrdered(point, i)) continue;
+      const Operation& other = entries_[i].op;
+      const bool writes = !other.IsRead() && other.outcome != Outcome::kNoEffect;
+      if (writes && other.completed < entry.last_read) return true;
+      if (model_.versions && other.version != 0 && other.version < entry.op.version) return true;
+    }
+    return false;
+  }
+
+  // Unknown writes become alike once they are old enough to expire at once: try only the first.
+  bool HasRipeTwin(const Point& point, uint32_t kind, Instant now) const {
+    const auto ripe = [&](const Operation& op) {
+      return op.ttl_ms != 0 && op.invoked + 1ms * op.ttl_ms <= now;
+    };
+    const Operation& op = timeline_.unknowns()[kind].front();
+    for (uint32_t i = 0; ripe(op) && i < kind; ++i) {
+      const Operation& twin = timeline_.unknowns()[i].front();
+      if (ripe(twin) && SameEffect(op, twin) &&
+          !std::ranges::binary_search(point.unknowns_used, i)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static std::optional<Point> After(const Point& point, const std::optional<KeyState>& state,
@@ -116,6 +153,9 @@ class Search {
   // Takes the steps that need no choice. False if the point leads nowhere.
   bool Settle(Point& point) {
     for (; point.next < entries_.size(); ++point.next) {
+      if (point.state.may_expire <= entries_[point.next].op.completed) {
+        point.state.may_expire = Instant::min();  // Since when no longer matters.
+      }
       if (point.next > furthest_) furthest_ = stuck_at_ = point.next;
       for (const uint32_t index : timeline_.OpenAt(point.next)) {
         const Timeline::Entry& entry = entries_[index];
@@ -147,9 +187,7 @@ class Search {
       return true;
     }
     if (entry.writer == Timeline::kNoWriter || entry.op.value == point.state.value) return false;
-    const Timeline::Entry& writer = entries_[entry.writer];
-    return entry.writer < point.next || (writer.op.invoked <= entries_[point.next].op.completed &&
-                                         (point.ordered & writer.lane));
+    return IsOrdered(point, entry.writer);
   }
 
   const Timeline timeline_;

@@ -17,12 +17,13 @@ struct ValueUse {
   Instant first_read = Instant::max();
 };
 
+}  // namespace
+
 bool SameEffect(const Operation& a, const Operation& b) {
   return a.IsPut() == b.IsPut() && a.IsDelete() == b.IsDelete() && a.value == b.value &&
-         a.condition == b.condition && a.if_version == b.if_version && a.ttl_ms + b.ttl_ms == 0;
+         a.condition == b.condition && a.if_version == b.if_version &&
+         (a.ttl_ms == 0) == (b.ttl_ms == 0);
 }
-
-}  // namespace
 
 Timeline::Timeline(std::span<const Operation> history) {
   absl::flat_hash_map<ValueId, ValueUse> values;
@@ -63,13 +64,16 @@ Timeline::Timeline(std::span<const Operation> history) {
   }
   for (Entry& entry : entries_) {
     if (!entry.op.IsRead() || entry.op.value == kAbsent) continue;
-    if (const ValueUse& use = values[entry.op.value]; use.writers == 1) entry.writer = use.entry;
+    const ValueUse& use = values[entry.op.value];
+    if (use.writers != 1 || use.entry == kNoWriter) continue;
+    entry.writer = use.entry;
+    entries_[use.entry].last_read = std::max(entries_[use.entry].last_read, entry.op.invoked);
   }
 }
 
 void Timeline::AddUnknown(const Operation& op) {
-  const auto alike =
-      std::ranges::find_if(unknowns_, [&](const Alike& a) { return SameEffect(a.front(), op); });
+  const auto alike = std::ranges::find_if(
+      unknowns_, [&](const Alike& a) { return op.ttl_ms == 0 && SameEffect(a.front(), op); });
   (alike == unknowns_.end() ? unknowns_.emplace_back() : *alike).push_back(op);
 }
 

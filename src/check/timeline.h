@@ -10,6 +10,9 @@
 
 namespace gimbal::check {
 
+// Whether two writes do the same, apart from when they expire.
+bool SameEffect(const Operation& a, const Operation& b);
+
 class Timeline {
  public:
   using Lanes = absl::uint128;
@@ -18,12 +21,13 @@ class Timeline {
   // An operation that is known to have run.
   struct Entry {
     Operation op;
-    uint32_t writer = kNoWriter;  // Of a read: the only entry that wrote its value.
-    Lanes lane = 0;               // One bit, which no concurrent entry shares.
+    uint32_t writer = kNoWriter;         // Of a read: the only entry that wrote its value.
+    Instant last_read = Instant::min();  // Of such a writer: when the last such read began.
+    Lanes lane = 0;                      // One bit, which no concurrent entry shares.
   };
 
   // Writes of unknown outcome that nothing tells apart, by the time they were sent. The search
-  // only counts how many of them it has used.
+  // only counts how many of them it has used. One that expires stands alone.
   using Alike = std::vector<Operation>;
 
   explicit Timeline(std::span<const Operation> history);

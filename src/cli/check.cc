@@ -175,6 +175,9 @@ void DefineJudging(CLI::App& app, Flags& flags) {
               "The most that the servers' wall clocks differ; 50");
   AddTimeFlag(app, "--available-within-ms", 1ms, judge.available_within,
               "Fail if a range goes unserved for longer");
+  app.add_option("--stranded", judge.stranded,
+                 "A recorder on the wrong side of a cut, whose failures show no unavailability")
+      ->allow_extra_args(false);
   app.add_flag("--allow-clusterdown", judge.cluster_down_allowed,
                "More copies were lost than the promises cover");
   app.add_flag("--json", flags.json, "Print the verdict as JSON");

@@ -77,7 +77,7 @@ class Cluster:
     def call_all(self, commands):
         """Sends each command to its key's owner, following redirects."""
         names = {host.address: name for name, host in self.network.hosts.items()}
-        first = next(s for s in self.servers if not self.network.processes[s].killed)
+        first = next(s for s in self.servers if not self.faults.is_stopped(s))
         replies, pending = [None] * len(commands), {(first, PORT): range(len(commands))}
         while pending:
             (name, port), indexes = pending.popitem()

@@ -14,6 +14,7 @@ class Faults:
     def __init__(self, network):
         self.network = network
         self.cuts = set()
+        self.far_was_cut_off = False
         # Each is the host that could not be reached, from which host (or None), and when.
         self.outages = []
         self._open = {}
@@ -56,6 +57,7 @@ class Faults:
 
     def cut(self, pairs):
         self.cuts |= pairs
+        self.far_was_cut_off |= any("far" in pair for pair in pairs)
         self._apply_cuts()
         self._note("cut", sorted(f"{a}>{b}" for a, b in pairs))
 
@@ -63,6 +65,9 @@ class Faults:
         self.cuts = set()
         self._apply_cuts()
         self._note("healed", [])
+
+    def is_stopped(self, name):
+        return any((kind, name, None) in self._open for kind in ("stopped", "paused"))
 
     def _apply_cuts(self):
         pairs = set(self.cuts)
