@@ -1,4 +1,4 @@
-// What Redis also has is compared with Redis itself, in tests/test_differential.py.
+// What Redis also has is compared with Redis itself, in tests/commands.
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

@@ -26,7 +26,7 @@ NodeHandler Info, ConfigGet, DbSize, Wait;
 NodeHandler Scan, FlushAll;
 
 // slow_log.cc
-NodeHandler SlowLogGet, SlowLogLen, SlowLogReset;
+NodeHandler SlowLogGet, SlowLogLen, SlowLogReset, LatencyLatest;
 
 // introspection.cc
 NodeHandler CommandInfo, CommandCount, CommandList, CommandDocs, CommandGetKeys;

@@ -36,4 +36,6 @@ void SlowLogReset(NodeCall& call) {
   call.reply.Ok();
 }
 
+void LatencyLatest(NodeCall& call) { call.reply.Array(0); }
+
 }  // namespace gimbal::handlers
