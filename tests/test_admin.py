@@ -1,10 +1,12 @@
 """The program as an operator meets it: flags, exit codes, and the admin commands."""
 
+import contextlib
 import http.client
 import json
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -92,6 +94,19 @@ def test_a_coordinator_says_when_etcd_is_out_of_reach(new_cluster):
     assert result.returncode == 1 and "etcd" in result.stderr, result.stderr
     cluster["etcd1"].start()
     cluster.wait_settled()
+
+
+def test_etcds_history_is_compacted(new_cluster):
+    cluster = new_cluster(servers=3)
+
+    def etcd(verb, **request):
+        with contextlib.closing(http.client.HTTPConnection(cluster["etcd1"].address)) as connection:
+            connection.request("POST", f"/v3/kv/{verb}", json.dumps({"key": "eA==", **request}))
+            return connection.getresponse().read()
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(etcd, ["put"] * 2000))
+    wait_until(lambda: b"compacted" in etcd("range", revision=2), "the compaction")
 
 
 def test_the_api_refuses_malformed_requests(new_cluster):

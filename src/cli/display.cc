@@ -11,6 +11,8 @@
 namespace gimbal {
 namespace {
 
+// Quick work needs no bar.
+constexpr Duration kQuietAtFirst = 200ms;
 constexpr int kBarWidth = 20;
 constexpr const char* kClearLine = "\r\x1b[K";
 
@@ -58,7 +60,8 @@ std::string ShowTable(const std::vector<std::vector<std::string>>& rows) {
   return table;
 }
 
-ProgressLine::ProgressLine() : on_terminal_(isatty(STDERR_FILENO) != 0) {}
+ProgressLine::ProgressLine()
+    : on_terminal_(isatty(STDERR_FILENO) != 0), next_draw_(SystemClock().Now() + kQuietAtFirst) {}
 
 ProgressLine::~ProgressLine() {
   if (on_terminal_) std::fputs(kClearLine, stderr);

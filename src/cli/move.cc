@@ -48,7 +48,7 @@ absl::StatusOr<Json> Await(AdminClient& client, uint64_t id, const Flags& flags)
   return Follow(client, fmt::format("/v1/moves/{}", id), [&](const Json& move) {
     if (!IsIn(move, MoveState::kRunning)) return true;
     if (flags.no_wait) return flags.request.copy_first || move["handed_over"];
-    if (move["handed_over"] || move["bytes"] > 0) ShowProgress(line, move);
+    ShowProgress(line, move);
     return false;
   });
 }

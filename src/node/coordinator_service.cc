@@ -21,19 +21,31 @@ constexpr size_t kBodyBytesMax = size_t{64} * 1024;
 constexpr Duration kAnswerWaitMax = 5s;
 
 struct Answer {
-  absl::StatusOr<Json> body;
-  // From a standby: where the active coordinator is.
-  std::string active;
+  static Answer Refusal(const absl::Status& why) {
+    return {HttpStatusOf(why), Json::object({{"error", std::string(why.message())}})};
+  }
+
+  int status = kHttpOk;
+  Json body;
 };
+
+Answer PointToActive(const Leader& leader, const absl::Status& why_not_here) {
+  Answer answer = Answer::Refusal(why_not_here);
+  if (!leader.is_self && !leader.address.empty()) {
+    answer.status = kHttpRedirect;
+    answer.body["active"] = leader.address;
+  }
+  return answer;
+}
 
 void Dispatch(Coordinator& coordinator, const AdminRoute& route, const Json& arguments,
               const std::shared_ptr<std::promise<Answer>>& answer) {
   const auto admin = coordinator.admin();
-  if (!admin.ok()) {
-    const Leader leader = coordinator.leader();
-    return answer->set_value({admin.status(), leader.is_self ? "" : leader.address});
-  }
-  const auto reply = [answer](absl::StatusOr<Json> body) { answer->set_value({std::move(body)}); };
+  if (!admin.ok()) return answer->set_value(PointToActive(coordinator.leader(), admin.status()));
+  const auto reply = [answer](absl::StatusOr<Json> body) {
+    answer->set_value(body.ok() ? Answer{.body = *std::move(body)}
+                                : Answer::Refusal(body.status()));
+  };
   try {
     route.handle({coordinator, **admin, arguments, reply});
   } catch (const std::exception& error) {
@@ -49,7 +61,7 @@ Answer Ask(CoordinatorThread& thread, const AdminRoute& route, const httplib::Re
     const auto shallow = [](int depth, Json::parse_event_t, Json&) { return depth < 8; };
     arguments = Json::parse(request.body, shallow, /*allow_exceptions=*/false);
     if (!typed || !arguments.is_object()) {
-      return {absl::InvalidArgumentError("send a JSON object, as application/json")};
+      return Answer::Refusal(absl::InvalidArgumentError("send a JSON object, as application/json"));
     }
   }
   if (request.matches.size() > 1) {
@@ -61,19 +73,15 @@ Answer Ask(CoordinatorThread& thread, const AdminRoute& route, const httplib::Re
     Dispatch(coordinator, route, arguments, answer);
   });
   if (future.wait_for(kAnswerWaitMax) == std::future_status::ready) return future.get();
-  return {absl::UnavailableError("the change has not been recorded yet; it may still be")};
+  return Answer::Refusal(absl::UnavailableError("the change is not recorded yet, but may be"));
 }
 
-void Respond(Answer answer, const httplib::Request& request, httplib::Response& response) {
-  response.status = answer.body.ok() ? kHttpOk : HttpStatusOf(answer.body.status());
-  Json body = answer.body.ok()
-                  ? *std::move(answer.body)
-                  : Json::object({{"error", std::string(answer.body.status().message())}});
-  if (!answer.active.empty()) {
-    response.set_redirect("http://" + answer.active + request.path, kHttpRedirect);
-    body["active"] = answer.active;
+void Respond(const Answer& answer, const httplib::Request& request, httplib::Response& response) {
+  response.status = answer.status;
+  if (answer.status == kHttpRedirect) {
+    response.set_header("Location", "http://" + answer.body.value("active", "") + request.path);
   }
-  response.set_content(body.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n",
+  response.set_content(answer.body.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n",
                        "application/json");
 }
 
