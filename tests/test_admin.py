@@ -146,7 +146,7 @@ def test_rebalance_puts_a_new_server_to_work(new_cluster):
     cluster = new_cluster(servers=3)
     records = load(cluster.client(), (0, 16383), 50_000, value_bytes=1000)
     cluster.add_server()
-    wait_until(lambda: cluster.admin("rebalance", "--dry-run")["moves"], "a plan")
+    wait_until(lambda: any("s4" in move["to"] for move in cluster.admin("rebalance", "--dry-run")["moves"]))
     assert cluster.server_status("s4")["copies"] == 0
     assert cluster.admin("rebalance")["moves"]
     assert cluster.server_status("s4")["records"] > 0
