@@ -125,6 +125,16 @@ TEST_F(ClientTest, APausedOwnerIsAvoidedUntilItAnswers) {
   RunUntil([&] { return Get(std::to_string(++key)) == "0"; });
 }
 
+TEST_F(ClientTest, AReadThatEveryMemberHoldsDoesNotHoldUpLaterOnes) {
+  SetMembers({0, 1, 2});
+  Connect({.timeout = 50s});
+  for (FakeShard& shard : shards_) shard.script = {std::string(FakeShard::kHold)};
+  ASSERT_TRUE(client_->Get("held", [](const Result&) { FAIL(); }));
+  RunUntil([&] { return shards_[1].script.empty() && shards_[2].script.empty(); });
+  std::this_thread::sleep_for(10ms);
+  EXPECT_THAT(Get(), MatchesRegex("[012]"));
+}
+
 TEST_F(ClientTest, ReadsSurviveTwoDeadMembers) {
   SetMembers({0, 1, 2});
   Connect();
@@ -190,7 +200,8 @@ TEST_F(ClientTest, AMultiGetGivesWhatItHasAtTheDeadline) {
   SetMembers({0});
   Connect();
   const std::string large(300'000, 'x');
-  shards_[0].script = {fmt::format("${}\r\n{}\r\n", large.size(), large), "$-1\r\n", "$999999\r\n"};
+  shards_[0].script = {fmt::format("${}\r\n{}\r\n", large.size(), large), "$-1\r\n",
+                       std::string(FakeShard::kHold)};
   const std::array<std::string_view, 3> keys = {"found", "absent", "unanswered"};
   bool done = false;
   ASSERT_TRUE(client_->MultiGet(keys, 1s, [&](std::span<const Result> results) {

@@ -21,6 +21,8 @@ class FakeShard {
  public:
   // In `script`: close the connection instead of answering.
   static constexpr std::string_view kHangUp = "hang up";
+  // In `script`: a reply that never ends, and so holds up all behind it.
+  static constexpr std::string_view kHold = "$999999\r\n";
 
   FakeShard() : listener_(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0)) {
     sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
@@ -82,7 +84,7 @@ class FakeShard {
   std::string Answer(const RespValue& words, const std::string& map) {
     const std::string_view name = words.elements[0].text;
     if (name == "CLUSTER" || name == "GIMBAL") return map;
-    if (name == "READONLY") return "+OK\r\n";
+    if (name == "READONLY" || name == "PING") return "+OK\r\n";
     std::string& command = received.emplace_back();
     for (const RespValue& word : words.elements) {
       command.append(command.empty() ? "" : " ").append(word.text);

@@ -58,8 +58,8 @@ class GimbalPolicy final : public RoutingPolicy {
     if (request.awaited.empty()) return reader->remote;
     if (Avoided(*reader->remote, now)) return nullptr;
     // Leaving a silent server adds no load to those that work, so it needs no credit.
-    const bool stranded = std::ranges::all_of(
-        request.awaited, [&](const Remote* remote) { return Avoided(*remote, now); });
+    const bool stranded =
+        std::ranges::all_of(request.awaited, [&](Remote* remote) { return Avoided(*remote, now); });
     return stranded || hedging_.TakeCredit() ? reader->remote : nullptr;
   }
 
@@ -92,8 +92,10 @@ class GimbalPolicy final : public RoutingPolicy {
   bool names_writes() const override { return true; }
 
  private:
-  bool Avoided(const Remote& remote, Instant now) const {
-    return remote.Unresponsive(now, hedging_.delay() * kDelaysUntilAvoided);
+  bool Avoided(Remote& remote, Instant now) const {
+    const bool silent = remote.Unresponsive(now, hedging_.delay() * kDelaysUntilAvoided);
+    if (silent) remote.Probe(now);
+    return silent;
   }
 
   // Among equals the owner wins, since it never waits for a write to commit, unless the key is

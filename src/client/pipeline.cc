@@ -17,7 +17,7 @@ Pipeline::~Pipeline() {
 
 void Pipeline::Open() {
   if (std::exchange(opened_, true)) return;
-  for (const std::string& command : remote_.greeting()) SendAside(command);
+  for (const std::string& command : remote_.greeting()) SendAside(command, Reactor::Now());
   FlushSoon();
 }
 
@@ -28,10 +28,11 @@ void Pipeline::Send(Request& request, Instant now) {
   FlushSoon();
 }
 
-void Pipeline::SendAside(std::string_view encoded) {
+void Pipeline::SendAside(std::string_view encoded, Instant now) {
   Open();
   output_ += encoded;
-  awaited_.push_back({nullptr, Instant{}});
+  awaited_.push_back({nullptr, now});
+  FlushSoon();
 }
 
 void Pipeline::FlushSoon() {
@@ -91,9 +92,8 @@ bool Pipeline::Deliver(std::string_view& input) {
     input.remove_prefix(read.size);
     const auto [request, sent] = awaited_.front();
     awaited_.pop_front();
-    if (request == nullptr) continue;
-    remote_.NoteSettled(*request, now);
-    request->owner.OnReply(*request, remote_, reply_, now - sent);
+    if (request == nullptr || !request->IsWrite()) remote_.NoteHeard();
+    if (request != nullptr) request->owner.OnReply(*request, remote_, reply_, now - sent);
   }
   return true;
 }
@@ -105,12 +105,10 @@ void Pipeline::Fail() {
   output_.clear();
   partial_reply_.clear();
   const bool sent = std::exchange(wrote_, false);
-  const Instant now = Reactor::Now();
-  remote_.NoteBroken(now);
+  remote_.NoteBroken();
   for (const Attempt& attempt : std::exchange(awaited_, {})) {
-    if (attempt.request == nullptr) continue;
-    remote_.NoteSettled(*attempt.request, now);
-    attempt.request->owner.OnBroken(*attempt.request, remote_, sent);
+    if (attempt.request != nullptr)
+      attempt.request->owner.OnBroken(*attempt.request, remote_, sent);
   }
 }
 

@@ -22,9 +22,11 @@ class Pipeline final : Reactor::Socket {
   void Open();
   void Send(Request& request, Instant now);
   // A command whose reply is of no interest.
-  void SendAside(std::string_view encoded);
+  void SendAside(std::string_view encoded, Instant now);
 
   size_t depth() const { return awaited_.size(); }
+  // When the oldest unanswered command was sent; the end of time if there is none.
+  Instant busy_since() const { return awaited_.empty() ? Instant::max() : awaited_.front().sent; }
 
  private:
   struct Attempt {

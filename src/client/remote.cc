@@ -17,11 +17,14 @@ namespace {
 
 // A paused server holds on to what it was sent; this bounds what that costs the client.
 constexpr size_t kPipelineDepthMax = 16 * 1024;
-constexpr size_t kIdleProbesMax = 64;
+constexpr size_t kPipelinesComparedMax = 64;
+// Each held read ties one up. Thousands of clients open theirs at once, so they must be few.
+constexpr size_t kSpareConnectionsMax = 4;
 constexpr Duration kReconnectPause = 50ms;
 // A host that vanished sends no reset; the kernel gives its connections up after this long.
 constexpr int kUnacknowledgedMsMax = 10'000;
 constexpr int kKeepAliveSeconds = 10;
+constexpr std::string_view kPing = "*1\r\n$4\r\nPING\r\n";
 constexpr std::string_view kAsking = "*1\r\n$6\r\nASKING\r\n";
 
 void SetOption(int socket, int level, int option, int value) {
@@ -47,7 +50,7 @@ int ConnectTo(const addrinfo& address) {
 
 Remote::Remote(Reactor& reactor, const RemoteSettings& settings, std::string_view host,
                uint16_t port)
-    : settings_(settings), host_(host), port_(port) {
+    : reactor_(reactor), settings_(settings), host_(host), port_(port) {
   const size_t wanted = std::max<size_t>(settings.connections, 1);
   const size_t for_writes = settings.writes_apart ? (wanted + 3) / 4 : 0;
   const size_t for_reads = std::max<size_t>(wanted - for_writes, 1);
@@ -64,20 +67,34 @@ void Remote::OpenAll() {
 
 bool Remote::Send(Request& request, bool asking, uint64_t batch, Instant now) {
   if (now < down_until_) return false;
-  Pipeline& pipeline = lanes_[settings_.writes_apart && request.IsWrite()].Pick(batch);
+  Lane& lane = lanes_[settings_.writes_apart && request.IsWrite()];
+  const bool same_batch = std::exchange(lane.batch, batch) == batch;
+  Pipeline& pipeline = same_batch ? lane.pipelines[lane.current] : lane.PickLeastStuck();
   if (pipeline.depth() >= kPipelineDepthMax) return false;
-  if (asking) pipeline.SendAside(kAsking);
+  if (asking) pipeline.SendAside(kAsking, now);
   pipeline.Send(request, now);
-  if (!request.IsWrite() && reads_owed_++ == 0) silent_since_ = now;
+  if (!request.IsWrite()) asked_at_ = std::min(asked_at_, now);
   return true;
 }
 
-Pipeline& Remote::Lane::Pick(uint64_t for_batch) {
-  if (std::exchange(batch, for_batch) != for_batch) {
-    for (size_t probe = 0; probe < std::min(pipelines.size(), kIdleProbesMax); ++probe) {
-      current = (current + 1) % pipelines.size();
-      if (pipelines[current].depth() == 0) break;
-    }
+void Remote::Probe(Instant now) {
+  if (now < down_until_ || std::exchange(probed_, true)) return;
+  Lane& lane = lanes_[0];
+  if (lane.PickLeastStuck().depth() > 0) {
+    if (lane.pipelines.size() >= settings_.connections + kSpareConnectionsMax) return;
+    lane.current = lane.pipelines.size();
+    lane.pipelines.emplace_back(reactor_, *this);
+  }
+  lane.pipelines[lane.current].SendAside(kPing, now);
+}
+
+// The next one that is idle, or else the one that has waited least.
+Pipeline& Remote::Lane::PickLeastStuck() {
+  const size_t start = current;
+  for (size_t step = 1; step <= std::min(pipelines.size(), kPipelinesComparedMax); ++step) {
+    const size_t index = (start + step) % pipelines.size();
+    if (pipelines[index].busy_since() >= pipelines[current].busy_since()) current = index;
+    if (pipelines[index].depth() == 0) break;
   }
   return pipelines[current];
 }
@@ -94,13 +111,15 @@ int Remote::Connect() const {
   return ConnectTo(*found);
 }
 
-void Remote::NoteSettled(const Request& request, Instant now) {
-  if (request.IsWrite()) return;
-  --reads_owed_;
-  silent_since_ = now;
+void Remote::NoteHeard() {
+  asked_at_ = Instant::max();
+  probed_ = false;
 }
 
-void Remote::NoteBroken(Instant now) { down_until_ = now + kReconnectPause; }
+void Remote::NoteBroken() {
+  NoteHeard();
+  down_until_ = Reactor::Now() + kReconnectPause;
+}
 
 Remotes::Remotes(Reactor& reactor, RemoteSettings settings)
     : reactor_(reactor), settings_(std::move(settings)), turn_(std::random_device()()) {}

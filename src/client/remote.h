@@ -29,16 +29,19 @@ class Remote {
   // false if the remote has just failed or is far behind.
   bool Send(Request& request, bool asking, uint64_t batch, Instant now);
 
-  // Whether it has just failed, or has owed replies to reads for this long without giving any.
+  // Whether it has just failed, or has said nothing for this long since it was sent a read.
   bool Unresponsive(Instant now, Duration patience) const {
-    return now < down_until_ || (reads_owed_ > 0 && now - silent_since_ > patience);
+    return now < down_until_ || asked_at_ < now - patience;
   }
+  // Silence may only mean that one read is held, with all behind it. This asks on another
+  // connection, which then takes the new reads.
+  void Probe(Instant now);
 
   // For its pipelines. Connect() returns a socket that is connecting, or -1.
   int Connect() const;
   const std::vector<std::string>& greeting() const { return settings_.greeting; }
-  void NoteSettled(const Request& request, Instant now);
-  void NoteBroken(Instant now);
+  void NoteHeard();
+  void NoteBroken();
 
  private:
   struct Lane {
@@ -46,15 +49,16 @@ class Remote {
     size_t current = 0;
     uint64_t batch = 0;
 
-    Pipeline& Pick(uint64_t for_batch);
+    Pipeline& PickLeastStuck();
   };
 
+  Reactor& reactor_;
   const RemoteSettings& settings_;
   std::string host_;
   uint16_t port_;
-  std::array<Lane, 2> lanes_;  // The second is for writes, if they go apart.
-  size_t reads_owed_ = 0;
-  Instant silent_since_;
+  std::array<Lane, 2> lanes_;          // The second is for writes, if they go apart.
+  Instant asked_at_ = Instant::max();  // The first read since it was last heard.
+  bool probed_ = false;
   Instant down_until_;
 };
 

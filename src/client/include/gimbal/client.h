@@ -29,7 +29,8 @@ struct Options {
   Policy policy = Policy::kGimbal;
   // For a request with all its retries. At most 50 s, as servers remember a write for 60.
   std::chrono::nanoseconds timeout = std::chrono::seconds(3);
-  // To each shard. Requests are pipelined, so one is usually best.
+  // To each shard. Requests are pipelined, so one is usually best. Gimbal's policy adds one for
+  // writes, and up to four to get round reads that a server is holding.
   size_t connections = 1;
   // Further requests are turned away, so that an outage cannot exhaust the caller's memory.
   size_t requests_max = 100'000;
