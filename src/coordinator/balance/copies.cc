@@ -41,13 +41,13 @@ bool MayBegin(const Plan& plan, const Plan::Stock& stock, const Nodes& members) 
   });
 }
 
-bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, const Levels& ownership,
-                           ServerId giver, ServerId taker) {
+bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, ServerId giver, ServerId taker) {
   const Context& context = plan.context();
   if (context.links.IsShaky(taker)) return false;
   // Ownership goes with the copy if it would otherwise have to follow.
-  const bool wants_owner =
-      ownership.Surplus(giver) > 0 && ownership.Ratio(taker) <= levels.Ratio(taker);
+  const Share& from = plan.census().Of(giver);
+  const Share& to = plan.census().Of(taker);
+  const bool wants_owner = to.slots_owned * from.weight < from.slots_owned * to.weight;
 
   struct Choice {
     std::tuple<bool, bool, bool, double> rank;
@@ -61,7 +61,7 @@ bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, const Levels& owner
     if (NodeOn(tablet.members, taker)) continue;
     const Nodes members = Substitute(plan, tablet, tablet.members, giver, taker);
     if (Crowding(context, members) > Crowding(context, tablet.members)) continue;
-    const auto cut = levels.FindCut(giver, taker, stock->slots,
+    const auto cut = levels.FindCut({giver}, {taker}, stock->slots,
                                     [&](SlotRange slots) { return plan.census().Weight(slots); });
     if (!cut || !plan.MayCopyTo(taker, cut->slots)) continue;
     const std::tuple rank(plan.placement().StrainsPeers(taker, members),
@@ -72,18 +72,17 @@ bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, const Levels& owner
   if (!best) return false;
   plan.Step(*best->stock, best->slots, best->members, /*urgent=*/false,
             fmt::format("{} holds {:.2f} of its share of the data, and {} holds {:.2f}",
-                        context.Server(giver).name, levels.Ratio(giver), context.Server(taker).name,
-                        levels.Ratio(taker)));
+                        context.Server(giver).name, levels.Ratio({giver}),
+                        context.Server(taker).name, levels.Ratio({taker})));
   return true;
 }
 
 bool StepTowardsEvenMemory(Plan& plan) {
   const Levels levels = MemoryLevels(plan);
-  const Levels ownership = OwnershipLevels(plan);
-  const std::vector<ServerId> givers = levels.Givers();
-  return std::ranges::any_of(levels.Takers(), [&](ServerId taker) {
-    return std::ranges::any_of(givers, [&](ServerId giver) {
-      return StepTowardsEvenMemory(plan, levels, ownership, giver, taker);
+  const std::vector<NodeId> givers = levels.Givers();
+  return std::ranges::any_of(levels.Takers(), [&](NodeId taker) {
+    return std::ranges::any_of(givers, [&](NodeId giver) {
+      return StepTowardsEvenMemory(plan, levels, giver.server, taker.server);
     });
   });
 }
@@ -132,12 +131,17 @@ void PlanSeparation(Plan& plan) {
 }
 
 Levels MemoryLevels(const Plan& plan) {
-  return {plan, [](const Share& share) { return share.weight; },
-          [](const ServerInfo& server) { return static_cast<double>(server.memory_budget); }};
+  std::vector<Levels::Level> levels;
+  for (const ServerInfo* server : plan.willing()) {
+    levels.push_back({{server->id},
+                      plan.census().Of(server->id).weight,
+                      std::max<double>(1, server->memory_budget)});
+  }
+  return Levels(std::move(levels));
 }
 
 void PlanMemory(Plan& plan) {
-  while (plan.MayStep() && StepTowardsEvenMemory(plan)) {
+  while (plan.MaySplit() && StepTowardsEvenMemory(plan)) {
   }
 }
 

@@ -20,7 +20,7 @@ void PlanSeparation(Plan& plan);
 Levels MemoryLevels(const Plan& plan);
 void PlanMemory(Plan& plan);
 
-// Gives each server the same requests to answer or, in an idle cluster, slots to own.
+// Gives each shard the same requests to answer or, in an idle cluster, slots to own.
 Levels OwnershipLevels(const Plan& plan);
 void PlanOwnership(Plan& plan);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace gimbal::coordination {
 namespace {
@@ -24,31 +25,28 @@ constexpr size_t kExtremesMax = 12;
 
 }  // namespace
 
-Levels::Levels(const Plan& plan, absl::FunctionRef<double(const Share&)> amount,
-               absl::FunctionRef<double(const ServerInfo&)> capacity, double noise)
-    : noise_(noise) {
+Levels::Levels(std::vector<Level> levels, double noise)
+    : noise_(noise), levels_(std::move(levels)) {
   double total_amount = 0;
   double total_capacity = 0;
-  for (const ServerInfo* server : plan.willing()) {
-    levels_.push_back(
-        {server->id, amount(plan.census().Of(server->id)), std::max(1.0, capacity(*server))});
-    total_amount += levels_.back().amount;
-    total_capacity += levels_.back().share;
+  for (const Level& level : levels_) {
+    total_amount += level.amount;
+    total_capacity += level.share;
   }
   for (Level& level : levels_) level.share *= total_amount / total_capacity;
 }
 
-const Levels::Level* Levels::Find(ServerId id) const {
+const Levels::Level* Levels::Find(NodeId id) const {
   const auto found = std::ranges::lower_bound(levels_, id, {}, &Level::id);
   return found != levels_.end() && found->id == id ? &*found : nullptr;
 }
 
-double Levels::Surplus(ServerId id) const {
+double Levels::Surplus(NodeId id) const {
   const Level* level = Find(id);
   return level == nullptr ? 0 : level->amount - level->share;
 }
 
-double Levels::Ratio(ServerId id) const { return Find(id)->amount / Find(id)->share; }
+double Levels::Ratio(NodeId id) const { return Find(id)->amount / Find(id)->share; }
 
 bool Levels::IsUneven() const {
   return std::ranges::any_of(levels_, [&](const Level& level) {
@@ -57,19 +55,19 @@ bool Levels::IsUneven() const {
   });
 }
 
-std::vector<ServerId> Levels::Extremes(int sign) const {
-  std::vector<std::pair<double, ServerId>> found;
+std::vector<NodeId> Levels::Extremes(int sign) const {
+  std::vector<std::pair<double, NodeId>> found;
   for (const auto& [id, amount, share] : levels_) {
     if (sign * (amount - share) > 0) found.emplace_back(-sign * amount / share, id);
   }
   const size_t count = std::min(found.size(), kExtremesMax);
   std::ranges::partial_sort(found, found.begin() + static_cast<ptrdiff_t>(count));
-  std::vector<ServerId> ids;
+  std::vector<NodeId> ids;
   for (size_t i = 0; i < count; ++i) ids.push_back(found[i].second);
   return ids;
 }
 
-std::optional<Levels::Cut> Levels::FindCut(ServerId giver, ServerId taker, SlotRange slots,
+std::optional<Levels::Cut> Levels::FindCut(NodeId giver, NodeId taker, SlotRange slots,
                                            absl::FunctionRef<double(SlotRange)> amount_of) const {
   const double surplus = Surplus(giver);
   const double deficit = -Surplus(taker);

@@ -1,41 +1,54 @@
-// The goal that concerns who answers requests.
+// The goal that concerns who answers requests. It goes by shards, since one thread can be saturated
+// in a server that is not.
 
 #include <algorithm>
 #include <cmath>
 
 #include "coordinator/balance/goals.h"
+#include "coordinator/decide/proposal.h"
 
 namespace gimbal::coordination {
 namespace {
 
-// Requests a second. Below this on every server, rates are mostly chance, and hurt nobody.
+// Requests a second. Below this on every shard, rates are mostly chance, and hurt nobody.
 constexpr double kBusyFrom = 200;
 // Standard deviations of a second's count of random arrivals.
-constexpr double kNoiseDeviations = 4;
-// A server whose requests are this much for one slot cannot be helped by any move.
+constexpr double kNoiseDeviations = 3;
+// A shard whose requests are this much for one slot cannot be helped by any move.
 constexpr double kOneHotSlot = 0.85;
 
-double BusiestServer(const Plan& plan) {
+double BusiestShard(const Plan& plan) {
   double busiest = 0;
   for (const ServerInfo* server : plan.willing()) {
-    busiest = std::max(busiest, plan.census().Of(server->id).requests);
+    for (const Share::Shard& shard : plan.census().Of(server->id).shards) {
+      busiest = std::max(busiest, shard.requests);
+    }
   }
   return busiest;
 }
 
 Levels LevelsOf(const Plan& plan, bool busy) {
-  return {plan, [&](const Share& share) { return busy ? share.requests : share.slots_owned; },
-          [](const ServerInfo& server) { return static_cast<double>(server.shards); },
-          busy ? kNoiseDeviations * std::sqrt(BusiestServer(plan)) : 0};
+  std::vector<Levels::Level> levels;
+  double total = 0;
+  for (const ServerInfo* server : plan.willing()) {
+    NodeId id{server->id};
+    for (const Share::Shard& shard : plan.census().Of(server->id).shards) {
+      levels.push_back({id, busy ? shard.requests : shard.slots_owned, 1});
+      total += shard.requests;
+      ++id.shard;
+    }
+  }
+  const double noise = busy ? kNoiseDeviations * std::sqrt(total / levels.size()) : 0;
+  return Levels(std::move(levels), noise);
 }
 
-// Looks for one step that takes work off one server.
+// Looks for one step that takes work off one shard.
 class Relief {
  public:
-  Relief(Plan& plan, const Levels& levels, bool busy, ServerId giver)
+  Relief(Plan& plan, const Levels& levels, bool busy, NodeId giver)
       : plan_(plan), context_(plan.context()), levels_(levels), busy_(busy), giver_(giver) {
-    stocks_ = plan.StocksOn(giver);
-    std::erase_if(stocks_, [&](auto* stock) { return stock->tablet->Owner().server != giver; });
+    stocks_ = plan.StocksOn(giver.server);
+    std::erase_if(stocks_, [&](auto* stock) { return stock->tablet->Owner() != giver; });
   }
 
   bool TakeStep() {
@@ -43,12 +56,11 @@ class Relief {
     ConsiderBackups();
     if (stock_ == nullptr && busy_) ConsiderCopying();
     if (stock_ == nullptr) return false;
-    const ServerId taker = members_.front().server;
+    const NodeId taker = members_.front();
     plan_.Step(*stock_, cut_.slots, members_, /*urgent=*/true,
                fmt::format("{} has {:.2f} of its share of the {}, and {} has {:.2f}",
-                           context_.Server(giver_).name, levels_.Ratio(giver_),
-                           busy_ ? "requests" : "slots", context_.Server(taker).name,
-                           levels_.Ratio(taker)));
+                           NameOf(giver_), levels_.Ratio(giver_), busy_ ? "requests" : "slots",
+                           NameOf(taker), levels_.Ratio(taker)));
     return true;
   }
 
@@ -58,7 +70,8 @@ class Relief {
   }
 
   bool HasOneHotSlot() const {
-    const double limit = kOneHotSlot * plan_.census().Of(giver_).requests;
+    const double limit =
+        kOneHotSlot * plan_.census().Of(giver_.server).shards[giver_.shard].requests;
     return std::ranges::any_of(stocks_, [&](const Plan::Stock* stock) {
       return std::ranges::any_of(stock->slots.Each(), [&](Slot slot) {
         return Amount({slot, slot}) >= limit;
@@ -74,19 +87,25 @@ class Relief {
   }
 
   void ConsiderCopying() {
-    for (const ServerId taker : levels_.Takers()) {
-      if (context_.links.IsShaky(taker)) continue;
+    for (const NodeId taker : levels_.Takers()) {
+      if (context_.links.IsShaky(taker.server)) continue;
       for (Plan::Stock* stock : stocks_) {
-        Consider(*stock, plan_.placement().OwnerShard(taker, *stock->tablet));
+        if (!NodeOn(stock->tablet->members, taker.server)) Consider(*stock, taker);
       }
       if (stock_ != nullptr) return;
     }
   }
 
+  std::string NameOf(NodeId shard) const {
+    const ServerInfo& server = context_.Server(shard.server);
+    return server.shards == 1 ? server.name
+                              : fmt::format("{}'s shard {}", server.name, shard.shard);
+  }
+
   void Consider(Plan::Stock& stock, NodeId owner) {
     const Tablet& tablet = *stock.tablet;
-    const auto cut = levels_.FindCut(giver_, owner.server, stock.slots,
-                                     [&](SlotRange slots) { return Amount(slots); });
+    const auto cut =
+        levels_.FindCut(giver_, owner, stock.slots, [&](SlotRange slots) { return Amount(slots); });
     if (!cut) return;
     // A split has its price: a larger map, and a pause for the remainder too.
     const double worth = cut->amount * (cut->slots == stock.slots ? 2 : 1);
@@ -104,7 +123,7 @@ class Relief {
   const Context& context_;
   const Levels& levels_;
   const bool busy_;
-  const ServerId giver_;
+  const NodeId giver_;
   std::vector<Plan::Stock*> stocks_;
 
   // The best step so far.
@@ -116,15 +135,13 @@ class Relief {
 
 }  // namespace
 
-Levels OwnershipLevels(const Plan& plan) {
-  return LevelsOf(plan, BusiestServer(plan) >= kBusyFrom);
-}
+Levels OwnershipLevels(const Plan& plan) { return LevelsOf(plan, BusiestShard(plan) >= kBusyFrom); }
 
 void PlanOwnership(Plan& plan) {
-  const bool busy = BusiestServer(plan) >= kBusyFrom;
-  while (plan.MayStep()) {
+  const bool busy = BusiestShard(plan) >= kBusyFrom;
+  while (plan.MaySplit()) {
     const Levels levels = LevelsOf(plan, busy);
-    const auto relieved = [&](ServerId id) { return Relief(plan, levels, busy, id).TakeStep(); };
+    const auto relieved = [&](NodeId id) { return Relief(plan, levels, busy, id).TakeStep(); };
     if (std::ranges::none_of(levels.Givers(), relieved)) return;
   }
 }

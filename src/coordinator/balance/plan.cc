@@ -38,10 +38,12 @@ std::vector<Plan::Stock*> Plan::StocksOn(ServerId server) {
   return stocks;
 }
 
+// Operators keep some room for their own splits.
+bool Plan::MaySplit() const {
+  return MayStep() && context_.map().tablets().size() + steps_.size() < kTabletsMax * 7 / 8;
+}
+
 bool Plan::MayStep() const {
-  // Operators keep some room for their own splits.
-  if (context_.map().tablets().size() + steps_.size() >= kTabletsMax - kTabletsMax / 8)
-    return false;
   if (pace_ == Pace::kUnlimited) return steps_.size() < kStepsShownMax;
   return steps_.size() < std::clamp(willing_.size() / 4, kStepsPerRoundMin, kStepsPerRoundMax);
 }

@@ -44,6 +44,8 @@ class Plan {
   std::vector<Stock*> StocksOn(ServerId server);
 
   bool MayStep() const;
+  // Also false if the map has too many tablets.
+  bool MaySplit() const;
   // Also false if the server would not have the memory.
   bool MayCopyTo(ServerId server, SlotRange slots) const;
 

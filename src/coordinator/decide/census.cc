@@ -5,23 +5,29 @@
 namespace gimbal::coordination {
 namespace {
 
-// Enough that a few megabytes under one hash tag do not make a new cluster look uneven.
-constexpr double kWeightOfASlot = 8 * 1024;
+// Data that is not there yet is expected to be even, and to bring the cluster up to this much. So
+// a few megabytes under one hash tag do not make a new cluster look uneven.
+constexpr double kBytesExpected = 32 * 1024 * 1024;
+constexpr double kWeightOfASlotMin = 16;
 // The rest of the budget is for the cleaner, and for writes during the move.
 constexpr double kFillMax = 0.9;
 
-double WeightOf(const Usage& usage, SlotRange slots) {
-  return static_cast<double>(usage.memory_bytes) + kWeightOfASlot * slots.Size();
+double WeightOfASlot(const Load& load) {
+  const double to_come = kBytesExpected - static_cast<double>(load.Of(kAllSlots).memory_bytes);
+  return std::max(kWeightOfASlotMin, to_come / kSlotCount);
 }
 
 }  // namespace
 
-Census::Census(const Context& context) : context_(context) {
+Census::Census(const Context& context)
+    : context_(context), slot_weight_(WeightOfASlot(context.load)) {
   for (const auto& [id, server] : context.map().servers()) shares_[id].shards.resize(server.shards);
   for (const Tablet& tablet : context.map().tablets()) Add(tablet);
 }
 
-double Census::Weight(SlotRange slots) const { return WeightOf(context_.load.Of(slots), slots); }
+double Census::Weight(SlotRange slots) const {
+  return static_cast<double>(context_.load.Of(slots).memory_bytes) + slot_weight_ * slots.Size();
+}
 
 double Census::Fullness(ServerId id, double more) const {
   return (Of(id).weight + more) / std::max<double>(1, context_.Server(id).memory_budget);
@@ -35,7 +41,7 @@ double Census::Room(ServerId id) const {
 
 void Census::Count(const Tablet& tablet, int sign) {
   const Usage usage = context_.load.Of(tablet.slots);
-  const double weight = sign * WeightOf(usage, tablet.slots);
+  const double weight = sign * (usage.memory_bytes + slot_weight_ * tablet.slots.Size());
   const Nodes& members = tablet.next_members.empty() ? tablet.members : tablet.next_members;
   for (const NodeId member : members) {
     Share& share = shares_.at(member.server);

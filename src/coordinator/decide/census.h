@@ -52,6 +52,7 @@ class Census {
   void Count(const Tablet& tablet, int sign);
 
   const Context& context_;
+  const double slot_weight_;
   absl::flat_hash_map<ServerId, Share> shares_;
 };
 

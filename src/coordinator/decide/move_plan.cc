@@ -65,7 +65,7 @@ class Planner {
     if (context_.map().tablets().size() + proposals_.size() - replaced > kTabletsMax) {
       return Refusal("there would be more than {} tablets", kTabletsMax);
     }
-    if (request_.rate_max > 0) DivideRate();
+    DivideRate(context_.load, request_.rate_max, id_, proposals_);
     return MovePlan{target_.id, std::move(proposals_)};
   }
 
@@ -115,28 +115,6 @@ class Planner {
     return owner;
   }
 
-  // In proportion to their sizes, so that the pieces end together. Sizes can be a second old, so a
-  // tenth goes by the number of slots.
-  void DivideRate() {
-    const auto bytes_of = [&](const Tablet& piece) {
-      return static_cast<double>(context_.load.Of(piece.slots).key_value_bytes);
-    };
-    double bytes = 0;
-    double slots = 0;
-    for (const Tablet& piece : proposals_) {
-      if (piece.move != id_) continue;
-      bytes += bytes_of(piece) * piece.filling.size();
-      slots += piece.slots.Size() * piece.filling.size();
-    }
-    const double by_bytes = bytes > 0 ? 0.9 : 0;
-    for (Tablet& piece : proposals_) {
-      if (piece.move != id_ || piece.filling.empty()) continue;
-      const double share = by_bytes * bytes_of(piece) / std::max(1.0, bytes) +
-                           (1 - by_bytes) * piece.slots.Size() / slots;
-      piece.rate_max = static_cast<uint64_t>(std::clamp(share * request_.rate_max, 1.0, 1e18));
-    }
-  }
-
   const Context& context_;
   const MoveRequest& request_;
   const MoveId id_;
@@ -149,6 +127,28 @@ class Planner {
 };
 
 }  // namespace
+
+// In proportion to their sizes, so that the pieces end together. Sizes can be a second old, so a
+// tenth goes by the number of slots.
+void DivideRate(const Load& load, uint64_t rate_max, MoveId id, std::span<Tablet> tablets) {
+  if (rate_max == 0) return;
+  const auto is_filling = [&](const Tablet& one) { return one.move == id && !one.filling.empty(); };
+  const auto bytes_of = [&](const Tablet& piece) {
+    return static_cast<double>(load.Of(piece.slots).key_value_bytes);
+  };
+  double bytes = 0;
+  double slots = 0;
+  for (const Tablet& piece : tablets | std::views::filter(is_filling)) {
+    bytes += bytes_of(piece) * piece.filling.size();
+    slots += piece.slots.Size() * piece.filling.size();
+  }
+  const double by_bytes = bytes > 0 ? 0.9 : 0;
+  for (Tablet& piece : tablets | std::views::filter(is_filling)) {
+    const double share = by_bytes * bytes_of(piece) / std::max(1.0, bytes) +
+                         (1 - by_bytes) * piece.slots.Size() / slots;
+    piece.rate_max = static_cast<uint64_t>(std::clamp(share * rate_max, 1.0, 1e18));
+  }
+}
 
 absl::StatusOr<MovePlan> PlanMove(const Context& context, const MoveRequest& request, MoveId id) {
   if (absl::Status status = CheckTarget(context, request); !status.ok()) return status;

@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <span>
 #include <vector>
 
 #include "coordinator/admin.h"
@@ -15,6 +16,9 @@ struct MovePlan {
   // target has the range already.
   std::vector<Tablet> proposals;
 };
+
+// Shares a cap, if there is one, among the members that are filling for that move.
+void DivideRate(const Load& load, uint64_t rate_max, MoveId id, std::span<Tablet> tablets);
 
 // Changes nothing. kUnavailable if the tablets are changing hands, which is soon over.
 absl::StatusOr<MovePlan> PlanMove(const Context& context, const MoveRequest& request, MoveId id);

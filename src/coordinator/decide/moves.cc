@@ -134,12 +134,26 @@ void Moves::Follow(Record& record, MapVersion recorded) {
       record.status.why = std::move(why);
       return Finish(record, MoveState::kOvertaken);
     }
-    if (!HasSettled(record)) return;
+    if (!HasSettled(record)) return ShareRateAgain(record);
     record.settled_in = context_.draft.version();
   }
   if (recorded < record.settled_in || !HasFreed(record)) return;
   record.status.handed_over = true;
   Finish(record, MoveState::kDone);
+}
+
+// What the pieces that have finished no longer use goes to the rest.
+void Moves::ShareRateAgain(const Record& record) {
+  const MoveRequest& request = record.status.request;
+  if (request.rate_max == 0) return;
+  const std::span<const Tablet> old = context_.map().Overlapping(request.slots);
+  std::vector<Tablet> tablets(old.begin(), old.end());
+  DivideRate(context_.load, request.rate_max, record.status.id, tablets);
+  const auto about_the_same = [](const Tablet& before, const Tablet& after) {
+    return after.rate_max <= before.rate_max + before.rate_max / 4;
+  };
+  if (!std::ranges::equal(old, tablets, about_the_same))
+    context_.draft.PutTablets(std::move(tablets));
 }
 
 // A fault that repair can do nothing about.

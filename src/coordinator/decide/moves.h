@@ -70,6 +70,7 @@ class Moves {
   void Begin(const MoveRequest& request, MoveId id, MovePlan plan);
   void Supersede(const Tablet& tablet, const MoveRequest& later);
   void Follow(Record& record, MapVersion recorded);
+  void ShareRateAgain(const Record& record);
   std::string FindDeadEnd(const Record& record) const;
   bool HasHandedOver(const Record& record) const;
   bool HasSettled(const Record& record) const;

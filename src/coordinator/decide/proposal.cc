@@ -13,7 +13,8 @@ Tablet CarryOn(const Tablet& old, SlotRange slots) {
   next.move = old.move;
   next.next_members = old.next_members;
   if (old.rate_max > 0) {
-    next.rate_max = std::max<uint64_t>(1, old.rate_max / old.slots.Size() * slots.Size());
+    next.rate_max =
+        static_cast<uint64_t>(std::max(1.0, 1.0 * old.rate_max * slots.Size() / old.slots.Size()));
   }
   return next;
 }

@@ -102,6 +102,23 @@ TEST_F(Balance, HandsOverToBackupsRatherThanCopy) {
   EXPECT_EQ(slots_copied_, 0);
 }
 
+TEST_F(Balance, RelievesOneHotShardOfAServerThatIsNotHot) {
+  shards_ = 8;
+  Form(5);
+  SwitchOn();
+  const SlotRange hot = TabletAt(0).slots;
+  requests_ = [=](Slot slot) { return hot.Contains(slot) ? 40 : 10; };
+  Run(20s);
+  std::map<NodeId, double> requests;
+  double total = 0;
+  for (const Slot slot : kAllSlots.Each()) {
+    requests[map().FindTablet(slot)->Owner()] += requests_(slot);
+    total += requests_(slot);
+  }
+  for (const auto& [shard, rate] : requests) EXPECT_LT(rate, 1.12 * total / 40);
+  ExpectRest();
+}
+
 TEST_F(Balance, DoesNotChaseOneHotKey) {
   Form(5);
   SwitchOn();

@@ -63,6 +63,10 @@ TEST_F(Move, NewBackupsReplacesAllThreeAndSharesTheRate) {
   EXPECT_THAT(TabletAt(100).filling, SizeIs(3));
   EXPECT_THAT(TabletAt(100).donors, SizeIs(3));
   EXPECT_NEAR(map().FindTablet(100)->rate_max, 1000, 1);
+
+  for (const std::string& backup : TabletAt(100).backups) server(backup).fills = true;
+  Run(500ms);
+  EXPECT_NEAR(map().FindTablet(100)->rate_max, 3000, 1);
 }
 
 TEST_F(Move, CopyFirstHandsOverOnlyWhenTheTargetIsComplete) {

@@ -9,6 +9,7 @@ namespace {
 
 // Long enough to even out chance, short enough to follow a shift within a few reports.
 constexpr double kSmoothingSeconds = 2;
+constexpr uint64_t kRecordOverhead = 48;
 
 }  // namespace
 
@@ -30,7 +31,8 @@ void Load::Take(NodeId from, const LoadReport& report, const ClusterMap& map) {
     if (falls_short) continue;
     usage.records = load.records;
     usage.key_value_bytes = load.key_value_bytes;
-    usage.memory_bytes = load.memory_bytes;
+    usage.memory_bytes =
+        std::min(load.memory_bytes, load.key_value_bytes + kRecordOverhead * load.records);
   }
 }
 

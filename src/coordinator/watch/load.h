@@ -14,6 +14,7 @@ struct Usage {
   Traffic traffic;
   uint64_t records = 0;
   uint64_t key_value_bytes = 0;
+  // What a new copy would need: without the garbage, which comes and goes.
   uint64_t memory_bytes = 0;
 
   double Requests() const { return traffic.reads + traffic.writes; }
