@@ -42,7 +42,8 @@ class Stage:
     def __init__(self, address, first, last, owners, events_for):
         self.address, self.slots = address, f"{first}-{last}"
         self.share_of_slots = (last - first + 1) / SLOTS
-        self.owners, self.events_for = owners, events_for
+        self.owners = owners  # How many servers share the slots.
+        self.events_for = events_for  # From a mode to the generator's flags.
 
 
 @contextlib.contextmanager

@@ -29,8 +29,7 @@ Action Define(CLI::App& app) {
   AddEndpointsFlag(app, "--coordinators", options->coordinators, "Every coordinator")->required();
   app.add_option("--threads", options->threads, "Shards, one thread each [half the CPUs, up to 16]")
       ->check(CLI::Range(1, kThreadsMax));
-  app.add_option("--cpus", options->cpus, "Pin the shards to these CPUs, as in 2,3,4,5")
-      ->delimiter(',');
+  AddCpusFlag(app, options->cpus, "Pin the shards to these CPUs, as in 2,3,4,5");
   AddSizeFlag(app, "--memory", options->memory_bytes, "The most that its data may take [4G]");
   app.add_option("--zone", options->zone, "A tablet's copies go to different zones if they can");
   app.add_option("--data-dir", "Accepted, but not used yet: data is kept only in memory")

@@ -143,12 +143,14 @@ bool Router::HandleError(Request& request, Remote& from, std::string_view error)
 void Router::Redirect(Request& request, Remote& from, std::string_view error) {
   ++counters_.redirects;
   Remote* target = remotes_.Find(error.substr(error.rfind(' ') + 1));
-  if (target == nullptr || ++request.progress.redirects > kPromptRedirectsMax) {
+  const Instant now = Reactor::Now();
+  // Past its deadline a write must not be sent: the servers may have forgotten an earlier attempt.
+  if (target == nullptr || now >= request.deadline ||
+      ++request.progress.redirects > kPromptRedirectsMax) {
     request.progress.redirects = 0;
     last_trouble_ = error;
     return Retry(request, &from, 0ns);
   }
-  const Instant now = Reactor::Now();
   const bool asking = error.starts_with("ASK");
   if (!asking) {
     target = policy_->Follow(request, from, *target, routes_, now);
