@@ -14,7 +14,7 @@ ETCD_PORT = 2379
 
 
 class Cluster:
-    def __init__(self, network, servers=6, coordinators=2, etcds=3):
+    def __init__(self, network, servers=6, coordinators=2, etcds=3, memory="512M"):
         self.network, self.faults = network, Faults(network)
         self.servers, self.coordinators, self.etcds = (
             [f"{letter}{n + 1}" for n in range(count)]
@@ -32,7 +32,7 @@ class Cluster:
                         "--etcd", self._list("http://{}:2379", self.etcds))
         for name in self.servers:
             self._start(name, "server", "--port", PORT, "--coordinators", self._at, "--threads", 2,
-                        "--memory", "512M", "--data-dir", network.directory / name)
+                        "--memory", memory, "--data-dir", network.directory / name)
         self.admin("init", "--servers", servers)
         self.admin("balancer", "off")
         self.wait_healthy()

@@ -145,6 +145,11 @@ class Network:
             for a, b in pairs)
         self.router.run("nft", "-f", "-", input=script)
 
+    def throttle(self, name, megabits):
+        """Limits what reaches the host, behind a queue of 100 ms."""
+        self.router.run("tc", "qdisc", "replace", "dev", f"to-{name}", "root", "tbf",
+                        "rate", f"{megabits}mbit", "burst", "64k", "latency", "100ms")
+
     def _socket(self):
         self._channel.send(b"?")
         return socket.socket(fileno=socket.recv_fds(self._channel, 1, 1)[1][0])

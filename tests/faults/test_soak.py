@@ -1,8 +1,10 @@
-"""Random faults and moves, never more at once than the promises cover: `./dev soak`."""
+"""Random faults and moves: `./dev soak`."""
 
 import os
 import random
 import time
+
+import pytest
 
 from .ballast import Ballast
 from .cluster import Cluster, servers_up
@@ -10,6 +12,8 @@ from .network import both_ways, one_way
 
 
 class Nemesis:
+    """Never does more at once than the promises cover."""
+
     def __init__(self, cluster, seed):
         self.cluster, self.faults, self.random = cluster, cluster.faults, random.Random(seed)
 
@@ -57,15 +61,51 @@ class Nemesis:
                                    both_ways([victim, "far"], rest + ["near"])])
 
 
-def test_soak(network):
+class Storm(Nemesis):
+    """Pauses and cuts without limit, on top of two crashes, moves and the balancer. Service may
+    stop, but no copy beyond those two is destroyed, so everything must come back."""
+
+    def round(self):
+        self.cluster.wait_healthy()
+        self.cluster.admin("balancer", self.random.choice(["on", "off"]), check=False)
+        for _ in range(3):
+            self.move()
+        crashes = self.random.sample(self.cluster.servers, 2) + self.cluster.coordinators
+        paused = set()
+        for _ in range(40):
+            time.sleep(self.random.choice([0, 0.01, 0.05, 0.2, 0.25, 0.45]))
+            victim, dice = self.random.choice(self.cluster.nodes), self.random.random()
+            if victim in paused or (paused and dice < 0.2):
+                victim = victim if victim in paused else min(paused)
+                paused.remove(victim)
+                self.faults.resume(victim)
+            elif dice < 0.35:
+                paused.add(victim)
+                self.faults.pause(victim)
+            elif dice < 0.6:
+                self.faults.cut(self.cut_around(victim))
+            elif dice < 0.8 or victim not in crashes:
+                self.faults.heal()
+            else:
+                crashes.remove(victim)
+                self.faults.kill(victim)
+                self.faults.restart(victim)
+        self.faults.heal()
+        self.faults.resume(*paused)
+        self.cluster.admin("balancer", "off", check=False)
+
+
+@pytest.mark.parametrize("kind, flags", [(Nemesis, ["--available-within-ms", 2000]),
+                                         (Storm, ["--allow-clusterdown"])], ids=["faults", "storm"])
+def test_soak(network, kind, flags):
     cluster = Cluster(network, servers=7, coordinators=3)
     ballast, load = Ballast(cluster, (0, 16383), count=1000), cluster.load("--hot-keys", 48)
     seed = int(os.environ.get("SOAK_SEED", 1))
     print("seed", seed)
-    nemesis = Nemesis(cluster, seed)
+    nemesis = kind(cluster, seed)
     end = time.monotonic() + float(os.environ.get("SOAK_SECONDS", 15))
     while time.monotonic() < end:
         nemesis.round()
     cluster.wait_healthy()
-    load.assert_promises_kept("--available-within-ms", 2000)
+    load.assert_promises_kept(*flags)
     ballast.assert_intact()
