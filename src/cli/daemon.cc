@@ -5,7 +5,9 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <climits>
 #include <csignal>
+#include <locale>
 
 namespace gimbal {
 namespace {
@@ -19,6 +21,13 @@ sigset_t StopSignals() {
   sigaddset(&signals, SIGTERM);
   sigaddset(&signals, SIGINT);
   return signals;
+}
+
+// libstdc++ fills this cache without a lock when it compiles a regular expression, which the HTTP
+// library does on several threads.
+void FillNarrowingCache() {
+  const auto& characters = std::use_facet<std::ctype<char>>(std::locale());
+  for (int c = 0; c <= UCHAR_MAX; ++c) characters.narrow(static_cast<char>(c), '\0');
 }
 
 std::string CheckName(const std::string& name) {
@@ -45,6 +54,7 @@ void AddIdentityFlags(CLI::App& app, Identity& identity) {
 void BeginDaemon(const std::string& name) {
   const sigset_t signals = StopSignals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  FillNarrowingCache();
   spdlog::init_thread_pool(kLogLinesQueuedMax, 1,
                            [] { pthread_setname_np(pthread_self(), "log"); });
   spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(name));
