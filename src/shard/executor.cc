@@ -63,6 +63,11 @@ Executor::Result Executor::Run(const Call& call, Args args, bool follows_pending
   return {};
 }
 
+SlotRange Executor::TabletAround(Slot slot) const {
+  const Tablet* tablet = context_.map.FindTablet(slot);
+  return tablet != nullptr ? tablet->slots : kAllSlots;
+}
+
 void Executor::Execute(const Call& call, Args args, View view, std::string& out) {
   const Slot slot = *call.route.slot;
   const SlotState& state = tablets_.slots()[slot];

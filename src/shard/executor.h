@@ -32,6 +32,9 @@ class Executor {
   // see an older state than that did.
   Result Run(const Call& call, Args args, bool follows_pending, std::string& out);
 
+  // The slots that share this one's fate.
+  SlotRange TabletAround(Slot slot) const;
+
  private:
   Result RunAtMember(const Call& call, Args args, bool follows_pending, std::string& out);
   void Execute(const Call& call, Args args, SlotTransaction::View view, std::string& out);

@@ -75,11 +75,22 @@ void Session::Dispatch(Args args) {
     ReplyTryAgain(reply, "too many requests are waiting");
     return QueueAnswered();
   }
-  const auto result = services_.executor.Run(call, args, awaiting_commit_ > 0, out);
+  const auto result = RunFirst(call, args, awaiting_commit_ > 0, out);
   if (result.wait.what == Wait::For::kNothing) return QueueAnswered();
   std::string withheld = out.substr(begin);
   out.resize(begin);
   QueueWaiting(call, args, result, std::move(withheld));
+}
+
+Executor::Result Session::RunFirst(const Call& call, Args args, bool follows_pending,
+                                   std::string& out) {
+  if (!stuck_.Contains(*call.route.slot, services_.clock)) {
+    return services_.executor.Run(call, args, follows_pending, out);
+  }
+  Mark("request.refused_behind_a_time_out");
+  Reply reply(out, call.protocol);
+  ReplyTryAgain(reply, "earlier requests for this tablet have timed out");
+  return {};
 }
 
 void Session::AdvanceProcedure() {
@@ -94,7 +105,7 @@ void Session::AdvanceProcedure() {
 void Session::RunStep(Slot slot) {
   const Call call{{.slot = slot, .writes = true, .procedure = client_.procedure.get()}};
   std::string error;
-  const auto result = services_.executor.Run(call, {}, false, error);
+  const auto result = RunFirst(call, {}, false, error);
   if (!error.empty()) round_.error = std::move(error);
   if (result.wait.what == Wait::For::kNothing) return;
   round_.waited = true;
@@ -182,6 +193,16 @@ void Session::GiveUp(Request& request, std::string_view why) {
   }
   Release(request);
   Recount(request);
+}
+
+void Session::TimeOut(Request& request) {
+  const Instant now = services_.clock.Now();
+  if (!Ready() || stuck_.Any(now)) {
+    stuck_.Add(services_.executor.TabletAround(*request.call.route.slot), now);
+  }
+  GiveUp(request, request.wait.what == Wait::For::kKey
+                      ? "the key has not arrived yet"
+                      : "the tablet's members are not all reachable");
 }
 
 void Session::Wake() {

@@ -8,6 +8,7 @@
 #include "command/command.h"
 #include "shard/executor.h"
 #include "shard/request.h"
+#include "shard/stuck_slots.h"
 #include "shard/waitlist.h"
 
 namespace gimbal {
@@ -68,11 +69,13 @@ class Session {
   void Release(Request& request);
   // With UNCERTAIN if it may have been applied, and otherwise with TRYAGAIN.
   void GiveUp(Request& request, std::string_view why);
+  void TimeOut(Request& request);
   // Asks for a Resume() at the end of the turn.
   void Wake();
   void Resume();
 
   void Dispatch(Args args);
+  Executor::Result RunFirst(const Call& call, Args args, bool follows_pending, std::string& out);
   // Runs the rounds of the client's procedure, if it has one, for as long as nothing is waiting.
   void AdvanceProcedure();
   void RunStep(Slot slot);
@@ -96,6 +99,7 @@ class Session {
   std::list<Request> queue_;
   std::string early_reply_;
   Procedure::RoundOutcome round_;
+  StuckSlots stuck_;
   size_t held_ = 0;
   size_t awaiting_commit_ = 0;
   size_t queued_bytes_ = 0;

@@ -97,9 +97,7 @@ void Waitlist::Expire(Instant now) {
   while (!by_age_.empty() && by_age_.begin()->second->deadline <= now) {
     Mark("request.timed_out");
     Request& request = *by_age_.begin()->second;
-    request.session->GiveUp(request, request.wait.what == Wait::For::kKey
-                                         ? "the key has not arrived yet"
-                                         : "the tablet's members are not all reachable");
+    request.session->TimeOut(request);
   }
 }
 
