@@ -35,12 +35,11 @@ Fill* BulkPuller::NextFill(Instant now) {
   for (auto& [ref, fill] : fills_.all()) {
     const Tablet* tablet = fill.ready.empty() ? nullptr : fills_.Lineage(fill);
     if (tablet == nullptr) continue;
-    if (fill.next_pull_at > now) {
-      wake_at_ = std::min(wake_at_, fill.next_pull_at);
+    if (const Instant allowed = fill.allowance.NextPullAt(tablet->rate_max, now); allowed > now) {
+      wake_at_ = std::min(wake_at_, allowed);
       continue;
     }
-    const std::tuple rank(tablet->move != MoveId{}, -std::ssize(tablet->filling),
-                          fill.next_pull_at);
+    const std::tuple rank(tablet->move != MoveId{}, -std::ssize(tablet->filling), fill.pulled_at);
     if (best == nullptr || rank < best_rank) {
       best = &fill;
       best_rank = rank;
@@ -69,13 +68,9 @@ void BulkPuller::StartPull(Fill& fill, const Tablet& lineage, Instant now) {
     pull.tasks.push_back(std::move(task));
     fill.ready.pop_front();
   }
-  // A capped pull is paid for in advance as a full chunk, and settled when that arrives.
-  fill.next_pull_at = std::max(fill.next_pull_at, now - 10ms);
-  if (lineage.rate_max != 0) {
-    fill.next_pull_at += Duration(1s) * chunk_bytes_ / lineage.rate_max;
-  } else {
-    fill.next_pull_at = now;
-  }
+  fill.pulled_at = now;
+  // As a full chunk, until the pull ends and what it brought is known.
+  fill.allowance.Spend(chunk_bytes_);
   donors_.OnAsked(*donor);
   context_.outbox.Send(*donor, message);
   pulls_.emplace(message.id, std::move(pull));
@@ -100,20 +95,16 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
   Pull& pull = found->second;
   Fill* fill = fills_.Find(pull.tablet);
   bool sound = fill != nullptr && chunk.index == pull.chunks_received;
-  int64_t bytes = 0;
+  size_t bytes = 0;
   for (const SlotPart& part : chunk.parts) {
     sound = sound && !pull.tasks.empty() && Merge(*fill, pull, part);
-    bytes += std::ssize(part.records);
+    bytes += part.records.size();
   }
   pull.heard_at = context_.clock.Now();
   patience_ = kPatienceMin;
   ++pull.chunks_received;
 
-  if (const Tablet* lineage = sound ? fills_.Lineage(*fill) : nullptr;
-      lineage && lineage->rate_max) {
-    fill->next_pull_at += Duration(1s) * (bytes - static_cast<int64_t>(chunk_bytes_)) /
-                          static_cast<int64_t>(lineage->rate_max);
-  }
+  if (fill != nullptr) fill->allowance.Spend(bytes);
   if (sound && !pull.tasks.empty() && pull.chunks_received < pull.chunks) return;
   slots_per_pull_ = pull.tasks.empty()
                         ? std::min(slots_per_pull_ * 2, kSlotsPerPullMax)
@@ -150,6 +141,7 @@ BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {
   Pull& pull = at->second;
   answered ? donors_.OnAnswered(pull.donor) : donors_.OnTimedOut(pull.donor);
   if (Fill* fill = fills_.Find(pull.tablet)) {
+    fill->allowance.Refund(chunk_bytes_);
     for (SlotTask& task : std::views::reverse(pull.tasks)) {
       if (!answered) {
         task.donor.reset();

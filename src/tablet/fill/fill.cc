@@ -19,7 +19,7 @@ void Fills::Add(const TabletRef& tablet) {
   Fill& fill = fills_[tablet];
   fill.tablet = tablet;
   fill.lost.resize(tablet.slots.Size());
-  fill.next_pull_at = context_.clock.Now();
+  fill.pulled_at = context_.clock.Now();
   for (const Slot slot : tablet.slots.Each()) {
     if (!slots_[slot].copy->IsComplete()) fill.ready.push_back({slot});
   }

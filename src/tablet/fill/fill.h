@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "tablet/context.h"
+#include "tablet/fill/allowance.h"
 #include "tablet/replicas.h"
 #include "tablet/slot_table.h"
 #include "wire/pull_messages.h"
@@ -39,8 +40,8 @@ struct Fill {
   uint32_t slots_lost = 0;
   FillCounts counts;
 
-  // For --max-rate.
-  Instant next_pull_at;
+  Allowance allowance;
+  Instant pulled_at;
 };
 
 // The fills of a shard's replicas. A fill lasts as long as its replica; the next epoch's starts
