@@ -49,6 +49,7 @@ class Shard : private TabletEvents, private NodeView {
   void Work();
 
   const ClusterMap& map() const { return map_follower_.map(); }
+  const Tablets& tablets() const { return tablets_; }
 
  private:
   void On(NodeId from, const MapUpdate& update);

@@ -48,8 +48,8 @@ std::optional<Record> SlotTransaction::Find(const Key& key) {
     }
   }
   auto stored = copy_->records->Find(key);
-  const bool guess = Planted(key.space == KeySpace::kOnce ? "read.does_not_pull_once_records"
-                                                          : "read.takes_missing_for_absent");
+  const bool guess = key.space == KeySpace::kOnce ? Planted("read.does_not_pull_once_records")
+                                                  : Planted("read.takes_missing_for_absent");
   if (!stored && !copy_->IsComplete() && !guess) {
     missed_.push_back({std::string(key.bytes), key.space});
   }

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/marks.h"
 #include "command/arguments.h"
 #include "command/data/handlers.h"
 #include "command/data/values.h"
@@ -58,6 +59,7 @@ void RunOnce(const std::optional<OnceId>& id, Transaction& transaction, Reply& r
   if (const std::optional<Record> outcome = transaction.Get(key)) return reply.Raw(outcome->value);
   const Reply outcome = reply.Nested();
   write();
+  if (Planted("once.conflict_is_not_logged") && outcome.Written().starts_with('-')) return;
   transaction.Put(key, ValueType::kString, outcome.Written(), transaction.Now() + kOnceKeptMs);
 }
 

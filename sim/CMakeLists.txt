@@ -1,0 +1,44 @@
+find_package(CLI11 REQUIRED)
+
+gimbal_layer(sim gimbal_shard gimbal_coordinator gimbal_check gimbal_client absl::any_invocable)
+target_include_directories(gimbal_sim PUBLIC ${PROJECT_SOURCE_DIR})
+
+add_executable(gimbal-sim sim_main.cc)
+target_link_libraries(gimbal-sim PRIVATE gimbal_sim CLI11::CLI11)
+
+cmake_host_system_information(RESULT cores QUERY NUMBER_OF_LOGICAL_CORES)
+if(cores GREATER 16)
+  set(cores 16)
+endif()
+
+# sim_test(NAME flags...) runs the simulator on all the cores that the tests may use.
+function(sim_test name)
+  add_test(NAME sim.${name} COMMAND gimbal-sim --jobs ${cores} ${ARGN})
+  set_tests_properties(sim.${name} PROPERTIES PROCESSORS ${cores})
+endfunction()
+
+if(GIMBAL_PLANTED_BUGS)
+  # A bug counts as caught by a failure, so first these cases must pass without one.
+  sim_test(unplanted --cases story/ --script-seeds 3)
+  sim_test(planted --cases story/ --script-seeds 3 --bugs-in ${PROJECT_SOURCE_DIR}/src)
+elseif(GIMBAL_SANITIZE)
+  math(EXPR seeds "10 * ${cores}")
+  sim_test(campaign --cases story/,swarm --seeds ${seeds})
+else()
+  math(EXPR seeds "1000 + 125 * ${cores}")
+  sim_test(campaign --cases story/,aimed/,swarm --seeds ${seeds} --marks-in ${PROJECT_SOURCE_DIR}/src)
+  add_test(NAME sim.large COMMAND gimbal-sim --cases large)
+  add_test(NAME sim.determinism
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/determinism_test.sh $<TARGET_FILE:gimbal-sim>)
+
+  set(check_model ${CMAKE_CURRENT_SOURCE_DIR}/model/check.sh)
+  set(four_epochs -DEPOCHS=4 -DNO_READS)
+  add_test(NAME model.three_epochs COMMAND ${check_model} holds)
+  add_test(NAME model.four_epochs COMMAND ${check_model} holds ${four_epochs})
+  add_test(NAME model.LATER_INSTALL_MEANS_NEVER
+           COMMAND ${check_model} fails -DBUG=LATER_INSTALL_MEANS_NEVER ${four_epochs})
+  foreach(bug INSTALL_PAST_FENCE APPEND_PAST_FENCE PROMISE_PAST_FENCE SKIP_PROPOSALS CHOOSE_TWICE
+              APPLY_INHERITED_EARLY READ_PAST_INHERITED NO_WAIT WAIT_NOT_PASSED_ON COMMIT_WITHOUT_ALL)
+    add_test(NAME model.${bug} COMMAND ${check_model} fails -DBUG=${bug})
+  endforeach()
+endif()

@@ -1,0 +1,154 @@
+#include "sim/cases/checks.h"
+
+#include <algorithm>
+#include <map>
+
+#include "sim/world/describe.h"
+
+namespace gimbal::sim {
+namespace {
+
+bool Succeeded(const Awaited& reply) {
+  return reply->has_value() && !(*reply)->empty() && !(*reply)->starts_with('-');
+}
+
+// One command, sent again and again until it succeeds.
+struct Probe {
+  Command command;
+  std::vector<Awaited> attempts;
+
+  bool Done() const { return std::ranges::any_of(attempts, Succeeded); }
+};
+
+std::vector<Probe> ProbesForEveryTablet(Scenario& scenario) {
+  std::vector<Probe> probes;
+  for (const Tablet& tablet : scenario.cluster.map().tablets()) {
+    const Slot slot = scenario.world.random.Between(tablet.slots.first, tablet.slots.last);
+    probes.push_back({{"SET", KeyIn(slot, "written"), "x"}});
+    probes.push_back({{"GET", KeyIn(slot, "read")}});
+  }
+  return probes;
+}
+
+// The first tablet whose members' digests differ.
+std::optional<SlotRange> FindUnequalCopies(Scenario& scenario) {
+  const auto map = scenario.cluster.SharedMap();
+  std::vector<std::pair<SlotRange, Awaited>> digests;
+  for (const Tablet& tablet : map->tablets()) {
+    const Command digest{"GIMBAL", "DIGEST", std::to_string(tablet.slots.first),
+                         std::to_string(tablet.slots.last)};
+    for (const NodeId member : tablet.members) {
+      digests.emplace_back(tablet.slots, scenario.console.Send(Address::Of(member), digest));
+    }
+  }
+  std::map<SlotRange, std::string> first_seen;
+  for (const auto& [slots, digest] : digests) {
+    const std::string reply = scenario.Await(digest);
+    if (!Succeeded(digest) || first_seen.emplace(slots, reply).first->second != reply) return slots;
+  }
+  return std::nullopt;
+}
+
+// Digests are taken at slightly different moments, so one may fall on each side of an expiry.
+void ExpectEqualCopies(Scenario& scenario) {
+  std::optional<SlotRange> unequal;
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    unequal = FindUnequalCopies(scenario);
+    if (!unequal) return;
+    scenario.RunFor(100ms);
+  }
+  throw Failure("the copies of " + Describe(*unequal) + " differ");
+}
+
+bool HoldsOnlyCurrentCopies(const SlotTable& slots) {
+  return std::ranges::all_of(kAllSlots.Each(), [&](Slot slot) {
+    const SlotState& state = slots[slot];
+    return state.copy == nullptr || (state.replica != nullptr && state.copy->older == nullptr);
+  });
+}
+
+bool StaleCopiesAreFreed(Scenario& scenario) {
+  for (ServerNumber number = 0; number < scenario.cluster.shape().servers; ++number) {
+    ServerProcess& server = scenario.cluster.server(number);
+    for (uint16_t index = 0; index < server.info().shards; ++index) {
+      const Shard& shard = server.loop(index).shard();
+      if (!HoldsOnlyCurrentCopies(shard.tablets().slots())) return false;
+    }
+  }
+  return true;
+}
+
+void ExpectPromisesKept(Scenario& scenario, Losses losses) {
+  const check::Verdict verdict = check::Judge(
+      scenario.traffic.history(), {.expiry_slack = 2 * kWallSkewMax + 2ms,
+                                   .outages = scenario.faults.outages(),
+                                   .cluster_down_allowed = losses == Losses::kBeyondPromise});
+  if (verdict.Passed()) return;
+  const check::Violation& first = verdict.examples.front();
+  throw Failure(fmt::format("broken promise: {}\nkey {}\n{}", check::NameOf(first.promise),
+                            first.key, first.counterexample));
+}
+
+}  // namespace
+
+void ExpectServiceBy(Scenario& scenario, Instant deadline) {
+  constexpr Duration kStretch = 300ms;
+  scenario.RunFor(deadline - kStretch - scenario.world.now());
+  std::vector<Probe> probes = ProbesForEveryTablet(scenario);
+  while (!probes.empty()) {
+    const Duration left = deadline - scenario.world.now();
+    const Command& unserved = probes.front().command;
+    Expect(left > 0ns, "no service within the bound: {} in {}", unserved[0],
+           Describe(scenario.cluster.TabletOf(SlotOfKey(unserved[1]))));
+    for (Probe& probe : probes) probe.attempts.push_back(scenario.console.Send(probe.command));
+    scenario.RunFor(std::min<Duration>(left, 20ms));
+    std::erase_if(probes, [](const Probe& probe) { return probe.Done(); });
+  }
+}
+
+void ExpectNoFlapping(Scenario& scenario) {
+  // Enough to finish a move that copies first, and to merge afterwards.
+  constexpr uint32_t kChangesMax = 3;
+  const auto before = scenario.cluster.SharedMap();
+  ExpectServiceBy(scenario, scenario.world.now() + 5s);
+  for (const Tablet& tablet : scenario.cluster.map().tablets()) {
+    Epoch earlier{};
+    for (const Tablet& old : before->Overlapping(tablet.slots))
+      earlier = std::max(earlier, old.epoch);
+    Expect(static_cast<uint32_t>(tablet.epoch) <= static_cast<uint32_t>(earlier) + kChangesMax,
+           "the membership flaps: {}", Describe(tablet));
+  }
+}
+
+void ExpectNoErrorsYet(Scenario& scenario) {
+  for (const check::Operation& op : scenario.traffic.history()) {
+    if (op.Answered() || op.outcome == check::Outcome::kMoved) continue;
+    throw Failure("an error without a fault: " + check::Describe(op, Instant{}));
+  }
+}
+
+void ExpectMark(const Scenario& scenario, std::string_view mark) {
+#ifdef GIMBAL_PLANTED_BUGS
+  // A planted bug must be caught by the harm that it does, not by the path that it takes.
+  if (!planted_bug.empty()) return;
+#endif
+  Expect(scenario.world.trace.marks().contains(mark), "the mark {} was not reached", mark);
+}
+
+Tally Conclude(Scenario& scenario, Losses losses) {
+  scenario.faults.EndAll();
+  scenario.AwaitSettled();
+  scenario.traffic.StartReadBack();
+  scenario.Await("every key to be read back", [&] { return scenario.traffic.ReadBackDone(); });
+  ExpectPromisesKept(scenario, losses);
+
+  scenario.Await("a healthy cluster", [&] {
+    CoordinatorProcess* active = scenario.cluster.ActiveCoordinator();
+    return active != nullptr && scenario.cluster.IsSettled() && active->admin()->Status().healthy;
+  });
+  ExpectEqualCopies(scenario);
+  scenario.Await("donors to free their copies", [&] { return StaleCopiesAreFreed(scenario); });
+  return scenario.tally();
+}
+
+}  // namespace gimbal::sim

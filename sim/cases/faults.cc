@@ -1,0 +1,83 @@
+#include "sim/cases/faults.h"
+
+#include <algorithm>
+
+namespace gimbal::sim {
+namespace {
+
+std::string_view Arrow(Direction direction) {
+  if (direction == Direction::kBoth) return "<-x->";
+  return direction == Direction::kOutgoing ? "-x->" : "<-x-";
+}
+
+}  // namespace
+
+void Faults::Crash(Process& process) {
+  ++count_;
+  NoteOutage(process.host());
+  process.Crash();
+}
+
+void Faults::Pause(Process& process) {
+  ++count_;
+  NoteOutage(process.host());
+  process.Pause();
+}
+
+void Faults::CrashEtcdLeader() {
+  ++count_;
+  cluster_.etcd().CrashLeader();
+}
+
+void Faults::Cut(Host host, Host other, Direction direction) {
+  ++count_;
+  world_.trace.Note("cut: host {} {} host {}", host, Arrow(direction), other);
+  CutLink(host, other, direction);
+}
+
+void Faults::Isolate(Host host, Direction direction) {
+  ++count_;
+  world_.trace.Note("cut: host {} {} the cluster", host, Arrow(direction));
+  for (Host other = 0; other <= cluster_.etcd().host(); ++other) CutLink(host, other, direction);
+}
+
+void Faults::Strand(Client& client, ServerNumber server) {
+  for (ServerNumber other = 0; other < cluster_.shape().servers; ++other) {
+    if (other != server) CutClient(client, other);
+  }
+}
+
+void Faults::CutClient(Client& client, ServerNumber server) {
+  NoteOutage(server);
+  CutLink(client.host(), server, Direction::kBoth);
+}
+
+void Faults::Slow(Host host, Duration extra) {
+  ++count_;
+  world_.trace.Note("host {} is slower by {:.3f} s", host, Seconds(extra));
+  for (ServerNumber other = 0; other < cluster_.shape().servers; ++other) {
+    if (other != host) world_.network.Slow(host, other, extra);
+  }
+}
+
+void Faults::EndAll() {
+  world_.trace.Note("every fault ends");
+  world_.network.Heal();
+  cluster_.ReviveAll();
+  for (check::Outage& outage : outages_) outage.to = std::min(outage.to, world_.now());
+}
+
+void Faults::CutLink(Host host, Host other, Direction direction) {
+  if (host == other) return;
+  if (direction != Direction::kIncoming) world_.network.Cut(host, other);
+  if (direction != Direction::kOutgoing) world_.network.Cut(other, host);
+}
+
+void Faults::NoteOutage(Host host) {
+  if (host >= cluster_.shape().servers) return;
+  outages_.push_back({.first = Address{host, 0}.AsEndpoint(),
+                      .last = Address{host, cluster_.shape().shards}.AsEndpoint(),
+                      .from = world_.now()});
+}
+
+}  // namespace gimbal::sim

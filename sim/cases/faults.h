@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "check/judge.h"
+#include "sim/clients/client.h"
+#include "sim/cluster/cluster.h"
+
+namespace gimbal::sim {
+
+enum class Direction : uint8_t { kBoth, kOutgoing, kIncoming };
+
+// Breaks things, and keeps the record of which servers could not be expected to answer.
+class Faults {
+ public:
+  Faults(World& world, Cluster& cluster) : world_(world), cluster_(cluster) {}
+
+  void Crash(Process& process);
+  void Pause(Process& process);
+  void CrashEtcdLeader();
+  // The direction is as seen from `host`.
+  void Cut(Host host, Host other, Direction direction = Direction::kBoth);
+  // From every server, coordinator and etcd. Clients still reach it.
+  void Isolate(Host host, Direction direction = Direction::kBoth);
+  // Leaves the client with this server alone.
+  void Strand(Client& client, ServerNumber server);
+  void CutClient(Client& client, ServerNumber server);
+  // Everything that the host sends to other servers takes longer.
+  void Slow(Host host, Duration extra);
+
+  // Heals the network, resumes what is paused and restarts what has crashed.
+  void EndAll();
+
+  uint64_t count() const { return count_; }
+  const std::vector<check::Outage>& outages() const { return outages_; }
+
+ private:
+  void CutLink(Host host, Host other, Direction direction);
+  void NoteOutage(Host host);
+
+  World& world_;
+  Cluster& cluster_;
+  uint64_t count_ = 0;
+  std::vector<check::Outage> outages_;
+};
+
+}  // namespace gimbal::sim

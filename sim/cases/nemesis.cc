@@ -1,0 +1,136 @@
+#include "sim/cases/nemesis.h"
+
+namespace gimbal::sim {
+
+Nemesis::Nemesis(Scenario& scenario, SlotRange hot)
+    : scenario_(scenario), random_(scenario.world.random), hot_(hot) {
+  constexpr std::pair<Kind, double> kChances[] = {
+      {&Nemesis::CrashServer, 0.5},      {&Nemesis::RestartServer, 0.3},
+      {&Nemesis::PauseServer, 0.5},      {&Nemesis::IsolateServer, 0.5},
+      {&Nemesis::CutServers, 0.5},       {&Nemesis::SlowServer, 0.2},
+      {&Nemesis::CrashCoordinator, 0.2}, {&Nemesis::PauseCoordinator, 0.2},
+      {&Nemesis::CutCoordinator, 0.2},   {&Nemesis::CrashEtcdLeader, 0.2}};
+  while (kinds_.empty()) {
+    for (const auto& [kind, chance] : kChances) {
+      if (random_.Chance(chance)) kinds_.push_back(kind);
+    }
+  }
+}
+
+void Nemesis::Strike(Restraint restraint) {
+  restraint_ = restraint;
+  const Duration latency = scenario_.world.network.weather.latency;
+  scenario_.traffic.Burst(30, 6 * latency);
+  scenario_.RunFor(3 * latency);
+  (this->*random_.Pick(kinds_))();
+}
+
+ServerProcess& Nemesis::DrawServer() {
+  Cluster& cluster = scenario_.cluster;
+  if (random_.Chance(0.15)) return cluster.server(random_.Below(cluster.shape().servers));
+  const Tablet& tablet = cluster.TabletOf(random_.Between(hot_.first, hot_.last));
+  if (!tablet.donors.empty() && random_.Chance(0.3)) {
+    return scenario_.ServerOf(random_.Pick(tablet.donors));
+  }
+  return scenario_.ServerOf(random_.Chance(0.3) ? tablet.Owner() : random_.Pick(tablet.members));
+}
+
+CoordinatorProcess* Nemesis::DrawCoordinator() {
+  Cluster& cluster = scenario_.cluster;
+  const bool last = ++coordinator_faults_ >= cluster.shape().coordinators;
+  if (last && restraint_ == Restraint::kTolerable) return nullptr;
+  CoordinatorProcess* active = cluster.ActiveCoordinator();
+  if (active != nullptr && random_.Chance(0.85)) return active;
+  return &cluster.coordinator(random_.Below(cluster.shape().coordinators));
+}
+
+Direction Nemesis::DrawDirection() {
+  return random_.OneOf(
+      {Direction::kBoth, Direction::kBoth, Direction::kOutgoing, Direction::kIncoming});
+}
+
+Client& Nemesis::DrawClient() {
+  return scenario_.traffic.client(random_.Below(scenario_.traffic.clients()));
+}
+
+// From shorter than a suspicion to well beyond a promise.
+void Nemesis::MaybeResume(Process& process) {
+  if (random_.Chance(0.3)) return;
+  scenario_.world.scheduler.After(random_.Scale(100ms, 1500ms), [&process] { process.Resume(); });
+}
+
+void Nemesis::CrashServer() {
+  if (crashes_ == 2) return PauseServer();
+  ++crashes_;
+  scenario_.faults.Crash(DrawServer());
+}
+
+void Nemesis::RestartServer() {
+  if (crashes_ == 2) return PauseServer();
+  ++crashes_;
+  ServerProcess& server = DrawServer();
+  scenario_.faults.Crash(server);
+  scenario_.world.scheduler.After(random_.Scale(1ms, 1s), [this, number = server.host()] {
+    scenario_.cluster.StartServer(number);
+  });
+}
+
+void Nemesis::PauseServer() {
+  ServerProcess& server = DrawServer();
+  scenario_.faults.Pause(server);
+  MaybeResume(server);
+}
+
+void Nemesis::IsolateServer() {
+  const Host host = DrawServer().host();
+  scenario_.faults.Isolate(host, DrawDirection());
+  if (random_.Chance(0.15)) scenario_.faults.Strand(DrawClient(), host);
+  if (random_.Chance(0.3)) scenario_.faults.CutClient(DrawClient(), host);
+}
+
+void Nemesis::CutServers() {
+  const Host host = DrawServer().host();
+  const Direction direction = DrawDirection();
+  for (int64_t links = random_.OneOf({1, 1, 2, 4}); links > 0; --links) {
+    scenario_.faults.Cut(host, DrawServer().host(), direction);
+  }
+}
+
+void Nemesis::SlowServer() {
+  const Duration longest = restraint_ == Restraint::kTolerable ? 40ms : 600ms;
+  scenario_.faults.Slow(DrawServer().host(), random_.Scale(2ms, longest));
+}
+
+void Nemesis::CrashCoordinator() {
+  if (Process* coordinator = DrawCoordinator()) scenario_.faults.Crash(*coordinator);
+}
+
+void Nemesis::PauseCoordinator() {
+  Process* coordinator = DrawCoordinator();
+  if (coordinator == nullptr) return;
+  scenario_.faults.Pause(*coordinator);
+  MaybeResume(*coordinator);
+}
+
+void Nemesis::CutCoordinator() {
+  const Process* coordinator = DrawCoordinator();
+  if (coordinator == nullptr) return;
+  const Host host = coordinator->host();
+  const Direction direction = DrawDirection();
+  switch (random_.Below(4)) {
+    case 0:
+      return scenario_.faults.Isolate(host, direction);
+    case 1:
+      return scenario_.faults.Cut(host, scenario_.cluster.etcd().host(), direction);
+    case 2:
+      return scenario_.faults.Cut(host, DrawServer().host(), direction);
+    default:
+      for (ServerNumber server = 0; server < scenario_.cluster.shape().servers; ++server) {
+        scenario_.faults.Cut(host, server, direction);
+      }
+  }
+}
+
+void Nemesis::CrashEtcdLeader() { scenario_.faults.CrashEtcdLeader(); }
+
+}  // namespace gimbal::sim

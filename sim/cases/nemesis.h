@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "sim/cases/scenario.h"
+
+namespace gimbal::sim {
+
+// Draws faults, mostly against the servers that hold the slots in use.
+class Nemesis {
+ public:
+  enum class Restraint : uint8_t {
+    // Each fault costs one server at most, and a coordinator is left.
+    kTolerable,
+    // Anything, but no third server crashes before the cluster has settled.
+    kKeepsOneCopy,
+  };
+
+  // Draws the kinds of fault that this run will see.
+  Nemesis(Scenario& scenario, SlotRange hot);
+
+  // One fault, with requests in flight; a moment passes first.
+  void Strike(Restraint restraint);
+
+  // The cluster has settled, so earlier faults no longer count against the restraint.
+  void Forgive() { crashes_ = coordinator_faults_ = 0; }
+
+ private:
+  using Kind = void (Nemesis::*)();
+
+  ServerProcess& DrawServer();
+  // Null if the restraint forbids.
+  CoordinatorProcess* DrawCoordinator();
+  Direction DrawDirection();
+  Client& DrawClient();
+  void MaybeResume(Process& process);
+
+  void CrashServer();
+  void RestartServer();
+  void PauseServer();
+  void IsolateServer();
+  void CutServers();
+  void SlowServer();
+  void CrashCoordinator();
+  void PauseCoordinator();
+  void CutCoordinator();
+  void CrashEtcdLeader();
+
+  Scenario& scenario_;
+  Random& random_;
+  const SlotRange hot_;
+  std::vector<Kind> kinds_;
+  Restraint restraint_ = Restraint::kTolerable;
+  int crashes_ = 0;
+  int coordinator_faults_ = 0;
+};
+
+}  // namespace gimbal::sim

@@ -1,0 +1,110 @@
+#include "sim/cases/scenario.h"
+
+#include "sim/world/describe.h"
+
+namespace gimbal::sim {
+
+Scenario::Scenario(World& world, const Shape& shape, const TrafficOptions& traffic_options)
+    : world(world),
+      cluster(world, shape),
+      traffic(world, cluster, traffic_options),
+      console(world, cluster),
+      faults(world, cluster) {
+  const auto init = [&](Admin& admin, Admin::Done done) { admin.Init(shape.servers, done); };
+  Expect(Insist(init).ok(), "init was refused");
+  const auto calm = [](Admin& admin, Admin::Done done) { admin.SetBalancer(false, done); };
+  Expect(Insist(calm).ok(), "the balancer would not stop");
+  AwaitSettled();
+}
+
+void Scenario::RunFor(Duration length) {
+  RunUntil([] { return false; }, length);
+}
+
+bool Scenario::RunUntil(absl::FunctionRef<bool()> condition, Duration limit) {
+  Expect(world.now() < Instant(5min), "the script does not end");
+  const Instant deadline = world.now() + limit;
+  while (!condition()) {
+    if (!world.scheduler.Step(deadline)) return false;
+  }
+  return true;
+}
+
+void Scenario::Await(std::string_view what, absl::FunctionRef<bool()> condition, Duration limit) {
+  const Instant deadline = world.now() + limit;
+  while (!condition()) {
+    Expect(world.now() < deadline, "waited in vain for {}", what);
+    RunFor(5ms);
+  }
+}
+
+void Scenario::AwaitSettled() {
+  Await("every tablet to settle", [&] { return cluster.IsSettled() && cluster.HasEveryServer(); });
+}
+
+std::string Scenario::Await(const Awaited& reply) {
+  Expect(RunUntil([&] { return reply->has_value(); }, 5s), "a request was redirected for ever");
+  return **reply;
+}
+
+void Scenario::Order(std::function<void(Admin&)> order) {
+  CoordinatorProcess* coordinator = cluster.ActiveCoordinator();
+  if (coordinator == nullptr) return;
+  coordinator->Post([coordinator, order = std::move(order)] {
+    if (Admin* admin = coordinator->admin()) order(*admin);
+  });
+}
+
+absl::Status Scenario::Insist(const std::function<void(Admin&, Admin::Done)>& order) {
+  absl::Status status;
+  Await("a coordinator's answer", [&] {
+    if (cluster.ActiveCoordinator() == nullptr) return false;
+    const auto answer = std::make_shared<std::optional<absl::Status>>();
+    Order([order, answer](Admin& admin) { order(admin, [answer](auto said) { *answer = said; }); });
+    if (!RunUntil([&] { return answer->has_value(); }, 2s)) return false;
+    status = **answer;
+    return !absl::IsUnavailable(status);
+  });
+  return status;
+}
+
+void Scenario::StartMove(Admin& admin, const MoveRequest& request, Admin::Done done) {
+  world.trace.Note("move {} to {}{}{}", Describe(request.slots), request.to,
+                   request.new_backups ? " with new backups" : "",
+                   request.copy_first ? ", copying first" : "");
+  admin.StartMove(request, [this, done = std::move(done)](const absl::StatusOr<MoveId>& id) {
+    if (id.ok()) ++moves_;
+    if (!id.ok()) world.trace.Note("the move is refused: {}", id.status().ToString());
+    done(id.status());
+  });
+}
+
+void Scenario::OrderMove(const MoveRequest& request) {
+  Order([this, request](Admin& admin) { StartMove(admin, request, [](auto) {}); });
+}
+
+absl::Status Scenario::TryMove(const MoveRequest& request) {
+  return Insist(
+      [this, request](Admin& admin, Admin::Done done) { StartMove(admin, request, done); });
+}
+
+void Scenario::Move(const MoveRequest& request) {
+  const absl::Status status = TryMove(request);
+  Expect(status.ok(), "a move was refused: {}", status.ToString());
+}
+
+ServerNumber Scenario::Outsider(Slot slot) {
+  const Tablet& tablet = cluster.TabletOf(slot);
+  std::vector<ServerNumber> outsiders;
+  for (ServerNumber number = 0; number < cluster.shape().servers; ++number) {
+    const auto is_there = [&](NodeId node) { return NumberOf(node) == number; };
+    if (cluster.server(number).running() && std::ranges::none_of(tablet.members, is_there) &&
+        std::ranges::none_of(tablet.donors, is_there)) {
+      outsiders.push_back(number);
+    }
+  }
+  Expect(!outsiders.empty(), "every server has a copy of slot {}", slot);
+  return world.random.Pick(outsiders);
+}
+
+}  // namespace gimbal::sim

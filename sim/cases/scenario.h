@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "sim/cases/faults.h"
+#include "sim/clients/console.h"
+#include "sim/clients/traffic.h"
+#include "sim/cluster/cluster.h"
+#include "sim/runner/case.h"
+#include "sim/world/failure.h"
+
+namespace gimbal::sim {
+
+// A cluster with clients and an operator, for a script to drive. Virtual time passes only inside
+// the calls that wait.
+class Scenario {
+ public:
+  // Returns once the cluster serves, with the balancer off and the traffic not yet started.
+  Scenario(World& world, const Shape& shape, const TrafficOptions& traffic_options);
+
+  void RunFor(Duration length);
+  // False if `limit` passes first. The condition is tested after every event.
+  bool RunUntil(absl::FunctionRef<bool()> condition, Duration limit);
+  // The same, but fails the run; and for costly conditions, since it tests only now and then.
+  void Await(std::string_view what, absl::FunctionRef<bool()> condition, Duration limit = 30s);
+  void AwaitSettled();
+  std::string Await(const Awaited& reply);
+  std::string Ask(const Command& command) { return Await(console.Send(command)); }
+
+  // Runs `order` at the active coordinator, if there is one.
+  void Order(std::function<void(Admin&)> order);
+  // Repeats `order` until a coordinator accepts or refuses it.
+  absl::Status Insist(const std::function<void(Admin&, Admin::Done)>& order);
+  // Does not wait, and may come to nothing.
+  void OrderMove(const MoveRequest& request);
+  // Waits until the move is recorded.
+  absl::Status TryMove(const MoveRequest& request);
+  void Move(const MoveRequest& request);
+
+  // A running server that holds no copy of the slot.
+  ServerNumber Outsider(Slot slot);
+  ServerProcess& ServerOf(NodeId node) { return cluster.server(NumberOf(node)); }
+
+  Tally tally() const { return {traffic.history().size(), moves_, faults.count()}; }
+
+  World& world;
+  Cluster cluster;
+  Traffic traffic;
+  Console console;
+  Faults faults;
+
+ private:
+  void StartMove(Admin& admin, const MoveRequest& request, Admin::Done done);
+
+  uint64_t moves_ = 0;
+};
+
+inline std::string NameOf(ServerNumber server) { return fmt::format("s{}", server); }
+
+}  // namespace gimbal::sim

@@ -1,0 +1,216 @@
+// Each seed first draws which kinds of move and fault it will use at all: a run that lacks most of
+// them goes deeper into the rest than one that mixes everything.
+
+#include <algorithm>
+
+#include "sim/cases/checks.h"
+#include "sim/cases/nemesis.h"
+#include "sim/cases/suites.h"
+
+namespace gimbal::sim {
+namespace {
+
+constexpr uint64_t kOperationsMin = 1000;
+
+Shape DrawShape(Random& random) {
+  return {.servers = random.OneOf<size_t>({5, 5, 6, 6, 7, 8}),
+          .shards = random.OneOf<uint16_t>({1, 1, 1, 2}),
+          .coordinators = random.OneOf<uint16_t>({2, 2, 3}),
+          .zones = random.OneOf<size_t>({1, 1, 3}),
+          .tablets_per_shard = random.OneOf<size_t>({1, 1, 1, 2}),
+          .chunk_bytes = random.OneOf<size_t>({64, 256, 2048, 32 * 1024})};
+}
+
+TrafficOptions DrawTraffic(Random& random) {
+  const auto width = random.OneOf<Slot>({16, 64, 256, 4096});
+  const Slot first = random.Below(kSlotCount - width);
+  return {.clients = static_cast<size_t>(random.Between(2, 6)),
+          .gap = random.Scale(8ms, 30ms),
+          .workload = {.seed = random.Next(),
+                       .slots = {first, static_cast<Slot>(first + width - 1)},
+                       .hot_keys = random.OneOf<uint32_t>({4, 8, 16}),
+                       .hot_period = random.OneOf<Duration>({1s, 10s}),
+                       .cold_keys_max = random.OneOf<uint32_t>({20, 60, 150}),
+                       .value_bytes_max = random.OneOf<uint32_t>({32, 200, 2000}),
+                       .expiry = random.Chance(0.5)}};
+}
+
+Weather DrawWeather(Random& random) {
+  return {.latency = random.Scale(30us, 2ms),
+          .straggle = random.OneOf({0.0, 0.01, 0.2}),
+          .straggle_max = random.OneOf<Duration>({2ms, 10ms, 40ms}),
+          .repeat = random.OneOf({0.0, 0.0, 0.05})};
+}
+
+class Swarm {
+ public:
+  Swarm(World& world, const TrafficOptions& traffic)
+      : random_(world.random),
+        hot_(traffic.workload.slots),
+        scenario_(world, DrawShape(random_), traffic),
+        nemesis_(scenario_, hot_) {}
+
+  Tally Run() {
+    scenario_.cluster.on_new_map = [this] { Crowd(); };
+    scenario_.traffic.Start();
+    scenario_.traffic.Burst(300, 40ms);
+    scenario_.RunFor(50ms);
+    if (random_.Chance(0.4)) MoveInPeace();
+    if (random_.Chance(0.04)) BringAboutAMerge();
+
+    do {
+      random_.Chance(0.3) ? Storm() : TolerableRound();
+      CalmDown();
+    } while (random_.Chance(0.2) || scenario_.tally().moves == 0 || scenario_.tally().faults == 0);
+
+    while (scenario_.tally().operations < kOperationsMin) {
+      scenario_.traffic.Burst(100, 20ms);
+      scenario_.RunFor(25ms);
+    }
+    return Conclude(scenario_, losses_);
+  }
+
+ private:
+  // Puts requests into the next few round trips, where a handover is about to be.
+  void Crowd() {
+    if (scenario_.cluster.IsSettled() || ++crowds_ > 25) return;
+    scenario_.traffic.Burst(40, 12 * scenario_.world.network.weather.latency + 500us);
+  }
+
+  // Within a handover, within a failover, or after both.
+  void Dawdle() { scenario_.RunFor(random_.Scale(200us, random_.OneOf<Duration>({20ms, 700ms}))); }
+
+  MoveRequest DrawMove() {
+    const Slot slot = random_.Between(hot_.first, hot_.last);
+    const Tablet& tablet = scenario_.cluster.TabletOf(slot);
+    MoveRequest move{
+        .slots = random_.OneOf(
+            {hot_, hot_, {hot_.first, slot}, {slot, hot_.last}, {slot, slot}, tablet.slots})};
+    // Back where it came from, which also lets the pieces merge.
+    const bool back = !tablet.donors.empty() && random_.Chance(0.4);
+    const Tablet& neighbour = scenario_.cluster.TabletOf((tablet.slots.last + 1) % kSlotCount);
+    move.to = NameOf(back                  ? NumberOf(tablet.donors.front())
+                     : random_.Chance(0.2) ? NumberOf(neighbour.Owner())
+                                           : random_.Below(scenario_.cluster.shape().servers));
+    move.new_backups = scenario_.cluster.shape().servers >= 6 && random_.Chance(new_backups_);
+    move.copy_first = random_.Chance(copy_first_);
+    // Slow enough that faults and later moves find it unfinished.
+    if (random_.Chance(slow_)) move.rate_max = random_.OneOf<uint64_t>({30'000, 300'000});
+    return move;
+  }
+
+  // Something that an operator might do.
+  void Operate() {
+    if (!random_.Chance(upkeep_)) return scenario_.OrderMove(DrawMove());
+    const auto ignore = [](const auto&) {};
+    const std::string server = NameOf(random_.Below(scenario_.cluster.shape().servers));
+    const uint64_t choice = random_.Below(3);
+    if (choice == 0) draining_.push_back(server);
+    upkeep_running_ = true;
+    scenario_.Order([=](Admin& admin) {
+      if (choice == 0) admin.Drain(server, ignore);
+      if (choice == 1) admin.Rebalance(false, ignore);
+      if (choice == 2) admin.SetBalancer(true, ignore);
+    });
+  }
+
+  void MoveInPeace() {
+    for (int64_t moves = random_.Between(1, 4); moves > 0; --moves) {
+      scenario_.OrderMove(DrawMove());
+      scenario_.RunFor(random_.Scale(200us, 50ms));
+    }
+    scenario_.RunFor(20ms);
+    scenario_.AwaitSettled();
+    ExpectNoErrorsYet(scenario_);
+  }
+
+  // Returns as the merge is proposed. Tablets rest for a while first, which makes this costly.
+  void BringAboutAMerge() {
+    const Slot slot = random_.Between(hot_.first, hot_.last);
+    const ServerNumber home = NumberOf(scenario_.cluster.TabletOf(slot).Owner());
+    const ServerNumber away = scenario_.Outsider(slot);
+    for (const Slot last : {slot, static_cast<Slot>(std::min(slot + 3, int{hot_.last}))}) {
+      for (const ServerNumber to : {away, home}) {
+        scenario_.TryMove({.slots = {slot, last}, .to = NameOf(to)}).IgnoreError();
+      }
+    }
+    const MarkCounts& marks = scenario_.world.trace.marks();
+    scenario_.RunFor(9s);
+    scenario_.RunUntil([&] { return marks.contains("coordinator.merged"); }, 3s);
+  }
+
+  // Any two faults, which then stay: healing would hide a recovery that never comes.
+  void TolerableRound() {
+    scenario_.world.network.weather.loss = random_.OneOf({0.0, 0.0, 0.002, 0.01});
+    int faults = random_.Between(1, 2);
+    Operate();
+    while (faults > 0) {
+      Dawdle();
+      if (random_.Chance(0.25)) {
+        Operate();
+      } else {
+        nemesis_.Strike(Nemesis::Restraint::kTolerable);
+        --faults;
+      }
+    }
+    ExpectServiceBy(scenario_, scenario_.world.now() + kRecoveryBound);
+    if (!upkeep_running_ && random_.Chance(0.1)) ExpectNoFlapping(scenario_);
+  }
+
+  // Far more than is promised to be survived in time, but never a wrong answer.
+  void Storm() {
+    losses_ = Losses::kBeyondPromise;
+    scenario_.world.network.weather.loss = random_.OneOf({0.0, 0.02, 0.1, 0.3});
+    scenario_.cluster.etcd().flakiness = random_.OneOf({0.0, 0.0, 0.1, 0.3});
+    for (int64_t steps = random_.Between(4, 14); steps > 0; --steps) {
+      const uint64_t choice = random_.Below(10);
+      if (choice < 3) {
+        Operate();
+      } else if (choice < 8) {
+        nemesis_.Strike(Nemesis::Restraint::kKeepsOneCopy);
+      } else {
+        scenario_.faults.EndAll();
+      }
+      Dawdle();
+    }
+  }
+
+  void CalmDown() {
+    scenario_.world.network.weather.loss = 0;
+    scenario_.cluster.etcd().flakiness = 0;
+    scenario_.faults.EndAll();
+    if (std::exchange(upkeep_running_, false)) {
+      scenario_.Insist([](Admin& admin, auto done) { admin.SetBalancer(false, done); })
+          .IgnoreError();
+      for (const std::string& server : std::exchange(draining_, {})) {
+        scenario_.Insist([=](Admin& admin, auto done) { admin.CancelDrain(server, done); })
+            .IgnoreError();
+      }
+    }
+    scenario_.AwaitSettled();
+    nemesis_.Forgive();
+  }
+
+  Random& random_;
+  const SlotRange hot_;
+  // How likely each kind of order is in this run.
+  const double new_backups_ = random_.OneOf({0.0, 0.4, 1.0});
+  const double copy_first_ = random_.OneOf({0.0, 0.0, 0.5});
+  const double slow_ = random_.OneOf({0.0, 0.5, 1.0});
+  const double upkeep_ = random_.OneOf({0.0, 0.0, 0.0, 0.3});
+  Scenario scenario_;
+  Nemesis nemesis_;
+  Losses losses_ = Losses::kTolerable;
+  int crowds_ = 0;
+  bool upkeep_running_ = false;
+  std::vector<std::string> draining_;
+};
+
+}  // namespace
+
+Tally RunSwarm(World& world) {
+  world.network.weather = DrawWeather(world.random);
+  return Swarm(world, DrawTraffic(world.random)).Run();
+}
+
+}  // namespace gimbal::sim

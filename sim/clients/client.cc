@@ -1,0 +1,55 @@
+#include "sim/clients/client.h"
+
+#include <absl/strings/numbers.h>
+
+#include "sim/world/describe.h"
+#include "sim/world/failure.h"
+
+namespace gimbal::sim {
+
+std::optional<Address> RedirectIn(std::string_view reply) {
+  if (!reply.starts_with("-MOVED ")) return std::nullopt;
+  // "-MOVED 3 h5:7001"
+  const size_t host = reply.rfind(" h") + 2;
+  const size_t colon = reply.rfind(':');
+  ServerNumber server = 0;
+  uint32_t port = 0;
+  const bool parsed = absl::SimpleAtoi(std::string(reply.substr(host, colon - host)), &server) &&
+                      absl::SimpleAtoi(std::string(reply.substr(colon + 1)), &port);
+  if (!parsed) throw Failure("a malformed redirect: " + Describe(reply));
+  return Address{server, static_cast<uint16_t>(port - 7000)};
+}
+
+std::shared_ptr<Connection> Client::Connect(Address to, bool read_only) {
+  ServerProcess& server = cluster_.server(to.server);
+  if (!server.alive()) return nullptr;
+  auto connection = Connection::Open(host_, server.loop(to.shard));
+  if (read_only) connection->Call({{"READONLY"}}, [](auto) {});
+  return connection;
+}
+
+bool Client::Call(Address to, bool read_only, std::span<const std::string> arguments,
+                  Connection::Done done) {
+  std::shared_ptr<Connection>& connection = connections_[{to, read_only}];
+  // A machine that has restarted resets the connections that it does not know.
+  if (connection && !connection->server().alive() && cluster_.server(to.server).alive()) {
+    connection->Break();
+  }
+  if (!connection || connection->broken()) connection = Connect(to, read_only);
+  if (connection) connection->Call(arguments, std::move(done));
+  return connection != nullptr;
+}
+
+bool Client::CallAlone(Address to, bool read_only, std::span<const std::string> arguments,
+                       Connection::Done done) {
+  const std::shared_ptr<Connection> connection = Connect(to, read_only);
+  if (!connection) return false;
+  connection->Call(arguments,
+                   [self = connection.get(), done = std::move(done)](auto reply) mutable {
+                     done(reply);
+                     self->Break();
+                   });
+  return true;
+}
+
+}  // namespace gimbal::sim

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <compare>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "check/operation.h"
+#include "sim/clients/connection.h"
+#include "sim/cluster/cluster.h"
+
+namespace gimbal::sim {
+
+// A client port. Whichever incarnation is running answers there.
+struct Address {
+  ServerNumber server = 0;
+  uint16_t shard = 0;
+
+  static Address Of(NodeId node) { return {NumberOf(node), node.shard}; }
+  check::EndpointId AsEndpoint() const { return check::EndpointId{server} * 100 + shard; }
+  auto operator<=>(const Address&) const = default;
+};
+
+// Where a MOVED reply points; nothing for any other reply.
+std::optional<Address> RedirectIn(std::string_view reply);
+
+// A machine that talks to servers.
+class Client {
+ public:
+  Client(World& world, Cluster& cluster) : cluster_(cluster), host_(world.network.AddHost()) {}
+
+  Host host() const { return host_; }
+
+  // False, and `done` is dropped, if nothing listens there.
+  bool Call(Address to, bool read_only, std::span<const std::string> arguments,
+            Connection::Done done);
+
+  // The same on a connection of its own, so that it waits behind no other call.
+  bool CallAlone(Address to, bool read_only, std::span<const std::string> arguments,
+                 Connection::Done done);
+
+ private:
+  std::shared_ptr<Connection> Connect(Address to, bool read_only);
+
+  Cluster& cluster_;
+  const Host host_;
+  std::map<std::pair<Address, bool>, std::shared_ptr<Connection>> connections_;
+};
+
+}  // namespace gimbal::sim

@@ -1,0 +1,88 @@
+#include "sim/clients/traffic.h"
+
+#include "sim/world/describe.h"
+
+namespace gimbal::sim {
+
+Traffic::Traffic(World& world, Cluster& cluster, const TrafficOptions& options)
+    : world_(world), cluster_(cluster), options_(options), workload_(options.workload) {
+  for (size_t i = 0; i < options.clients; ++i) {
+    users_.push_back({Client(world, cluster), i % 2 == 0 ? 1.0 : 0.05});
+  }
+}
+
+void Traffic::Start() {
+  old_maps_.push_back(cluster_.SharedMap());
+  for (User& user : users_) user.map = cluster_.SharedMap();
+  Tick();
+}
+
+void Traffic::Tick() {
+  Burst(1, 0ns);
+  world_.scheduler.After(world_.random.Between(0ns, 2 * options_.gap), [this] { Tick(); });
+}
+
+void Traffic::Burst(size_t requests, Duration span) {
+  if (old_maps_.empty()) return;
+  for (size_t i = 0; i < requests; ++i) {
+    User& user = users_[world_.random.Below(users_.size())];
+    world_.scheduler.After(world_.random.Between(0ns, span), [this, &user] { Issue(user); });
+  }
+}
+
+void Traffic::StartReadBack() {
+  workload_.StartReadBack();
+  reading_back_ = true;
+  for (User& user : users_) {
+    user.curiosity = 1;
+    user.map = cluster_.SharedMap();
+    user.redirects.clear();
+  }
+  Burst(workload_.KeysLeftToReadBack(), 5ms);
+}
+
+void Traffic::Issue(User& user) {
+  std::optional<check::Request> next = workload_.Next(world_.now());
+  if (!next) return;
+  const auto request = std::make_shared<check::Request>(std::move(*next));
+  const Address to = Route(user, *request);
+  auto done = [this, &user, request, to](std::optional<std::string_view> reply) {
+    if (!reply) return Finish(user, workload_.OnNoReply(*request, to.AsEndpoint(), world_.now()));
+    if (reply->starts_with('-') && world_.trace.Shows(Verbosity::kMessages)) {
+      world_.trace.Note("s{} answers {}", to.server, Describe(*reply));
+    }
+    Finish(user, workload_.OnReply(*request, to.AsEndpoint(), *reply, world_.now()));
+    if (const auto redirect = RedirectIn(*reply)) {
+      user.redirects[request->op.slot] = *redirect;
+      if (world_.random.Chance(0.8)) world_.scheduler.After(0ns, [this, &user] { Issue(user); });
+    }
+  };
+  ++in_flight_;
+  if (!user.client.Call(to, request->any_member, request->arguments, std::move(done))) {
+    Finish(user, workload_.OnNotSent(*request, to.AsEndpoint(), world_.now()));
+  }
+}
+
+Address Traffic::Route(const User& user, const check::Request& request) {
+  const bool forgetful = !reading_back_ && world_.random.Chance(0.05);
+  const ClusterMap& map = forgetful ? *world_.random.Pick(old_maps_) : *user.map;
+  const Tablet& tablet = *map.FindTablet(request.op.slot);
+  if (request.any_member) return Address::Of(world_.random.Pick(tablet.members));
+  const auto redirect = user.redirects.find(request.op.slot);
+  return forgetful || redirect == user.redirects.end() ? Address::Of(tablet.Owner())
+                                                       : redirect->second;
+}
+
+void Traffic::Finish(User& user, const check::Operation& op) {
+  --in_flight_;
+  history_.push_back(op);
+  if (world_.trace.Shows(Verbosity::kMessages)) {
+    world_.trace.Note("key {} slot {}: {}", op.key, op.slot, check::Describe(op, Instant{}));
+  }
+  if (op.Answered() || !world_.random.Chance(user.curiosity)) return;
+  user.map = cluster_.SharedMap();
+  user.redirects.clear();
+  if (old_maps_.back() != user.map) old_maps_.push_back(user.map);
+}
+
+}  // namespace gimbal::sim

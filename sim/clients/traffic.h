@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "check/workload.h"
+#include "sim/clients/client.h"
+
+namespace gimbal::sim {
+
+struct TrafficOptions {
+  size_t clients = 4;
+  // The mean time between requests, outside bursts.
+  Duration gap = 20ms;
+  check::WorkloadOptions workload;
+};
+
+// Clients that run the checker's workload, open loop, and the history of what they saw.
+class Traffic {
+ public:
+  Traffic(World& world, Cluster& cluster, const TrafficOptions& options);
+
+  void Start();
+  // A handover lasts a few round trips, so steady traffic would rarely meet one. This sends
+  // `requests` more, at random moments within `span`.
+  void Burst(size_t requests, Duration span);
+  // From here on, requests only read back every key that was written.
+  void StartReadBack();
+  bool ReadBackDone() const { return workload_.KeysLeftToReadBack() == 0 && in_flight_ == 0; }
+
+  size_t in_flight() const { return in_flight_; }
+  size_t clients() const { return users_.size(); }
+  Client& client(size_t index) { return users_[index].client; }
+  const std::vector<check::Operation>& history() const { return history_; }
+
+ private:
+  struct User {
+    Client client;
+    // The chance that a failure or a redirect makes it fetch the map. Those that rarely do keep
+    // asking servers that have lost their tablets.
+    double curiosity;
+    std::shared_ptr<const ClusterMap> map;
+    std::map<Slot, Address> redirects;
+  };
+
+  void Tick();
+  void Issue(User& user);
+  Address Route(const User& user, const check::Request& request);
+  void Finish(User& user, const check::Operation& op);
+
+  World& world_;
+  Cluster& cluster_;
+  const TrafficOptions options_;
+  check::Workload workload_;
+  std::deque<User> users_;
+  // Every map that a user has had.
+  std::vector<std::shared_ptr<const ClusterMap>> old_maps_;
+  std::vector<check::Operation> history_;
+  size_t in_flight_ = 0;
+  bool reading_back_ = false;
+};
+
+}  // namespace gimbal::sim

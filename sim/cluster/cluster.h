@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "sim/cluster/coordinator_process.h"
+#include "sim/cluster/fake_etcd.h"
+#include "sim/cluster/server_process.h"
+
+namespace gimbal::sim {
+
+struct Shape {
+  size_t servers = 7;
+  uint16_t shards = 1;
+  uint16_t coordinators = 2;
+  size_t zones = 1;
+  size_t tablets_per_shard = 1;
+  size_t chunk_bytes = 256;
+  uint64_t memory_budget = uint64_t{1} << 30;
+};
+
+// Servers are numbered from 0, and server n runs on host n under the name "sn".
+using ServerNumber = Host;
+
+ServerNumber NumberOf(NodeId node);
+
+// The processes of one cluster, and the truth about them. It must be the first to add hosts.
+class Cluster {
+ public:
+  Cluster(World& world, const Shape& shape);
+
+  const Shape& shape() const { return shape_; }
+  FakeEtcd& etcd() { return *etcd_; }
+  // The latest incarnation, dead or alive.
+  ServerProcess& server(ServerNumber number) { return *servers_[number]; }
+  CoordinatorProcess& coordinator(uint16_t index) { return *coordinators_[index]; }
+  // Null if no running coordinator believes that it is.
+  CoordinatorProcess* ActiveCoordinator();
+
+  // The newest map that any coordinator has known to be recorded.
+  const ClusterMap& map() const { return *map_; }
+  std::shared_ptr<const ClusterMap> SharedMap() const { return map_; }
+  const Tablet& TabletOf(Slot slot) const { return *map_->FindTablet(slot); }
+  // Called inside a coordinator's turn, when map() has changed.
+  std::function<void()> on_new_map;
+
+  bool IsRunning(NodeId node) const;
+  // Every tablet has three complete copies on running servers, and nothing more is planned for it.
+  bool IsSettled() const;
+  // Every running server is in the map, and not as down.
+  bool HasEveryServer() const;
+
+  // Starts whatever has crashed, and resumes whatever is paused.
+  void ReviveAll();
+  // Does nothing if it is alive.
+  void StartServer(ServerNumber number);
+  void StartCoordinator(uint16_t index);
+
+ private:
+  void OnMap(const ClusterMap& map);
+  void NarrateChanges(const ClusterMap& next) const;
+
+  World& world_;
+  const Shape shape_;
+  std::optional<FakeEtcd> etcd_;
+  std::vector<Host> coordinator_hosts_;
+  std::vector<ServerProcess*> servers_;
+  std::vector<CoordinatorProcess*> coordinators_;
+  std::vector<std::unique_ptr<Process>> every_process_;
+  std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
+};
+
+}  // namespace gimbal::sim

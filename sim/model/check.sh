@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# Checks membership.pml exhaustively, or that a planted bug in it is found.
+#   check.sh holds|fails [-DBUG=NAME] [-DEPOCHS=4 -DNO_READS] [-DWIDE]
+set -euo pipefail
+expected=$1
+shift
+model=$(realpath "$(dirname "$0")/membership.pml")
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+cd "$work"
+
+spin -a "$@" "$model"
+gcc -O1 -w -DSAFETY -DNOREDUCE -DCOLLAPSE -o pan pan.c
+./pan -n -w23 >report || true
+cat report
+if [[ $expected == holds ]]; then
+  grep -q 'errors: 0' report && ! grep -qE 'Search not completed|too small' report
+else
+  grep -q 'assertion violated' report
+fi

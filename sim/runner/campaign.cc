@@ -1,0 +1,97 @@
+#include "sim/runner/campaign.h"
+
+#include <chrono>
+#include <cstdio>
+#include <fstream>
+#include <sstream>
+
+#include "sim/world/failure.h"
+
+namespace gimbal::sim {
+namespace {
+
+std::string HowToRepeat(const Trial& trial) {
+  return fmt::format("--cases {} --seed {}", trial.what->name, trial.seed);
+}
+
+std::string_view FirstLine(std::string_view text) { return text.substr(0, text.find('\n')); }
+
+}  // namespace
+
+std::set<std::string> NamesPassedTo(std::string_view function,
+                                    const std::filesystem::path& sources) {
+  const std::string call = fmt::format("{}(\"", function);
+  std::set<std::string> names;
+  for (const auto& file : std::filesystem::recursive_directory_iterator(sources)) {
+    if (!file.is_regular_file() || file.path().string().ends_with("_test.cc")) continue;
+    const std::string text = (std::ostringstream() << std::ifstream(file.path()).rdbuf()).str();
+    for (size_t at = text.find(call); at != std::string::npos; at = text.find(call, at)) {
+      at += call.size();
+      names.insert(text.substr(at, text.find('"', at) - at));
+    }
+  }
+  return names;
+}
+
+bool RunCampaign(std::span<const Trial> trials, size_t jobs, std::set<std::string> marks) {
+  const auto began = std::chrono::steady_clock::now();
+  Result sum;
+  size_t failed = 0;
+  RunInPool(trials, jobs, [&](const Trial& trial, const Result& result) {
+    if (!result.failure.empty()) {
+      ++failed;
+      fmt::print("FAILED {}: {}\n", HowToRepeat(trial), FirstLine(result.failure));
+      std::fflush(stdout);
+    }
+    sum.fingerprint += result.fingerprint;
+    sum.tally.operations += result.tally.operations;
+    sum.tally.moves += result.tally.moves;
+    sum.tally.faults += result.tally.faults;
+    sum.simulated += result.simulated;
+    sum.events += result.events;
+    for (const std::string& mark : result.marks) marks.erase(mark);
+    return true;
+  });
+
+  for (const std::string& mark : marks) fmt::print("NEVER REACHED {}\n", mark);
+  fmt::print("{} runs, {} failed: {} operations, {} moves, {} faults, {} events\n", trials.size(),
+             failed, sum.tally.operations, sum.tally.moves, sum.tally.faults, sum.events);
+  fmt::print("{:.0f} s simulated in {:.1f} s with {} jobs\nfingerprint {:016x}\n",
+             Seconds(sum.simulated), Seconds(std::chrono::steady_clock::now() - began), jobs,
+             sum.fingerprint);
+  return failed == 0 && marks.empty();
+}
+
+bool HuntPlantedBugs(std::span<const Trial> trials, size_t jobs,
+                     const std::set<std::string>& bugs) {
+  size_t missed = 0;
+  for (const std::string& bug : bugs) {
+    Plant(bug);
+    bool caught = false;
+    size_t runs = 0;
+    RunInPool(trials, jobs, [&](const Trial& trial, const Result& result) {
+      ++runs;
+      caught = !result.failure.empty();
+      if (caught) {
+        fmt::print("caught {} in {} runs, by {}: {}\n", bug, runs, HowToRepeat(trial),
+                   FirstLine(result.failure));
+      }
+      return !caught;
+    });
+    if (caught) continue;
+    fmt::print("MISSED {}\n", bug);
+    ++missed;
+  }
+  fmt::print("{} planted bugs, {} missed\n", bugs.size(), missed);
+  return !bugs.empty() && missed == 0;
+}
+
+void Plant([[maybe_unused]] std::string_view bug) {
+#ifdef GIMBAL_PLANTED_BUGS
+  planted_bug = bug;
+#else
+  throw Failure("bugs can be planted only in a build made with `cmake --preset planted`");
+#endif
+}
+
+}  // namespace gimbal::sim

@@ -1,0 +1,98 @@
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <thread>
+
+#include "sim/cases/suites.h"
+#include "sim/runner/campaign.h"
+#include "sim/world/failure.h"
+
+namespace gimbal::sim {
+namespace {
+
+struct Options {
+  std::vector<std::string> cases{"swarm"};
+  uint64_t seed = 1;
+  uint64_t seeds = 1;
+  uint64_t script_seeds = 1;
+  size_t jobs = std::max(1U, std::thread::hardware_concurrency());
+  int trace = 0;
+  bool list = false;
+  std::string plant;
+  std::string marks_in;
+  std::string bugs_in;
+};
+
+std::vector<Case> SelectCases(const Options& options) {
+  std::vector<Case> all = Stories();
+  all.push_back({"swarm", RunSwarm});
+  std::ranges::move(AimedCrashes(), std::back_inserter(all));
+  all.push_back({"large", RunLargeCluster, 600});
+  std::erase_if(all, [&](const Case& each) {
+    return std::ranges::none_of(options.cases, [&](const std::string& wanted) {
+      return each.name == wanted || (wanted.ends_with('/') && each.name.starts_with(wanted));
+    });
+  });
+  Expect(!all.empty(), "there is no such case");
+  return all;
+}
+
+bool RunHere(const Trial& trial, Verbosity verbosity) {
+  const Result result = RunTrial(trial, verbosity);
+  fmt::print("{}\nfingerprint {:016x}\n", result.failure.empty() ? "passed" : result.failure,
+             result.fingerprint);
+  return result.failure.empty();
+}
+
+bool Run(const Options& options) {
+  const std::vector<Case> cases = SelectCases(options);
+  if (options.list) {
+    for (const Case& each : cases) fmt::print("{}\n", each.name);
+    return true;
+  }
+  std::vector<Trial> trials;
+  for (const Case& each : cases) {
+    const uint64_t seeds = each.name == "swarm" ? options.seeds : options.script_seeds;
+    for (uint64_t i = 0; i < seeds; ++i) trials.push_back({&each, options.seed + i});
+  }
+
+  if (!options.bugs_in.empty()) {
+    return HuntPlantedBugs(trials, options.jobs, NamesPassedTo("Planted", options.bugs_in));
+  }
+  if (!options.plant.empty()) Plant(options.plant);
+  if (trials.size() == 1) return RunHere(trials.front(), static_cast<Verbosity>(options.trace));
+  Expect(options.trace == 0, "--trace takes one case and one seed");
+  std::set<std::string> marks;
+  if (!options.marks_in.empty()) marks = NamesPassedTo("Mark", options.marks_in);
+  return RunCampaign(trials, options.jobs, marks);
+}
+
+}  // namespace
+}  // namespace gimbal::sim
+
+int main(int argc, char** argv) {
+  gimbal::sim::Options options;
+  CLI::App app{"Runs whole Gimbal clusters on one thread, in virtual time, under faults."};
+  app.option_defaults()->always_capture_default();
+  app.add_option("--cases", options.cases, "swarm, large, aimed/, story/, or one from --list")
+      ->delimiter(',');
+  app.add_flag("--list", options.list, "Name the chosen cases instead of running them");
+  app.add_option("--seed", options.seed, "The first seed");
+  app.add_option("--seeds", options.seeds, "How many seeds the swarm runs");
+  app.add_option("--script-seeds", options.script_seeds, "How many every other case runs");
+  app.add_option("--jobs", options.jobs, "Runs at a time")->check(CLI::PositiveNumber);
+  app.add_option("--trace", options.trace, "Print 1: events; 2: messages too; 3: heartbeats too")
+      ->check(CLI::Range(0, 3));
+  app.add_option("--marks-in", options.marks_in, "Fail unless every mark in this folder is reached")
+      ->check(CLI::ExistingDirectory);
+  app.add_option("--plant", options.plant, "Switch one safety rule off");
+  app.add_option("--bugs-in", options.bugs_in, "Plant each bug in this folder; all must be caught")
+      ->check(CLI::ExistingDirectory);
+  CLI11_PARSE(app, argc, argv);
+
+  try {
+    return gimbal::sim::Run(options) ? 0 : 1;
+  } catch (const gimbal::sim::Failure& failure) {
+    fmt::print(stderr, "gimbal-sim: {}\n", failure.what());
+    return 2;
+  }
+}

@@ -1,0 +1,116 @@
+// What can go wrong with the coordinators, and with what they keep in etcd.
+
+#include "sim/stories/story.h"
+
+namespace gimbal::sim {
+namespace {
+
+void CrashCoordinators(Story& s) {
+  for (uint16_t i = 0; i < s.cluster.shape().coordinators; ++i) {
+    s.faults.Crash(s.cluster.coordinator(i));
+  }
+}
+
+void HandoverNeedsNoCoordinator(Story& s) {
+  const ServerNumber target = s.Outsider();
+  auto seals = s.Lose<Seal>();
+  s.Move({.slots = Story::kSlots, .to = NameOf(target)});
+  s.RunFor(10ms);
+  // The old epoch serves until the seals arrive.
+  s.See(s.BeginAt(s.tablet().history.front().members.front(), "SET k old"), "+OK");
+  CrashCoordinators(s);
+  s.cluster.etcd().Stall(3s);
+  seals.Lift();
+  s.See("GET k", "old");
+  ExpectServiceBy(s, s.world.now() + 2500ms);
+  ExpectNoErrorsYet(s);
+}
+
+void APausedCoordinatorEjectsNobody(Story& s) {
+  const auto before = s.cluster.SharedMap();
+  s.faults.Pause(*s.cluster.ActiveCoordinator());
+  s.RunFor(3s);
+  Expect(s.cluster.ActiveCoordinator() != nullptr, "no standby took over");
+  s.faults.EndAll();
+  s.RunFor(2s);
+  for (const Tablet& tablet : s.cluster.map().tablets()) {
+    Expect(tablet.epoch == before->FindTablet(tablet.slots.first)->epoch, "a membership changed");
+  }
+  ExpectNoErrorsYet(s);
+}
+
+// Epochs, and so versions, would be given out a second time.
+void ExpectNothingChangesWith(Story& s, FakeEtcd::Values wrong, std::string_view mark) {
+  s.MoveTo(s.Outsider());
+  s.AwaitSettled();
+  CrashCoordinators(s);
+  s.RunFor(20ms);
+  std::swap(s.cluster.etcd().values, wrong);
+  s.faults.EndAll();
+  ExpectServiceBy(s, s.world.now() + kRecoveryBound);
+  Expect(s.cluster.ActiveCoordinator() == nullptr, "a coordinator takes orders with an old map");
+  s.Saw(mark);
+  std::swap(s.cluster.etcd().values, wrong);
+}
+
+void EtcdIsRolledBack(Story& s) {
+  ExpectNothingChangesWith(s, s.cluster.etcd().values, "coordinator.store_behind");
+}
+
+void EtcdIsEmptied(Story& s) { ExpectNothingChangesWith(s, {}, "coordinator.store_emptied"); }
+
+void AStandbyStartsFromASnapshot(Story& s) {
+  const Nodes members = s.tablet().members;
+  for (size_t i = 1; !s.world.trace.marks().contains("coordinator.wrote_snapshot"); ++i) {
+    s.MoveTo(NumberOf(members[i % members.size()]));
+  }
+  s.faults.Crash(*s.cluster.ActiveCoordinator());
+  s.MoveTo(s.Outsider());
+  ExpectNoErrorsYet(s);
+}
+
+// Four billion writes are too many to simulate, so the owner's reports are doctored.
+void AWornEpochIsRenewed(Story& s) {
+  const Tablet before = s.tablet();
+  const auto doctor = s.Lose<Report>([&](const Envelope& envelope) {
+    Report report = *envelope.As<Report>();
+    if (envelope.from != before.Owner() || !report.replicas.empty()) return false;
+    report.replicas.push_back({{before.slots, before.epoch}, /*started=*/true, {}, /*worn=*/true});
+    s.world.scheduler.After(0ns, [&s, from = envelope.from, to = envelope.to, report] {
+      s.world.network.Send(from, to, report);
+    });
+    return true;
+  });
+  s.AwaitEpochAfter(before.epoch);
+  s.Saw("coordinator.renewed_epoch");
+  ExpectNoErrorsYet(s);
+}
+
+// The data is too new for its size to have been reported, and a chunk is lost on the way.
+void ACappedMoveUsesItsWholeCap(Story& s) {
+  const Slot last = s.tablet().slots.last;
+  s.Ask({"SET", KeyIn(last, "k"), std::string(20'000, 'x')});
+  s.Ask({"SET", KeyIn(last, "l"), std::string(20'000, 'x')});
+  auto chunks = s.Lose<SlotChunk>();
+  s.Move({.slots = {last, s.cluster.TabletOf(last + 1).slots.last},
+          .to = NameOf(s.Outsider()),
+          .rate_max = 100'000});
+  s.RunFor(50ms);
+  chunks.Lift();
+  s.Await(
+      "the move to end", [&] { return s.cluster.IsSettled(); }, 3s);
+}
+
+}  // namespace
+
+std::vector<Script> CoordinatorStories() {
+  return {{"handover-needs-no-coordinator", HandoverNeedsNoCoordinator},
+          {"a-paused-coordinator-ejects-nobody", APausedCoordinatorEjectsNobody},
+          {"etcd-is-rolled-back", EtcdIsRolledBack},
+          {"etcd-is-emptied", EtcdIsEmptied},
+          {"a-standby-starts-from-a-snapshot", AStandbyStartsFromASnapshot},
+          {"a-worn-epoch-is-renewed", AWornEpochIsRenewed},
+          {"a-capped-move-uses-its-whole-cap", ACappedMoveUsesItsWholeCap}};
+}
+
+}  // namespace gimbal::sim

@@ -1,0 +1,185 @@
+// What can go wrong while a member's data is still on its way. Most of these stop the bulk pulls,
+// so that the move stays unfinished for as long as the script likes.
+
+#include <set>
+
+#include "sim/stories/story.h"
+
+namespace gimbal::sim {
+namespace {
+
+void VersionsOutliveDeletionAndMove(Story& s) {
+  s.Do("SETV k old");
+  const int64_t deleted = IntegerIn(s.Do("DELV k"));
+  const auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  Expect(IntegerIn(s.Do("SETV k new")) > deleted, "a version fell");
+}
+
+void NotHereYetIsNotAbsent(Story& s) {
+  s.See("SET taken old", "+OK");
+  s.See("SET counter 41", "+OK");
+  const int64_t version = IntegerIn(s.Do("SETV guarded old"));
+  const auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider());
+  s.See("SET taken new NX", Story::kNil);
+  s.See("INCR counter", ":42");
+  s.See(fmt::format("SETV guarded new IFVERSION {}", version), ":");
+  s.See("GET never-written", Story::kNil);
+  s.Saw("key_pull.absent");
+}
+
+void DeletionOutlivesTheBulkPull(Story& s) {
+  s.See("SET k old", "+OK");
+  auto bulk = s.Hold<SlotChunk>(100ms);
+  s.MoveTo(s.Outsider());
+  s.See("DEL k", ":1");
+  Expect(bulk.hits() > 0 && !s.tablet().IsSettled(), "no chunk was on its way");
+  bulk.Lift();
+  s.AwaitSettled();
+  s.See("GET k", Story::kNil);
+}
+
+void LatePriorityPullRevivesNothing(Story& s) {
+  s.See("SET k old", "+OK");
+  auto bulk = s.Hold<SlotPull>(20ms);
+  s.MoveTo(s.Outsider());
+  // Late, and yet before the puller gives up on it.
+  const auto replies = s.Hold<KeyReply>(40ms);
+  s.Begin("GET k");
+  s.RunFor(2ms);
+  s.See("SET k new", "+OK");
+  s.See("DEL k", ":1");
+  bulk.Lift();
+  s.RunFor(60ms);
+  s.Saw("key_pull.reply_came_too_late");
+  s.See("GET k", Story::kNil);
+}
+
+void OnceRecordsMoveWithTheSlot(Story& s) {
+  const std::string applied = s.Do("SETV k first ONCE 7 1");
+  const std::string refused = s.Do("SETV k never NX ONCE 7 2");
+  s.See("DEL k", ":1");
+  const auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  s.See("SETV k first ONCE 7 1", applied);
+  s.See("SETV k never NX ONCE 7 2", refused);
+  s.See("GET k", Story::kNil);
+  s.Saw("key_pull.sent");
+}
+
+void DonorsKeepTheirCopiesUntilTheLineageEnds(Story& s) {
+  s.See("SET k " + std::string(200'000, 'x'), "+OK");
+  const MemoryPool& source = s.ServerOf(s.tablet().Owner()).pool();
+  auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  s.RunFor(3s);
+  const size_t held = source.Used();
+  Expect(!s.world.trace.marks().contains("donor.freed"), "a donor freed its copy mid-move");
+  bulk.Lift();
+  s.Await("the source's memory to go back", [&] { return source.Used() + 200'000 <= held; });
+  s.See("GET k", "$200000");
+}
+
+void LineageOutlivesSourceAndTarget(Story& s) {
+  s.See("SET before 1", "+OK");
+  const NodeId source = s.tablet().Owner();
+  const auto bulk = s.Lose<SlotPull>();
+  const NodeId target = s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  s.See("SET during 2", "+OK");
+  s.Crash(source);
+  s.Crash(target);
+  s.AwaitEpochAfter(s.tablet().epoch);
+  s.See("GET before", "1");
+  s.See("GET during", "2");
+}
+
+void ChainedMovesFollowEveryLink(Story& s) {
+  s.See("SET first 1", "+OK");
+  s.See("SET second 1", "+OK");
+  s.See("SET deleted 1", "+OK");
+  auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  s.See("SET second 2", "+OK");
+  s.See("DEL deleted", ":1");
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  s.See("GET first", "1");
+  s.See("GET second", "2");
+  s.Saw("key_pull.went_on_to_an_older_donor");
+  bulk.Lift();
+  s.AwaitSettled();
+  s.Saw("fill.went_on_to_an_older_donor");
+  s.See("GET deleted", Story::kNil);
+}
+
+void ThereAndBackRevivesNothing(Story& s) {
+  s.See("SET deleted old", "+OK");
+  s.See("SET replaced old", "+OK");
+  const NodeId home = s.tablet().Owner();
+  const auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider());
+  s.See("DEL deleted", ":1");
+  s.See("SET replaced new", "+OK");
+  s.MoveTo(NumberOf(home));
+  s.Saw("copy.missed_an_epoch");
+  s.See("GET deleted", Story::kNil);
+  s.See("GET replaced", "new");
+}
+
+// 50,000 misses a second over a 1 ms round trip, each key asked for by two clients.
+void PriorityPullsAreBatched(Story& s) {
+  constexpr size_t kKeys = 5000;
+  const auto bulk = s.Lose<SlotPull>();
+  s.world.network.weather.latency = 500us;
+  s.MoveTo(s.Outsider());
+  size_t pulls = 0;
+  std::set<std::string> asked;
+  const auto watch = s.Lose<KeyPull>([&](const Envelope& envelope) {
+    ++pulls;
+    for (const KeyAsk& ask : envelope.As<KeyPull>()->asks) {
+      Expect(ask.slot != Story::kSlot || asked.emplace(ask.key).second, "a key was pulled twice");
+    }
+    return false;
+  });
+  std::vector<Awaited> replies;
+  for (size_t key = 0; key < kKeys; ++key) {
+    for (int client = 0; client < 2; ++client)
+      replies.push_back(s.Begin(fmt::format("GET {}", key)));
+    s.RunFor(20us);
+  }
+  Expect(pulls <= kKeys / 10, "{} pulls in 100 ms", pulls);
+  s.RunFor(6ms);
+  for (const Awaited& reply : replies) Expect(*reply == Story::kNil, "a backlog grew");
+  s.Saw("key_pull.shared");
+}
+
+void ASilentDonorIsPassedOver(Story& s) {
+  s.See("SET k old", "+OK");
+  const auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider());
+  std::optional<NodeId> silent;
+  const auto pulls = s.Lose<KeyPull>([&](const Envelope& envelope) {
+    if (!silent && envelope.As<KeyPull>()->asks.front().slot == Story::kSlot) silent = envelope.to;
+    return silent == envelope.to;
+  });
+  s.See("GET k", "old");
+  s.Saw("fill.donor_timed_out");
+}
+
+}  // namespace
+
+std::vector<Script> FillingStories() {
+  return {{"versions-outlive-deletion-and-move", VersionsOutliveDeletionAndMove},
+          {"not-here-yet-is-not-absent", NotHereYetIsNotAbsent},
+          {"deletion-outlives-the-bulk-pull", DeletionOutlivesTheBulkPull},
+          {"late-priority-pull-revives-nothing", LatePriorityPullRevivesNothing},
+          {"once-records-move-with-the-slot", OnceRecordsMoveWithTheSlot},
+          {"donors-keep-their-copies", DonorsKeepTheirCopiesUntilTheLineageEnds},
+          {"lineage-outlives-source-and-target", LineageOutlivesSourceAndTarget},
+          {"chained-moves-follow-every-link", ChainedMovesFollowEveryLink},
+          {"there-and-back-revives-nothing", ThereAndBackRevivesNothing},
+          {"priority-pulls-are-batched", PriorityPullsAreBatched},
+          {"a-silent-donor-is-passed-over", ASilentDonorIsPassedOver}};
+}
+
+}  // namespace gimbal::sim

@@ -1,0 +1,229 @@
+// What can go wrong with the log and with promises while the members change.
+
+#include "sim/stories/story.h"
+
+namespace gimbal::sim {
+namespace {
+
+// Whatever a stranded member says from now on, it must not be the old value.
+void ExpectNoStaleRead(Story& s, NodeId stranded) {
+  const std::string reply = s.Await(s.BeginAt(stranded, "GET k"));
+  Expect(reply.find("old") == std::string::npos, "a stale read");
+}
+
+void WriteAsSoonAsPossible(Story& s, Epoch after) {
+  s.Await("a proposal", [&] { return s.tablet().epoch > after; });
+  while (s.Await(s.BeginAt(s.tablet().Owner(), "SET k new")) != "+OK\r\n") s.RunFor(1ms);
+}
+
+void WriteCaughtByAHandoverIsAnswered(Story& s) {
+  const NodeId source = s.tablet().Owner();
+  const auto appends = s.Lose<Append>(From(source));
+  const Awaited write = s.Begin("INCR k");
+  s.SeeWaiting(write);
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  s.See(write, ":1");
+  s.See("GET k", "1");
+  s.Saw("request.answered_after_handover");
+}
+
+void UnreplicatedWriteIsNeverShown(Story& s) {
+  s.See("SET k old", "+OK");
+  const Tablet before = s.tablet();
+  const auto appends = s.Lose<Append>(From(before.Owner()));
+  const Awaited write = s.Begin("SETV k lost ONCE 7 1");
+  s.SeeWaiting(write);
+  s.See("GET k", "old");
+  const Awaited condition = s.Begin("SETV k never NX");
+  const Awaited repeat = s.Begin("SETV k lost ONCE 7 1");
+  s.SeeWaiting(condition);
+  s.SeeWaiting(repeat);
+
+  const auto bulk = s.Lose<SlotPull>();
+  s.Pause(before.Owner());
+  s.AwaitEpochAfter(before.epoch);
+  s.faults.EndAll();
+  s.See(write, "-UNCERTAIN");
+  s.Await("the old owner's return", [&] { return s.cluster.HasEveryServer(); });
+  // It holds the abandoned entry, and is now a donor and a member.
+  s.MoveTo(NumberOf(before.Owner()));
+  s.See("GET k", "old");
+}
+
+void BackupWaitsForAPendingEntry(Story& s) {
+  s.See("SET k old", "+OK");
+  s.RunFor(200ms);
+  const Nodes members = s.tablet().members;
+  auto appends = s.Lose<Append>(To(members[2]));
+  const Awaited write = s.Begin("SET k new");
+  s.SeeWaiting(write);
+  const Awaited read = s.BeginAt(members[1], "GET k");
+  s.SeeWaiting(read);
+  appends.Lift();
+  s.See(write, "+OK");
+  s.See(read, "new");
+  s.Saw("read.waited_for_a_pending_entry");
+}
+
+void PausedOwnerWakesToNothing(Story& s) {
+  s.See("SET k old", "+OK");
+  const Tablet before = s.tablet();
+  s.Pause(before.Owner());
+  WriteAsSoonAsPossible(s, before.epoch);
+  s.faults.Isolate(NumberOf(before.Owner()));
+  s.ServerOf(before.Owner()).Resume();
+  ExpectNoStaleRead(s, before.Owner());
+  s.Saw("read.lacked_a_promise");
+}
+
+// The owner hears of no change, and its pings are still answered.
+void DeafOwnerIsWaitedOut(Story& s) {
+  s.See("SET k old", "+OK");
+  const Tablet before = s.tablet();
+  const auto seals = s.Lose<Seal>(To(before.Owner()));
+  const auto maps = s.Lose<MapUpdate>(To(before.Owner()));
+  const ServerNumber target = s.Outsider();
+  s.faults.Cut(target, NumberOf(before.Owner()));
+  s.Move({.slots = Story::kSlots, .to = NameOf(target)});
+  WriteAsSoonAsPossible(s, before.epoch);
+  ExpectNoStaleRead(s, before.Owner());
+  s.Saw("owner.waited_for_old_promises");
+}
+
+void PromisesCountFromTheAsking(Story& s) {
+  s.See("SET k old", "+OK");
+  const Tablet before = s.tablet();
+  const auto pongs = s.Hold<Pong>(600ms, To(before.Owner()));
+  s.RunFor(60ms);
+  s.faults.Isolate(NumberOf(before.Owner()));
+  WriteAsSoonAsPossible(s, before.epoch);
+  s.RunFor(200ms);
+  ExpectNoStaleRead(s, before.Owner());
+}
+
+// The source is cut off before its seal, and a backup crashes after its own: two changes then
+// follow each other within one promise.
+void TheWaitPassesToTheNextEpoch(Story& s) {
+  s.See("SET k old", "+OK");
+  const Tablet before = s.tablet();
+  const auto seals = s.Lose<Seal>(To(before.Owner()));
+  s.Move({.slots = Story::kSlots, .to = NameOf(s.Outsider())});
+  const Epoch waiting = s.tablet().epoch;
+  s.faults.Isolate(NumberOf(before.Owner()));
+  s.RunFor(30ms);
+  s.Crash(before.members.back());
+  WriteAsSoonAsPossible(s, waiting);
+  ExpectNoStaleRead(s, before.Owner());
+}
+
+// The target inherits an entry that only the source had, and both vanish before it commits.
+void FallbackMayChooseAShorterLog(Story& s) {
+  s.See("SET k old", "+OK");
+  const Tablet before = s.tablet();
+  const auto appends = s.Lose<Append>(From(before.Owner()));
+  s.SeeWaiting(s.Begin("SET k lost"));
+  const ServerNumber target = s.Outsider();
+  const auto installs =
+      s.Lose<Install>([=](const Envelope& e) { return NumberOf(e.from) == target; });
+  s.Move({.slots = Story::kSlots, .to = NameOf(target)});
+  s.RunFor(10ms);
+  const Tablet proposal = s.tablet();
+  s.Pause(before.Owner());
+  s.Pause(proposal.Owner());
+  s.AwaitEpochAfter(proposal.epoch);
+  s.Saw("handover.fell_back");
+  s.See("GET k", "old");
+}
+
+// A proposal is given up for dead, and its install arrives between its successor's seal and
+// install.
+void ALateInstallMeetsTheFence(Story& s) {
+  s.See("SET k old", "+OK");
+  auto installs = s.Lose<Install>();
+  s.Move({.slots = s.tablet().slots, .to = NameOf(s.Outsider())});
+  s.RunFor(10ms);
+  const Tablet late = s.tablet();
+  const Obstacle mute(
+      s.world.network,
+      [&](const Envelope& e) {
+        const bool log =
+            e.As<Install>() != nullptr || e.As<Append>() != nullptr || e.As<Ack>() != nullptr;
+        return !log && (e.from == late.Owner() || e.to == late.Owner());
+      },
+      Duration{});
+  const auto answers = s.Hold<Sealed>(150ms);
+  s.Await("its successor", [&] { return s.tablet().epoch > late.epoch; });
+  s.RunFor(5ms);
+  installs.Lift();
+  const Awaited write = s.BeginAt(late.Owner(), "SET k new");
+  s.AwaitEpochAfter(late.epoch);
+  s.See("GET k", *write == "+OK\r\n" ? "new" : "old");
+  s.Saw("handover.fell_back");
+}
+
+// A backup has an entry that the chosen log lacks, and stays a member.
+void AnInstallReplacesPendingEntries(Story& s) {
+  s.See("SET k old", "+OK");
+  const Tablet before = s.tablet();
+  const auto appends = s.Lose<Append>(
+      [&](const Envelope& e) { return e.from == before.Owner() && e.to == before.members[1]; });
+  s.SeeWaiting(s.Begin("SET k lost"));
+  const ServerNumber target = s.Outsider();
+  const auto answers =
+      s.Lose<Sealed>([&](const Envelope& e) { return e.from != before.members[1]; });
+  s.Move({.slots = before.slots, .to = NameOf(target)});
+  s.RunFor(10ms);
+  // Only for as long as the target takes to give up on their answers.
+  auto pongs = s.Lose<Pong>(
+      [&](const Envelope& e) { return NumberOf(e.to) == target && e.from != before.members[1]; });
+  s.RunFor(300ms);
+  pongs.Lift();
+  s.AwaitEpochAfter(before.epoch);
+  s.See("GET k", "old");
+  s.See(s.BeginAt(before.members[2], "GET k"), "old");
+}
+
+// The old owner acknowledged it, and the backups do not know that yet.
+void InheritedEntryIsNotReadPast(Story& s) {
+  s.See("SET k old", "+OK");
+  s.RunFor(200ms);
+  const Tablet before = s.tablet();
+  s.See("SET k new", "+OK");
+  s.Crash(before.Owner());
+  s.AwaitMark("owner.waited_for_old_promises");
+  s.RunFor(5ms);
+  s.See("GET k", "new");
+  s.Saw("install.inherited_an_entry");
+}
+
+// The members' wall clocks disagree, so a key that one has called absent may look alive to another.
+void ExpiryIsTheOwnersDecision(Story& s) {
+  s.See("SET k alive PX 100", "+OK");
+  const Instant end = s.world.now() + 200ms;
+  bool gone = false;
+  while (s.world.now() < end) {
+    const std::string reply = s.Await(s.BeginAt(s.world.random.Pick(s.tablet().members), "GET k"));
+    Expect(!gone || reply.find("alive") == std::string::npos, "an expired key came back");
+    gone |= reply == Story::kNil;
+  }
+  Expect(gone, "the key did not expire");
+}
+
+}  // namespace
+
+std::vector<Script> HandoverStories() {
+  return {{"write-caught-by-a-handover-is-answered", WriteCaughtByAHandoverIsAnswered},
+          {"unreplicated-write-is-never-shown", UnreplicatedWriteIsNeverShown},
+          {"backup-waits-for-a-pending-entry", BackupWaitsForAPendingEntry},
+          {"paused-owner-wakes-to-nothing", PausedOwnerWakesToNothing},
+          {"deaf-owner-is-waited-out", DeafOwnerIsWaitedOut},
+          {"promises-count-from-the-asking", PromisesCountFromTheAsking},
+          {"the-wait-passes-to-the-next-epoch", TheWaitPassesToTheNextEpoch},
+          {"fallback-may-choose-a-shorter-log", FallbackMayChooseAShorterLog},
+          {"inherited-entry-is-not-read-past", InheritedEntryIsNotReadPast},
+          {"expiry-is-the-owners-decision", ExpiryIsTheOwnersDecision},
+          {"an-install-replaces-pending-entries", AnInstallReplacesPendingEntries},
+          {"a-late-install-meets-the-fence", ALateInstallMeetsTheFence}};
+}
+
+}  // namespace gimbal::sim

@@ -1,0 +1,101 @@
+// More is lost than the promises cover: the answer is CLUSTERDOWN, there only, and never a guess.
+
+#include "sim/stories/story.h"
+
+namespace gimbal::sim {
+namespace {
+
+// The workload's history must stay whole, so these stories lose a slot that it does not use.
+Nodes SetSlotApart(Story& s) {
+  s.losses = Losses::kBeyondPromise;
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider()), .new_backups = true});
+  s.RunFor(10ms);
+  s.AwaitSettled();
+  return s.tablet().members;
+}
+
+void MoveSlotAlone(Story& s) {
+  const Epoch before = s.tablet().epoch;
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider()), .new_backups = true});
+  s.AwaitEpochAfter(before);
+}
+
+void SeeClusterDownOnlyThere(Story& s) {
+  s.RunFor(kRecoveryBound);
+  const NodeId owner = s.tablet().Owner();
+  const NodeId asked =
+      s.cluster.IsRunning(owner) ? owner : s.cluster.TabletOf(Story::kSlot + 1).Owner();
+  s.See(s.BeginAt(asked, "GET k"), "-CLUSTERDOWN");
+  Expect(s.Ask({"SET", KeyIn(Story::kSlot + 1, "k"), "x"}) == "+OK\r\n", "the next slot is down");
+}
+
+void AcceptLoss(Story& s) {
+  const absl::Status status = s.Insist([](Admin& admin, Admin::Done done) {
+    admin.AcceptLoss(kAllSlots, [done](const auto& ranges) { done(ranges.status()); });
+  });
+  Expect(status.ok(), "the loss was not accepted: {}", status.ToString());
+  s.AwaitSettled();
+}
+
+void ThreeMembersReturn(Story& s) {
+  const Nodes members = SetSlotApart(s);
+  s.See("SET k kept", "+OK");
+  for (const NodeId member : members) s.Pause(member);
+  SeeClusterDownOnlyThere(s);
+  s.ServerOf(members.back()).Resume();
+  s.RunFor(kRecoveryBound);
+  s.See("GET k", "kept");
+}
+
+void ThreeMembersAreGivenUp(Story& s) {
+  const Nodes members = SetSlotApart(s);
+  const int64_t version = IntegerIn(s.Do("SETV k lost"));
+  for (const NodeId member : members) s.Crash(member);
+  // Coming back empty is not coming back.
+  s.faults.EndAll();
+  SeeClusterDownOnlyThere(s);
+  AcceptLoss(s);
+  s.Saw("handover.accepted_a_lost_log");
+  s.See("GET k", Story::kNil);
+  Expect(IntegerIn(s.Do("SETV k new")) > version, "a version fell");
+}
+
+void ThreeDonorsReturn(Story& s) {
+  const Nodes donors = SetSlotApart(s);
+  s.See("SET k kept", "+OK");
+  auto bulk = s.Lose<SlotPull>();
+  MoveSlotAlone(s);
+  for (const NodeId donor : donors) s.Pause(donor);
+  bulk.Lift();
+  SeeClusterDownOnlyThere(s);
+  s.Saw("fill.found_no_donor");
+  s.ServerOf(donors.back()).Resume();
+  s.RunFor(kRecoveryBound);
+  s.See("GET k", "kept");
+}
+
+void ThreeDonorsAreGivenUp(Story& s) {
+  const Nodes donors = SetSlotApart(s);
+  s.See("SET k lost", "+OK");
+  auto bulk = s.Lose<SlotPull>();
+  MoveSlotAlone(s);
+  s.See("SET later kept", "+OK");
+  for (const NodeId donor : donors) s.Crash(donor);
+  bulk.Lift();
+  SeeClusterDownOnlyThere(s);
+  AcceptLoss(s);
+  s.Saw("fill.accepted_a_gap");
+  s.See("GET k", Story::kNil);
+  s.See("GET later", "kept");
+}
+
+}  // namespace
+
+std::vector<Script> LossStories() {
+  return {{"three-members-return", ThreeMembersReturn},
+          {"three-members-are-given-up", ThreeMembersAreGivenUp},
+          {"three-donors-return", ThreeDonorsReturn},
+          {"three-donors-are-given-up", ThreeDonorsAreGivenUp}};
+}
+
+}  // namespace gimbal::sim

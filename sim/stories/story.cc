@@ -1,0 +1,100 @@
+#include "sim/stories/story.h"
+
+#include <absl/strings/str_split.h>
+
+#include "client/resp_reader.h"
+#include "sim/cases/suites.h"
+#include "sim/world/describe.h"
+
+namespace gimbal::sim {
+namespace {
+
+Command Parse(std::string_view line) {
+  Command command = absl::StrSplit(std::string(line), ' ');
+  command[1] = KeyIn(Story::kSlot, command[1]);
+  return command;
+}
+
+}  // namespace
+
+Obstacle::Obstacle(Network& network, Filter filter, Duration hold) : network_(network) {
+  tap_ = network.AddTap([this, filter = std::move(filter), hold](Envelope& envelope) {
+    if (!filter(envelope)) return;
+    ++hits_;
+    envelope.lost |= hold == Duration{};
+    envelope.held += hold;
+  });
+}
+
+void Obstacle::Lift() {
+  if (tap_) network_.RemoveTap(*std::exchange(tap_, std::nullopt));
+}
+
+Story::Story(World& world)
+    : Scenario(world, {.servers = 10, .coordinators = 3},
+               {.workload = {.seed = world.random.Next(),
+                             .slots = {kSlot + 1, kSlots.last},
+                             .cold_keys_max = 50}}) {
+  traffic.Start();
+  traffic.Burst(100, 10ms);
+  RunFor(20ms);
+}
+
+Awaited Story::Begin(std::string_view line) { return console.Send(Parse(line)); }
+
+Awaited Story::BeginAt(NodeId node, std::string_view line) {
+  return console.Send(Address::Of(node), Parse(line), /*read_only=*/true);
+}
+
+void Story::See(const Awaited& reply, std::string_view expected, std::source_location where) {
+  const std::string got = Await(reply);
+  const bool is_string = got == fmt::format("${}\r\n{}\r\n", expected.size(), expected);
+  Expect(is_string || got.starts_with(expected), "line {}: expected {}, got {}", where.line(),
+         Describe(expected), Describe(got));
+}
+
+void Story::SeeWaiting(const Awaited& reply, std::source_location where) {
+  RunFor(20ms);
+  Expect(!reply->has_value(), "line {}: answered too soon, with {}", where.line(),
+         Describe(reply->value_or("")));
+}
+
+NodeId Story::MoveTo(ServerNumber target, bool new_backups) {
+  const Epoch before = tablet().epoch;
+  Move({.slots = kSlots, .to = NameOf(target), .new_backups = new_backups});
+  return AwaitEpochAfter(before);
+}
+
+NodeId Story::AwaitEpochAfter(Epoch epoch) {
+  Await("a new epoch to start", [&] { return tablet().epoch > epoch && tablet().started; });
+  return tablet().Owner();
+}
+
+void Story::AwaitMark(std::string_view mark) {
+  RunUntil([&] { return world.trace.marks().contains(mark); }, 10s);
+  Saw(mark);
+}
+
+int64_t IntegerIn(std::string_view reply) {
+  RespValue value;
+  ReadResp(reply, value);
+  Expect(value.type == RespValue::Type::kInteger, "expected a number, got {}", Describe(reply));
+  return value.integer;
+}
+
+std::vector<Case> Stories() {
+  std::vector<Case> cases;
+  for (const auto& scripts :
+       {FillingStories(), HandoverStories(), CoordinatorStories(), LossStories()}) {
+    for (const Script& script : scripts) {
+      cases.push_back({fmt::format("story/{}", script.name), [tell = script.tell](World& world) {
+                         Story story(world);
+                         tell(story);
+                         return Conclude(story, story.losses);
+                       }});
+    }
+  }
+  return cases;
+}
+
+}  // namespace gimbal::sim

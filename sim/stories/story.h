@@ -1,0 +1,104 @@
+#pragma once
+
+#include <functional>
+#include <source_location>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sim/cases/checks.h"
+
+namespace gimbal::sim {
+
+// Loses or holds back some messages, until it is lifted or destroyed.
+class Obstacle {
+ public:
+  using Filter = std::function<bool(const Envelope&)>;
+
+  // With no `hold`, they are lost.
+  Obstacle(Network& network, Filter filter, Duration hold);
+  Obstacle(const Obstacle&) = delete;
+  ~Obstacle() { Lift(); }
+
+  void Lift();
+  size_t hits() const { return hits_; }
+
+ private:
+  Network& network_;
+  std::optional<Network::TapId> tap_;
+  size_t hits_ = 0;
+};
+
+// A scenario about one slot, with short words for what scripts do to it. Keys are given by a short
+// name, which it puts in that slot. The checker's workload runs alongside, on the same few slots.
+class Story : public Scenario {
+ public:
+  static constexpr Slot kSlot = 100;
+  static constexpr SlotRange kSlots{kSlot, kSlot + 15};
+  static constexpr std::string_view kNil = "$-1\r\n";
+
+  explicit Story(World& world);
+
+  const Tablet& tablet() const { return cluster.TabletOf(kSlot); }
+  ServerNumber Outsider() { return Scenario::Outsider(kSlot); }
+
+  // `line` is a command whose second word is a key.
+  Awaited Begin(std::string_view line);
+  Awaited BeginAt(NodeId node, std::string_view line);
+  std::string Do(std::string_view line) { return Await(Begin(line)); }
+
+  // The reply must start with `expected`; a string stands for its own text.
+  void See(const Awaited& reply, std::string_view expected,
+           std::source_location where = std::source_location::current());
+  void See(std::string_view line, std::string_view expected,
+           std::source_location where = std::source_location::current()) {
+    See(Begin(line), expected, where);
+  }
+  // There must be no reply for a while yet.
+  void SeeWaiting(const Awaited& reply,
+                  std::source_location where = std::source_location::current());
+
+  // Each returns once the new epoch has started, with the new owner.
+  NodeId MoveTo(ServerNumber target, bool new_backups = false);
+  NodeId AwaitEpochAfter(Epoch epoch);
+
+  void Crash(NodeId node) { faults.Crash(ServerOf(node)); }
+  void Pause(NodeId node) { faults.Pause(ServerOf(node)); }
+  void Saw(std::string_view mark) const { ExpectMark(*this, mark); }
+  void AwaitMark(std::string_view mark);
+
+  template <typename T>
+  Obstacle Lose(std::function<bool(const Envelope&)> which = nullptr) {
+    return Hold<T>(Duration{}, std::move(which));
+  }
+  template <typename T>
+  Obstacle Hold(Duration hold, std::function<bool(const Envelope&)> which = nullptr) {
+    return {world.network,
+            [which](const Envelope& e) { return e.As<T>() != nullptr && (!which || which(e)); },
+            hold};
+  }
+
+  Losses losses = Losses::kTolerable;
+};
+
+inline Obstacle::Filter To(NodeId node) {
+  return [node](const Envelope& envelope) { return envelope.to == node; };
+}
+inline Obstacle::Filter From(NodeId node) {
+  return [node](const Envelope& envelope) { return envelope.from == node; };
+}
+
+// The number in an integer reply.
+int64_t IntegerIn(std::string_view reply);
+
+struct Script {
+  std::string_view name;
+  void (*tell)(Story&);
+};
+
+std::vector<Script> FillingStories();
+std::vector<Script> HandoverStories();
+std::vector<Script> CoordinatorStories();
+std::vector<Script> LossStories();
+
+}  // namespace gimbal::sim

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "sim/world/world.h"
+
+namespace gimbal::sim {
+
+class Loop;
+
+// Any two processes' wall clocks differ by at most twice this.
+inline constexpr Duration kWallSkewMax = 20ms;
+
+// One start of a program, with clocks of its own. The object stays after a crash, so that events
+// which are still due can find it dead.
+class Process : public Clock {
+ public:
+  Process(World& world, Host host, std::string name);
+
+  Instant Now() const override;
+  WallMs WallNow() const override;
+  // The true time at which Now() reaches `deadline`, or an earlier one if that is far off.
+  Instant TrueTimeOf(Instant deadline) const;
+
+  World& world() const { return world_; }
+  Host host() const { return host_; }
+  const std::string& name() const { return name_; }
+  bool alive() const { return state_ != State::kDead; }
+  bool running() const { return state_ == State::kRunning; }
+
+  // None of these may be called inside the process's own turn.
+  void Pause();
+  void Resume();
+  void Crash();
+
+ private:
+  friend class Loop;
+  enum class State : uint8_t { kRunning, kPaused, kDead };
+
+  World& world_;
+  const Host host_;
+  const std::string name_;
+  const Instant origin_;
+  const int64_t drift_ppm_;
+  const Duration wall_skew_;
+  State state_ = State::kRunning;
+  std::vector<Loop*> loops_;
+};
+
+// One thread of a process, and its node on the network. A turn takes a little time, and what
+// arrives meanwhile makes up the next.
+class Loop : public Receiver, public Outbox {
+ public:
+  Loop(Process& process, NodeId node);
+
+  Process& process() const { return process_; }
+
+  // Runs `input` in a turn of this loop, unless the process dies first.
+  void Post(Task input);
+
+  void Receive(NodeId from, std::string bytes) override;
+  void Send(NodeId to, const Message& message) override;
+
+ protected:
+  virtual void OnMessage(NodeId from, const Message& message) = 0;
+  // Returns when the next turn is due, on the process's clock.
+  virtual Instant EndTurn() = 0;
+  virtual void OnCrash() = 0;
+
+ private:
+  friend class Process;
+
+  void Dispatch(NodeId from, std::string_view bytes);
+  void WakeAt(Instant when);
+  void Turn();
+
+  Process& process_;
+  World& world_;
+  const NodeId node_;
+  const std::string name_;
+  std::vector<Task> inputs_;
+  std::vector<Task> running_;
+  Instant busy_until_{};
+  Instant wake_at_ = Instant::max();
+};
+
+}  // namespace gimbal::sim
