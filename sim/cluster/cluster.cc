@@ -57,8 +57,13 @@ void Cluster::ReviveAll() {
 }
 
 void Cluster::StartServer(ServerNumber number) {
+  if (servers_[number] == nullptr || !server(number).alive()) {
+    servers_[number] = &StartNamesake(number);
+  }
+}
+
+ServerProcess& Cluster::StartNamesake(ServerNumber number) {
   const ServerProcess* last = servers_[number];
-  if (last != nullptr && last->alive()) return;
   // Real ids are random, so nothing may rely on a later incarnation's being higher.
   constexpr uint64_t kStride = 617;
   const uint64_t incarnation =
@@ -70,13 +75,14 @@ void Cluster::StartServer(ServerNumber number) {
                         .port = 7000,
                         .shards = shape_.shards,
                         .memory_budget = shape_.memory_budget};
-  if (last != nullptr) world_.trace.Note("{} restarts", info.name);
+  if (last != nullptr) world_.trace.Note("{} starts again", info.name);
   auto process = std::make_unique<ServerProcess>(
       world_, number,
       ShardOptions{
           .server = info, .coordinators = shape_.coordinators, .chunk_bytes = shape_.chunk_bytes});
-  servers_[number] = process.get();
+  ServerProcess& started = *process;
   every_process_.push_back(std::move(process));
+  return started;
 }
 
 void Cluster::StartCoordinator(uint16_t index) {

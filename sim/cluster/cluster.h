@@ -58,6 +58,8 @@ class Cluster {
   // Does nothing if it is alive.
   void StartServer(ServerNumber number);
   void StartCoordinator(uint16_t index);
+  // A second process under that server's name, which server() does not return.
+  ServerProcess& StartNamesake(ServerNumber number);
 
  private:
   void OnMap(const ClusterMap& map);

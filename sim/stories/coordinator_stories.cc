@@ -1,5 +1,7 @@
 // What can go wrong with the coordinators, and with what they keep in etcd.
 
+#include <algorithm>
+
 #include "sim/stories/story.h"
 
 namespace gimbal::sim {
@@ -37,6 +39,49 @@ void APausedCoordinatorEjectsNobody(Story& s) {
     Expect(tablet.epoch == before->FindTablet(tablet.slots.first)->epoch, "a membership changed");
   }
   ExpectNoErrorsYet(s);
+}
+
+void OnlyWhatIsRecordedIsPublished(Story& s) {
+  CoordinatorProcess& deposed = *s.cluster.ActiveCoordinator();
+  s.OrderMove({.slots = Story::kSlots, .to = NameOf(s.Outsider())});
+  s.faults.Cut(deposed.host(), s.cluster.etcd().host());
+  s.RunFor(kRecoveryBound);
+  s.faults.Crash(deposed);
+  s.Crash(s.tablet().Owner());
+  ExpectServiceBy(s, s.world.now() + kRecoveryBound);
+}
+
+void ADeafCoordinatorIsReplaced(Story& s) {
+  const Host deaf = s.cluster.ActiveCoordinator()->host();
+  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
+    s.faults.Cut(deaf, server);
+  }
+  s.Crash(s.tablet().Owner());
+  ExpectServiceBy(s, s.world.now() + kRecoveryBound);
+  s.Saw("coordinator.took_over_from_a_deaf_one");
+}
+
+void ANameStaysWithItsHolder(Story& s) {
+  const Tablet before = s.tablet();
+  Process& namesake = s.cluster.StartNamesake(NumberOf(before.Owner()));
+  s.AwaitMark("coordinator.name_taken");
+  s.RunFor(1s);
+  Expect(s.tablet().epoch == before.epoch, "the holder lost its tablet");
+  namesake.Crash();
+}
+
+void AServerWithNoPeersIsMissed(Story& s) {
+  const ServerNumber idle = s.Outsider();
+  const auto drain = [=](Admin& admin, Admin::Done done) { admin.Drain(NameOf(idle), done); };
+  Expect(s.Insist(drain).ok(), "the drain was refused");
+  const auto has_a_copy = [&](const Tablet& tablet) {
+    return std::ranges::count(tablet.members, idle, NumberOf) > 0;
+  };
+  s.Await("the drain", [&] { return std::ranges::none_of(s.cluster.map().tablets(), has_a_copy); });
+  s.AwaitSettled();
+  ExpectNoErrorsYet(s);
+  s.faults.Crash(s.cluster.server(idle));
+  s.AwaitMark("coordinator.ejected_without_witness");
 }
 
 // Epochs, and so versions, would be given out a second time.
@@ -106,6 +151,10 @@ void ACappedMoveUsesItsWholeCap(Story& s) {
 std::vector<Script> CoordinatorStories() {
   return {{"handover-needs-no-coordinator", HandoverNeedsNoCoordinator},
           {"a-paused-coordinator-ejects-nobody", APausedCoordinatorEjectsNobody},
+          {"only-what-is-recorded-is-published", OnlyWhatIsRecordedIsPublished},
+          {"a-deaf-coordinator-is-replaced", ADeafCoordinatorIsReplaced},
+          {"a-name-stays-with-its-holder", ANameStaysWithItsHolder},
+          {"a-server-with-no-peers-is-missed", AServerWithNoPeersIsMissed},
           {"etcd-is-rolled-back", EtcdIsRolledBack},
           {"etcd-is-emptied", EtcdIsEmptied},
           {"a-standby-starts-from-a-snapshot", AStandbyStartsFromASnapshot},

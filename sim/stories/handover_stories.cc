@@ -135,6 +135,25 @@ void FallbackMayChooseAShorterLog(Story& s) {
   s.See("GET k", "old");
 }
 
+// The same, but the target is a former backup, which comes back as a donor.
+void AnInheritedEntryIsNotPulled(Story& s) {
+  s.See("SET k old", "+OK");
+  const Nodes members = s.tablet().members;
+  const auto appends = s.Lose<Append>(From(members[0]));
+  s.SeeWaiting(s.Begin("SET k lost"));
+  const auto installs = s.Lose<Install>(From(members[1]));
+  const auto bulk = s.Lose<SlotPull>();
+  s.Move({.slots = Story::kSlots, .to = NameOf(NumberOf(members[1]))});
+  s.RunFor(10ms);
+  s.Pause(members[0]);
+  s.Pause(members[1]);
+  s.AwaitEpochAfter(s.tablet().epoch);
+  s.faults.EndAll();
+  s.Await("their return", [&] { return s.cluster.HasEveryServer(); });
+  const auto pulls = s.Lose<KeyPull>([&](const Envelope& e) { return e.to != members[1]; });
+  s.See(s.BeginAt(s.tablet().filling.back(), "GET k"), "old");
+}
+
 // A proposal is given up for dead, and its install arrives between its successor's seal and
 // install.
 void ALateInstallMeetsTheFence(Story& s) {
@@ -223,6 +242,7 @@ std::vector<Script> HandoverStories() {
           {"inherited-entry-is-not-read-past", InheritedEntryIsNotReadPast},
           {"expiry-is-the-owners-decision", ExpiryIsTheOwnersDecision},
           {"an-install-replaces-pending-entries", AnInstallReplacesPendingEntries},
+          {"an-inherited-entry-is-not-pulled", AnInheritedEntryIsNotPulled},
           {"a-late-install-meets-the-fence", ALateInstallMeetsTheFence}};
 }
 

@@ -89,10 +89,35 @@ void ThreeDonorsAreGivenUp(Story& s) {
   s.See("GET later", "kept");
 }
 
+// It served, though the coordinator never heard so. The epoch before it has an older value.
+void AnEpochThatMayHaveServedIsNotSkipped(Story& s) {
+  s.losses = Losses::kBeyondPromise;
+  s.See("SET k old", "+OK");
+  const ServerNumber target = s.Outsider();
+  const auto news = s.Lose<Report>([=](const Envelope& e) { return NumberOf(e.from) == target; });
+  s.Move({.slots = Story::kSlots, .to = NameOf(target), .new_backups = true});
+  s.RunFor(10ms);
+  s.See("SET k new", "+OK");
+  const Tablet served = s.tablet();
+  auto installs = s.Lose<Install>();
+  s.Pause(served.Owner());
+  s.Await("a proposal", [&] { return s.tablet().epoch > served.epoch; });
+  s.Pause(served.members[1]);
+  s.Pause(served.members[2]);
+  s.RunFor(10ms);
+  installs.Lift();
+  s.RunFor(kRecoveryBound);
+  s.See("GET k", "-CLUSTERDOWN");
+  s.ServerOf(served.members[1]).Resume();
+  s.RunFor(kRecoveryBound);
+  s.See("GET k", "new");
+}
+
 }  // namespace
 
 std::vector<Script> LossStories() {
-  return {{"three-members-return", ThreeMembersReturn},
+  return {{"an-epoch-that-may-have-served-is-not-skipped", AnEpochThatMayHaveServedIsNotSkipped},
+          {"three-members-return", ThreeMembersReturn},
           {"three-members-are-given-up", ThreeMembersAreGivenUp},
           {"three-donors-return", ThreeDonorsReturn},
           {"three-donors-are-given-up", ThreeDonorsAreGivenUp}};
