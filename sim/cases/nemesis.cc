@@ -5,11 +5,12 @@ namespace gimbal::sim {
 Nemesis::Nemesis(Scenario& scenario, SlotRange hot)
     : scenario_(scenario), random_(scenario.world.random), hot_(hot) {
   constexpr std::pair<Kind, double> kChances[] = {
-      {&Nemesis::CrashServer, 0.5},      {&Nemesis::RestartServer, 0.3},
-      {&Nemesis::PauseServer, 0.5},      {&Nemesis::IsolateServer, 0.5},
-      {&Nemesis::CutServers, 0.5},       {&Nemesis::SlowServer, 0.2},
-      {&Nemesis::CrashCoordinator, 0.2}, {&Nemesis::PauseCoordinator, 0.2},
-      {&Nemesis::CutCoordinator, 0.2},   {&Nemesis::CrashEtcdLeader, 0.2}};
+      {&Nemesis::CrashServer, 0.5},         {&Nemesis::RestartServer, 0.3},
+      {&Nemesis::PauseServer, 0.5},         {&Nemesis::IsolateServer, 0.5},
+      {&Nemesis::CutServers, 0.5},          {&Nemesis::SlowServer, 0.2},
+      {&Nemesis::CrashCoordinator, 0.2},    {&Nemesis::PauseCoordinator, 0.2},
+      {&Nemesis::CutCoordinator, 0.2},      {&Nemesis::CrashEtcdLeader, 0.2},
+      {&Nemesis::CutFromCoordinators, 0.15}};
   while (kinds_.empty()) {
     for (const auto& [kind, chance] : kChances) {
       if (random_.Chance(chance)) kinds_.push_back(kind);
@@ -93,6 +94,14 @@ void Nemesis::CutServers() {
   const Direction direction = DrawDirection();
   for (int64_t links = random_.OneOf({1, 1, 2, 4}); links > 0; --links) {
     scenario_.faults.Cut(host, DrawServer().host(), direction);
+  }
+}
+
+void Nemesis::CutFromCoordinators() {
+  const Host host = DrawServer().host();
+  const Direction direction = DrawDirection();
+  for (uint16_t i = 0; i < scenario_.cluster.shape().coordinators; ++i) {
+    scenario_.faults.Cut(host, scenario_.cluster.coordinator(i).host(), direction);
   }
 }
 

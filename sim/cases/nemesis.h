@@ -41,6 +41,7 @@ class Nemesis {
   void PauseServer();
   void IsolateServer();
   void CutServers();
+  void CutFromCoordinators();
   void SlowServer();
   void CrashCoordinator();
   void PauseCoordinator();
