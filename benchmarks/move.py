@@ -5,9 +5,11 @@ Every combination of the lists below is run on one loaded cluster.
 """
 
 import contextlib
+import dataclasses
 import itertools
 import shlex
 import statistics
+from collections.abc import Callable
 
 from .rig import floors, redis
 from .rig.cores import Cores
@@ -36,14 +38,16 @@ def define(parser):
     add("--move-flags", default="", help="added to every gimbal move's")
 
 
+@dataclasses.dataclass
 class Stage:
     """A running cluster, and how to move the range in it."""
 
-    def __init__(self, address, first, last, owners, events_for):
-        self.address, self.slots = address, f"{first}-{last}"
-        self.share_of_slots = (last - first + 1) / SLOTS
-        self.owners = owners  # How many servers share the slots.
-        self.events_for = events_for  # From a mode to the generator's flags.
+    address: str
+    slots: str
+    owners: int  # How many servers share the slots.
+    events_for: Callable  # From a mode to the generator's flags.
+    # Its keys and values, counted once; `gimbal move` counts them for each copy that it makes.
+    range_bytes: Callable
 
 
 @contextlib.contextmanager
@@ -54,8 +58,9 @@ def gimbal_stage(args, cores, folder):
         shuttle.rehearse()
         print(f"Moving {shuttle.slots} between {shuttle.source} and {shuttle.target}. Processes:",
               {server.name: server.pid for server in cluster.servers}, "at", cluster.at)
-        yield Stage(cluster["s1"].address, shuttle.first, shuttle.last, args.servers,
-                    lambda mode: shuttle.event_flags(*MODES[mode], *shlex.split(args.move_flags)))
+        yield Stage(cluster["s1"].address, shuttle.slots, args.servers,
+                    lambda mode: shuttle.event_flags(*MODES[mode], *shlex.split(args.move_flags)),
+                    lambda: sum(tablet["bytes"] for tablet in cluster.tablets(shuttle.first, shuttle.last)))
 
 
 @contextlib.contextmanager
@@ -64,11 +69,11 @@ def redis_stage(args, cores, folder):
         count = SLOTS // len(primaries) // 2
         events = [*as_events(redis.reshard_commands(primaries, count)),
                   "--reset", redis.agreement_command(primaries)]
-        yield Stage(primaries[0].address, 0, count - 1, len(primaries), lambda mode: events)
+        yield Stage(primaries[0].address, f"0-{count - 1}", len(primaries), lambda mode: events,
+                    lambda: args.size + args.background * count / SLOTS)
 
 
-def describe(summary, unreported_bytes, stream):
-    """`unreported_bytes` is a move's size if its command does not say."""
+def describe(summary, range_bytes, stream):
     phases, events = summary["phases"], summary["events"]
     before, during, control = phases["before"], phases["during"], phases["control"]
     case = {}
@@ -80,11 +85,12 @@ def describe(summary, unreported_bytes, stream):
                 during["ratios"][series]["p99"], across["median"], across["worst"],
                 control["ratios"][series]["p99"])
 
-    outputs = [event["output"] or {"bytes": unreported_bytes} for event in events]
-    speeds = [output["bytes"] / event["seconds"] for output, event in zip(outputs, events)]
-    pooled = sum(output["bytes"] for output in outputs) / during["seconds"]
+    outputs = [event["output"] for event in events]
+    speeds = [range_bytes / event["seconds"] for event in events]
+    pooled = range_bytes * len(events) / during["seconds"]
     case["all: p50 us steady / in move"] = before["all"]["p50_us"], during["all"]["p50_us"]
     case["all: p99.9 us steady / in move"] = before["all"]["p999_us"], during["all"]["p999_us"]
+    case["MB in each move"] = range_bytes / 1e6
     case["MB/s pooled / median / worst"] = pooled / 1e6, statistics.median(speeds) / 1e6, min(speeds) / 1e6
     case["over a bare stream; its MB/s"] = pooled / stream, stream / 1e6
     case["longest stall ms, in move / control"] = tuple(p["moving"]["max_us"] / 1e3 for p in (during, control))
@@ -120,7 +126,7 @@ def measure(args, cores, folder, stage, stream):
             yield {
                 args.system: name,
                 "keys/s offered / saturation": (saturation * load, saturation),
-                **describe(summary, args.size + args.background * stage.share_of_slots, stream),
+                **describe(summary, stage.range_bytes(), stream),
                 "steady reads over the floor; its p99 us": (
                     steady_reads["p99_us"] / floor["p99_us"], floor["p99_us"]),
             }

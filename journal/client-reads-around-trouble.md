@@ -28,7 +28,7 @@ two runs of each, old and new side by side, unpinned, on 32 cores with a load av
 | server killed | 1.83%, 2.15% | 0.24%, 0.73% |
 | server paused | 3.16%, 3.48% | 2.29%, 5.17% |
 
-The pause shows no gain there. One more paused run gave 0.88%, and its timeline put about two thirds of the late auctions in
-moments when the generator itself was sending 4 to 12 ms late, seconds after the failover. With 50 connections for each client it
-was 0.19%. These need repeating on a quiet machine. In both runs the rest came 275 to 425 ms after the pause, when the
+The pause shows no gain there. One more paused run gave 0.88%, and its timeline put over 40% of the late auctions in moments when
+the generator itself was sending 4 to 8 ms late, seconds after the failover. With 50 connections for each client it was 0.19%.
+These need repeating on a quiet machine. In both runs most of the rest came 275 to 425 ms after the pause, presumably while the
 successor has taken over but cannot yet commit; why more reads wait then than before is not established.

@@ -29,3 +29,7 @@ time for each key would change the load on exactly the hot keys. So overlapping 
 generations are stale. The price is that a key is not judged any further once one of its writes has an unknown outcome.
 
 **The control earns its place.** On a machine with a load average of 45, one move showed a p99 ratio of 7.4x, and its control 6.0x.
+
+**A speed that was three times too high.** The first version took a move's size from `gimbal move`, which counts every copy that it
+fills. `--new-backups` then appeared to run at 440 MB/s beside the default's 165, which gave it away. The size now comes from
+the range itself.
