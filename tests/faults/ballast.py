@@ -12,11 +12,16 @@ class Ballast:
         self.keys = list(itertools.islice(
             (key for key in names if slots[0] <= slot_of(key) <= slots[1]), count))
         self.values = [key.ljust(value_bytes, ".") for key in self.keys]
-        self.versions = cluster.call_all([("SETV", *pair) for pair in zip(self.keys, self.values)])
+        self._writes = [("SETV", key, value, "ONCE", 1, n)
+                        for n, (key, value) in enumerate(zip(self.keys, self.values), 1)]
+        self.versions = cluster.call_all(self._writes)
         assert all(isinstance(version, int) for version in self.versions), self.versions
 
     def read(self):
         return self.cluster.call_all([("GETV", key) for key in self.keys])
+
+    def assert_repeats_change_nothing(self):
+        assert self.cluster.call_all(self._writes[::10]) == self.versions[::10]
 
     def assert_intact(self):
         wrong = [(key, str(reply)[:60])

@@ -69,6 +69,7 @@ def test_without_faults_clients_see_only_moved(cluster, kind):
     move = Move(cluster, kind)
     move.start()
     move.wait_until_midway()
+    move.ballast.assert_repeats_change_nothing()
     cluster.wait_status(lambda status: tablet_at(status, move.slots[0])["owner"]
                         == move.parties["target"], "the target to own the range")
     cluster.wait_healthy()
@@ -76,6 +77,19 @@ def test_without_faults_clients_see_only_moved(cluster, kind):
     for verdict in move.assert_promises_kept(*WITHIN_2_S):
         seen = {name for name, count in verdict["outcomes"].items() if count}
         assert seen <= {"ok", "no_effect", "moved"}
+
+
+def test_source_that_gets_its_range_back_revives_nothing(cluster):
+    move = Move(cluster, "default")
+    move.start()
+    move.wait_until_midway()
+    deleted = move.ballast.keys[::10]
+    assert set(cluster.call_all([("DEL", key) for key in deleted])) == {1}
+    assert move.parties["source"] in move.tablet()["donors"]
+    cluster.admin("move", move.range, "--to", move.parties["source"])
+    assert set(cluster.call_all([("GET", key) for key in deleted])) == {None}
+    for load in move.loads:
+        load.assert_promises_kept(*WITHIN_2_S)
 
 
 def cases():
@@ -96,6 +110,7 @@ def test_crash(cluster, kind, victims, silently):
     cluster.wait_status(lambda status: status["coordinator"] not in names and not any(
         names & set(members(tablet)) for tablet in status["tablets"]), "the dead to be replaced")
     cluster.wait_healthy(up=set(cluster.servers) - names)
+    move.ballast.assert_repeats_change_nothing()
     move.assert_promises_kept(*WITHIN_2_S)
 
 
