@@ -10,7 +10,7 @@ from pathlib import Path
 
 from harness import GIMBAL
 
-from . import failover, handover, memory, move, priority_pulls, saturation
+from . import day, failover, grow, handover, memory, move, priority_pulls, saturation
 from .rig import table
 
 BENCHMARKS = {
@@ -18,6 +18,8 @@ BENCHMARKS = {
     "saturation": saturation,
     "handover": handover,
     "failover": failover,
+    "day": day,
+    "grow": grow,
     "memory": memory,
     "priority-pulls": priority_pulls,
 }

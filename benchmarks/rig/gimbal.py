@@ -19,17 +19,20 @@ def budget_for(held_bytes):
     return f"{int(held_bytes * 1.8 / 2**20) + 768}M"
 
 
+def add_server(args, cores, cluster, *flags):
+    cpus = cores.of_server(len(cluster.servers))
+    with confined_to(cpus):
+        return cluster.add_server(*cpus_flag(cpus[:args.threads]), *flags, *shlex.split(args.server_flags))
+
+
 @contextlib.contextmanager
-def gimbal_cluster(args, cores, folder, memory, flags_of=lambda name: [], before_init=None):
+def gimbal_cluster(args, cores, folder, memory, flags_of=lambda name: [], before_init=None, servers=None):
     """Yields a harness.Cluster that serves, with the balancer off."""
     cluster = Cluster(Path(tempfile.mkdtemp(prefix="cluster-", dir=folder)), args.threads, memory)
     try:
         cluster.start(servers=0, init=False)
-        for index in range(args.servers):
-            cpus = cores.of_server(index)
-            with confined_to(cpus):
-                cluster.add_server(*cpus_flag(cpus[:args.threads]), *flags_of(f"s{index + 1}"),
-                                   *shlex.split(args.server_flags))
+        for index in range(servers or args.servers):
+            add_server(args, cores, cluster, *flags_of(f"s{index + 1}"))
         if before_init:
             before_init(cluster)
         cluster.init()

@@ -1,0 +1,53 @@
+"""Doubles the servers under load, and drains the new ones again.
+
+Keys are spread evenly, so what is copied is counted in slots. The least possible is half of all
+copies when growing, and what the new servers hold when draining.
+"""
+
+from harness import GIMBAL
+
+from .rig.balancing import peak, peak_requests, steps
+from .rig.cores import Cores
+from .rig.generator import RECORD_BYTES, Generator, shell
+from .rig.gimbal import add_server, budget_for, gimbal_cluster
+
+SLOT_COPIES = 3 * 16384
+
+
+def define(parser):
+    parser.set_defaults(servers=10, threads=1)
+    parser.add_argument("--keys", type=int, default=5_000_000, help="how many")
+    parser.add_argument("--rate", type=int, default=100_000, help="keys a second")
+
+
+def measure(args, cluster, generator, name, commands, least_share):
+    """`commands` are admin commands, which run in turn."""
+    steps_before = len(steps(cluster))
+    event = " && ".join(shell(GIMBAL, *command, "--at", cluster.at) for command in commands)
+    phases = generator.run(name, "--rate", args.rate, "--before", 5, "--no-control",
+                           "--event", f"({event}) >/dev/null")["phases"]
+    return {
+        "case": name,
+        "seconds": phases["during"]["seconds"],
+        "copied, over the least possible": sum(steps(cluster)[steps_before:]) / (least_share * SLOT_COPIES),
+        "largest over the mean: records / requests": (peak(cluster, "records"), peak_requests(cluster)),
+        "p99 us: steady / during": tuple(phases[phase]["all"]["p99_us"] for phase in ("before", "during")),
+        "failed requests": phases["during"]["all"]["failed"],
+    }
+
+
+def run(args, folder):
+    cores = Cores(args)
+    first = args.servers // 2
+    memory = budget_for(3 * args.keys * RECORD_BYTES / first)
+    with gimbal_cluster(args, cores, folder, memory, servers=first) as cluster:
+        generator = Generator(args, cores, folder, cluster.servers[0].address, "--keys", args.keys)
+        generator.load()
+        added = [add_server(args, cores, cluster).name for _ in range(args.servers - first)]
+        grown = measure(args, cluster, generator, "grow", [["rebalance"]], len(added) / args.servers)
+
+        records = {server["name"]: server["records"] for server in cluster.status()["servers"]}
+        drains = [["drain", name, *wait] for wait in (["--no-wait"], []) for name in added]
+        drained = measure(args, cluster, generator, "drain", [*drains, ["rebalance"]],
+                          sum(records[name] for name in added) / sum(records.values()))
+    return [grown, drained]
