@@ -96,6 +96,15 @@ def test_a_coordinator_says_when_etcd_is_out_of_reach(new_cluster):
     cluster.wait_settled()
 
 
+def test_a_server_says_when_no_coordinator_answers_and_joins_later(new_cluster):
+    cluster = new_cluster(servers=0, init=False)
+    cluster["c1"].kill()
+    server = cluster.add_server()
+    wait_until(lambda: "no coordinator has answered" in server.log(), "the warning")
+    cluster["c1"].start()
+    cluster.wait_for(lambda status: status["servers"], "it to join")
+
+
 def test_etcds_history_is_compacted(new_cluster):
     cluster = new_cluster(servers=3)
 

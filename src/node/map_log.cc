@@ -23,6 +23,15 @@ void MapLog::Update(const ClusterMap& map) {
   LogTablets(map);
 }
 
+void MapLog::NoteNoMap(Instant now) {
+  if (!next_warning_) next_warning_ = now + 3s;
+  if (self_.shard != 0 || now < *next_warning_) return;
+  next_warning_ = now + 60s;
+  spdlog::warn(
+      "no coordinator has answered yet; still trying. Check --coordinators, that their "
+      "--port + 1 can be reached from here, and their logs");
+}
+
 void MapLog::LogServers(const ClusterMap& map) {
   const auto before = std::exchange(servers_, {});
   for (const auto& [id, server] : map.servers()) {

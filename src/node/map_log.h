@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
+#include "base/time.h"
 #include "wire/cluster_map.h"
 
 namespace gimbal {
@@ -14,6 +16,9 @@ class MapLog {
 
   void Update(const ClusterMap& map);
 
+  // For each turn until the first map comes.
+  void NoteNoMap(Instant now);
+
  private:
   enum class Phase : uint8_t { kProposed, kStarted, kSettled };
   using Stages = std::map<SlotRange, std::pair<Epoch, Phase>>;
@@ -24,6 +29,7 @@ class MapLog {
   const NodeId self_;
   std::map<ServerId, ServerState> servers_;
   Stages tablets_;
+  std::optional<Instant> next_warning_;
 };
 
 }  // namespace gimbal

@@ -41,6 +41,7 @@ void ShardThread::Turn() {
   if (WorkInBackground()) SendAll();
   mesh_.Tidy();
   if (shard_.map().version() != map_version_) FollowMap();
+  if (map_version_ == 0) map_log_.NoteNoMap(loop_.Now());
 }
 
 bool ShardThread::WorkInBackground() {
