@@ -1,5 +1,7 @@
 """gimbal local up and down."""
 
+import os
+import signal
 import socket
 import subprocess
 
@@ -25,18 +27,32 @@ def assert_ports_free(first, last):
         socket.create_server(("127.0.0.1", port)).close()
 
 
-def test_up_serves_and_down_leaves_nothing(tmp_path, port):
-    for _ in range(2):
+def test_up_serves_down_leaves_nothing_running_and_up_resumes(tmp_path, port):
+    for start in (1, 2, 3):
         result = up(tmp_path, port)
         assert result.returncode == 0, result.stderr
         client = Client(port)
-        assert client.call("INCR", "starts") == 1
+        assert client.call("INCR", "starts") == start
         client.close()
         assert run_gimbal("status", "--at", f"127.0.0.1:{port + 400}").returncode == 0
         assert "is running" in up(tmp_path, port).stderr
 
         assert run_gimbal("local", "down", "--dir", tmp_path).returncode == 0
         assert_ports_free(port, port + 499)
+
+
+def test_up_after_a_crash_leaves_the_recovery_to_the_operator(tmp_path, port):
+    assert up(tmp_path, port).returncode == 0
+    assert run_gimbal("local", "down", "--dir", tmp_path).returncode == 0
+    assert "--servers 3" in run_gimbal("local", "up", "--dir", tmp_path, "--servers", 4).stderr
+    assert up(tmp_path, port).returncode == 0
+    pids = [int(file.read_text()) for file in tmp_path.glob("*/pid")]
+    for how in (signal.SIGSTOP, signal.SIGKILL):
+        for pid in pids:
+            os.kill(pid, how)
+
+    result = wait_until(lambda: (r := up(tmp_path, port)) and "not stopped" in r.stderr and r, "the refusal")
+    assert result.returncode == 1 and "gimbal recover" in result.stderr
 
 
 def test_up_fails_cleanly_if_a_port_is_taken(tmp_path, port):

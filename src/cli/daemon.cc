@@ -55,6 +55,8 @@ void BeginDaemon(const std::string& name) {
   const sigset_t signals = StopSignals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   FillNarrowingCache();
+  // A limit on file sizes is a full disk: an alarm, not the end.
+  std::signal(SIGXFSZ, SIG_IGN);
   spdlog::init_thread_pool(kLogLinesQueuedMax, 1,
                            [] { pthread_setname_np(pthread_self(), "log"); });
   spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(name));

@@ -1,22 +1,30 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "cli/flags.h"
 #include "cli/init.h"
 #include "cli/local_plan.h"
 #include "cli/local_process.h"
+#include "cli/shutdown.h"
 #include "cli/subcommand.h"
 #include "io/socket.h"
 #include "io/system_clock.h"
 #include "node/server.h"
 
 namespace gimbal {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalOptions, servers, coordinators, etcd_members, threads,
+                                   memory_bytes, port)
+
 namespace {
 
 namespace fs = std::filesystem;
 
 constexpr Duration kStartPatience = 60s;
+// Written once a cluster with disks has served; the folder is resumed from then on.
+constexpr const char* kShapeFile = "cluster.json";
 
 struct Flags {
   std::string dir;
@@ -44,7 +52,31 @@ absl::Status CheckFree(const fs::path& dir, const LocalPlan& plan) {
   return absl::OkStatus();
 }
 
-// The servers' data went with them, so an old map would describe only losses.
+std::optional<LocalOptions> ReadShape(const fs::path& dir) try {
+  return nlohmann::json::parse(std::ifstream(dir / kShapeFile)).get<LocalOptions>();
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+}
+
+// The folder's, with any new --memory.
+absl::StatusOr<LocalOptions> ShapeToResume(const fs::path& dir, const CLI::App& up,
+                                           const LocalOptions& given) {
+  std::optional<LocalOptions> shape = ReadShape(dir);
+  if (!shape) return absl::DataLossError((dir / kShapeFile).string() + " cannot be read");
+  for (const auto& [flag, field] :
+       {std::pair("--servers", &LocalOptions::servers),
+        std::pair("--threads", &LocalOptions::threads), std::pair("--port", &LocalOptions::port),
+        std::pair("--etcd-members", &LocalOptions::etcd_members),
+        std::pair("--coordinators", &LocalOptions::coordinators)}) {
+    if (up.count(flag) == 0 || given.*field == *shape.*field) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "the cluster there has {} {}; remove the folder to start a new one", flag, *shape.*field));
+  }
+  if (up.count("--memory") > 0) shape->memory_bytes = given.memory_bytes;
+  return *shape;
+}
+
+// Its data went with its servers, so its map would describe only losses.
 absl::Status ClearEarlierCluster(const fs::path& dir, const LocalPlan& plan) {
   std::error_code error;
   for (const LocalProcess& process : LocalProcess::In(dir)) fs::remove_all(process.folder(), error);
@@ -65,6 +97,14 @@ absl::Status CheckAlive(const fs::path& dir) {
   return absl::OkStatus();
 }
 
+bool NeedsRecovery(const absl::StatusOr<Json>& status) {
+  return status.ok() &&
+         std::ranges::all_of((*status)["servers"],
+                             [](const Json& s) { return s["state"] == "up"; }) &&
+         std::ranges::any_of((*status)["tablets"],
+                             [](const Json& t) { return t["state"] == "unavailable"; });
+}
+
 absl::Status StartAndInit(const fs::path& dir, const LocalPlan& plan, int servers) {
   for (const LocalPlan::Process& process : plan.processes) {
     absl::Status started = LocalProcess(dir / process.name).Start(process.command);
@@ -75,6 +115,12 @@ absl::Status StartAndInit(const fs::path& dir, const LocalPlan& plan, int server
   while (true) {
     absl::Status serving = InitCluster(client, servers, 1s).status();
     if (absl::Status alive = CheckAlive(dir); !alive.ok()) return alive;
+    if (!serving.ok() && NeedsRecovery(client.Get("/v1/status", 1s))) {
+      return absl::DataLossError(fmt::format(
+          "the cluster was not stopped cleanly. It is running now, but its slots wait for "
+          "`gimbal recover --at {}`",
+          plan.coordinator_list));
+    }
     if (!absl::IsUnavailable(serving) || SystemClock().Now() >= deadline) return serving;
   }
 }
@@ -95,27 +141,48 @@ void PrintWelcome(const Flags& flags, const LocalPlan& plan) {
       flags.options.servers, flags.dir, flags.options.port, plan.coordinator_list);
 }
 
-absl::Status Up(const Flags& flags) {
+absl::Status Up(Flags flags, const CLI::App& up) {
   const fs::path dir = fs::absolute(flags.dir);
+  std::error_code error;
+  const bool resumes = fs::exists(dir / kShapeFile, error);
+  if (resumes) {
+    const auto shape = ShapeToResume(dir, up, flags.options);
+    if (!shape.ok()) return shape.status();
+    flags.options = *shape;
+  }
   const auto plan = LocalPlan::For(flags.options);
   if (!plan.ok()) return plan.status();
   if (absl::Status free = CheckFree(dir, *plan); !free.ok()) return free;
-  if (absl::Status clear = ClearEarlierCluster(dir, *plan); !clear.ok()) return clear;
+  absl::Status clear = resumes ? absl::OkStatus() : ClearEarlierCluster(dir, *plan);
+  if (!clear.ok()) return clear;
 
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
   absl::Status serving = StartAndInit(dir, *plan, flags.options.servers);
   if (serving.ok()) {
+    if (!flags.options.no_disk) std::ofstream(dir / kShapeFile) << nlohmann::json(flags.options);
     PrintWelcome(flags, *plan);
-  } else {
+  } else if (!absl::IsDataLoss(serving)) {
     LocalProcess::Stop(LocalProcess::In(dir));
   }
   return serving;
 }
 
+// Otherwise its port may be another cluster's by now.
+bool CoordinatorRuns(const fs::path& dir, const LocalOptions& shape) {
+  return LocalPlan::For(shape).ok() && LocalProcess(dir / "c1").RunningPid();
+}
+
 absl::Status Down(const Flags& flags) {
   const std::vector<LocalProcess> processes = LocalProcess::In(flags.dir);
   if (processes.empty()) return absl::NotFoundError("no cluster was started in " + flags.dir);
-  const size_t stopped = LocalProcess::Stop(processes);
+  const auto stopped = std::ranges::count_if(
+      processes, [](const LocalProcess& p) { return p.RunningPid().has_value(); });
+  if (const auto shape = ReadShape(flags.dir); shape && CoordinatorRuns(flags.dir, *shape)) {
+    // If this fails, the servers still save what they have when they are signalled.
+    AdminClient client(LocalPlan::For(*shape)->coordinators);
+    ShutDownServers(client, true, 1s).IgnoreError();
+  }
+  LocalProcess::Stop(processes);
   fmt::print("{}\n", flags.json ? Json::object({{"stopped", stopped}}).dump()
                                 : fmt::format("Stopped {} processes.", stopped));
   return absl::OkStatus();
@@ -133,21 +200,23 @@ void AddUpFlags(CLI::App& up, LocalOptions& options) {
             UINT16_MAX);
   add_count("--coordinators", options.coordinators, "Coordinators", 1, kLocalCoordinatorsMax);
   add_count("--etcd-members", options.etcd_members, "Members of etcd", 1, 7);
+  up.add_flag("--no-disk", options.no_disk, "Keep the data only in memory");
 }
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   app.require_subcommand(1);
-  CLI::App* up = app.add_subcommand("up", "Start a new, empty cluster, and return when it serves");
-  CLI::App* down = app.add_subcommand("down", "Stop it; its data is gone, and its logs stay");
+  CLI::App* up = app.add_subcommand(
+      "up", "Start a cluster, or resume the folder's, and return when it serves");
+  CLI::App* down = app.add_subcommand("down", "Stop it, with its data saved in the folder");
   for (CLI::App* verb : {up, down}) {
-    verb->add_option("--dir", flags->dir, "Where its logs and pids are kept")->required();
+    verb->add_option("--dir", flags->dir, "Where its data, logs and pids are kept")->required();
     verb->add_flag("--json", flags->json, "Print the result as JSON");
   }
   AddUpFlags(*up, flags->options);
   app.footer(
       "Example:\n  gimbal local up --dir /tmp/gimbal\n  gimbal local down --dir /tmp/gimbal");
-  return [flags, up] { return up->parsed() ? Up(*flags) : Down(*flags); };
+  return [flags, up] { return up->parsed() ? Up(*flags, *up) : Down(*flags); };
 }
 
 const Subcommand kLocal("local", "Run a whole cluster on this machine: up, down", Define);

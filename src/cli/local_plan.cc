@@ -82,6 +82,7 @@ absl::StatusOr<LocalPlan> LocalPlan::For(const LocalOptions& options) {
     AddGimbal(plan, "server", i, options.port + i * server_ports, server_ports,
               {"--coordinators", plan.coordinator_list, "--threads",
                std::to_string(options.threads), "--memory", std::to_string(options.memory_bytes)});
+    if (!options.no_disk) plan.processes.back().command.emplace_back("--data-dir=data");
   }
   return plan;
 }

@@ -17,6 +17,7 @@ struct LocalOptions {
   int threads = 1;
   uint64_t memory_bytes = uint64_t{1} << 30;
   int port = 7000;
+  bool no_disk = false;
 };
 
 // The processes of a cluster on this machine: their names, ports and command lines.

@@ -32,7 +32,8 @@ Action Define(CLI::App& app) {
   AddCpusFlag(app, options->cpus, "Pin the shards to these CPUs, as in 2,3,4,5");
   AddSizeFlag(app, "--memory", options->memory_bytes, "The most that its data may take [4G]");
   app.add_option("--zone", options->zone, "A tablet's copies go to different zones if they can");
-  app.add_option("--data-dir", "Accepted, but not used yet: data is kept only in memory")
+  app.add_option("--data-dir", options->data_dir,
+                 "Where it keeps its data on disk [only in memory]")
       ->type_name("DIR");
   app.footer(
       "It uses the ports from --port to --port + 2 * threads + 1. Clients start at --port.\n\n"

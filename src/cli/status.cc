@@ -1,3 +1,4 @@
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include "cli/admin_command.h"
@@ -35,6 +36,32 @@ std::string ShowTablets(const Json& tablets) {
   return ShowTable(rows);
 }
 
+std::string ShowTime(WallMs at) {
+  return fmt::format("{:%Y-%m-%d %H:%M:%S}.{:03} UTC", fmt::gmtime(at / 1000), at % 1000);
+}
+
+// Only what an operator should act on.
+std::string ShowDisks(const Json& status) {
+  std::vector<std::vector<std::string>> rows = {
+      {"UNAVAILABLE", "ON THE DISK OF", "EPOCH", "COPY", "LAST WRITTEN"}};
+  for (const Json& tablet : status["tablets"]) {
+    for (const Json& copy : tablet["disks"]) {
+      rows.push_back({ShowSlots(copy["slots"]), copy["server"], copy["epoch"].dump(),
+                      copy["complete"] ? "complete" : "partial", ShowTime(copy["saved_at_ms"])});
+    }
+  }
+  std::string text;
+  if (rows.size() > 1)
+    text = ShowTable(rows) + "\n`gimbal recover` restores the newest of these.\n";
+  for (const Json& server : status["servers"]) {
+    for (const Json& alarm : server["disk"]["alarms"]) {
+      text += fmt::format("ALARM {}: {}\n", server["name"].get<std::string>(),
+                          alarm.get<std::string>());
+    }
+  }
+  return text.empty() ? text : text + "\n";
+}
+
 std::string Verdict(const Json& status) {
   if (status["tablets"].empty()) return "Not initialised: run `gimbal init --servers N`";
   std::map<std::string, int> states;
@@ -49,6 +76,7 @@ std::string Verdict(const Json& status) {
 std::string Describe(const Json& status) {
   std::string text = ShowServers(status["servers"]) + "\n\n";
   if (!status["tablets"].empty()) text += ShowTablets(status["tablets"]) + "\n\n";
+  text += ShowDisks(status);
   return text + fmt::format("{}. Coordinator {} is active; the balancer is {}.", Verdict(status),
                             status["coordinator"].get<std::string>(),
                             status["balancer"] ? "on" : "off");

@@ -5,7 +5,7 @@
 namespace gimbal {
 
 std::string_view NameOf(ServerState state) {
-  constexpr std::array kNames = {"up", "down", "draining"};
+  constexpr std::array kNames = {"up", "down", "draining", "stopping"};
   return kNames.at(static_cast<size_t>(state));
 }
 

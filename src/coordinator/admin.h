@@ -25,6 +25,20 @@ struct Traffic {
   double writes = 0;
 };
 
+// Of all of a server's shards.
+struct ServerDisk {
+  bool present = false;
+  uint64_t bytes = 0;
+  // It was told to stop; and it has, with everything saved.
+  bool stopping = false;
+  bool closed = false;
+  // What it found at its start.
+  uint64_t records_loaded = 0;
+  WallMs saved_at = 0;
+  bool stopped_cleanly = false;
+  std::vector<std::string> alarms;
+};
+
 struct ServerStatus {
   // The name's current incarnation.
   ServerInfo info;
@@ -35,9 +49,17 @@ struct ServerStatus {
   uint32_t slots_owned = 0;
   // Tablets of which it is a member or a donor. A drain is over when this is 0.
   uint32_t copies = 0;
+  ServerDisk disk;
 };
 
 enum class TabletState : uint8_t { kOk, kMoving, kRepairing, kUnavailable };
+
+// Some of a tablet's slots, as a server has loaded them.
+struct DiskCopy {
+  std::string server;
+  Holding holding;
+  WallMs saved_at = 0;
+};
 
 // Servers are given by name.
 struct TabletStatus {
@@ -52,6 +74,8 @@ struct TabletStatus {
   Traffic traffic;
   uint64_t records = 0;
   uint64_t key_value_bytes = 0;
+  // Only while it is unavailable.
+  std::vector<DiskCopy> disks;
 };
 
 struct ClusterStatus {
@@ -157,6 +181,11 @@ class Admin {
   // Lets the unavailable tablets among `slots` go on with whatever has survived. Gives their
   // ranges.
   virtual void AcceptLoss(SlotRange slots, Reply<std::vector<SlotRange>> reply) = 0;
+  // The same for all slots, but only if the servers' disks have them, as of just before a crash.
+  virtual void Recover(Reply<std::vector<SlotRange>> reply) = 0;
+
+  // Has every server save its state and exit. Follow it by ServerDisk::closed.
+  virtual void ShutDown(bool force, Done done) = 0;
 };
 
 }  // namespace gimbal

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "coordinator/decide/holders.h"
+
 namespace gimbal::coordination {
 namespace {
 
@@ -11,7 +13,7 @@ constexpr Duration kHandoverMax = 500ms;
 
 TabletState StateOf(const Context& context, const Roster& roster, const Tablet& tablet) {
   const size_t missing = std::ranges::count_if(tablet.members, [&](NodeId member) {
-    return !context.map().IsLive(member.server) || roster.IsMissing(member.server);
+    return !context.IsRunning(member.server) || roster.IsMissing(member.server);
   });
   if (missing == tablet.members.size() || context.IsUnavailable(tablet)) {
     return TabletState::kUnavailable;
@@ -30,10 +32,30 @@ bool HasThreeCopies(const Context& context, const Tablet& tablet, TabletState st
   return serving && tablet.members.size() - tablet.filling.size() >= kCopies;
 }
 
+ServerDisk DescribeDisk(const ServerInfo& info, const Reports::Server& server) {
+  ServerDisk all{
+      .stopping = info.state == ServerState::kStopping, .closed = true, .stopped_cleanly = true};
+  for (const Reports::Shard& shard : server.shards) {
+    const DiskStatus& disk = shard.report.disk;
+    all.present |= disk.state != DiskState::kNone;
+    all.closed &= disk.state == DiskState::kClosed;
+    all.stopped_cleanly &= !disk.heir_of.empty();
+    all.bytes += disk.bytes;
+    all.records_loaded += disk.records_loaded;
+    all.saved_at = std::max(all.saved_at, disk.saved_at);
+    if (!disk.trouble.empty() && std::ranges::count(all.alarms, disk.trouble) == 0) {
+      all.alarms.push_back(disk.trouble);
+    }
+    all.alarms.insert(all.alarms.end(), disk.complaints.begin(), disk.complaints.end());
+  }
+  return all;
+}
+
 ServerStatus DescribeServer(const Context& context, const Roster& roster, const ServerInfo& info) {
   ServerStatus status{.info = info};
   if (roster.IsMissing(info.id)) status.info.state = ServerState::kDown;
   const Reports::Server* heard = context.reports.Find(info.id);
+  if (heard != nullptr) status.disk = DescribeDisk(info, *heard);
   if (heard == nullptr || status.info.state == ServerState::kDown) return status;
   status.memory_used = heard->memory_used;
   for (const Reports::Shard& shard : heard->shards) status.records += shard.report.records;
@@ -42,24 +64,35 @@ ServerStatus DescribeServer(const Context& context, const Roster& roster, const 
 
 TabletStatus DescribeTablet(const Context& context, const Roster& roster, const Tablet& tablet) {
   const Usage usage = context.load.Of(tablet.slots);
-  return {.slots = tablet.slots,
-          .epoch = tablet.epoch,
-          .owner = context.Server(tablet.Owner().server).name,
-          .backups = context.Names(Nodes(tablet.members.begin() + 1, tablet.members.end())),
-          .filling = context.Names(tablet.filling),
-          .donors = context.Names(tablet.donors),
-          .state = StateOf(context, roster, tablet),
-          .started = tablet.started,
-          .traffic = usage.traffic,
-          .records = usage.records,
-          .key_value_bytes = usage.key_value_bytes};
+  TabletStatus status{
+      .slots = tablet.slots,
+      .epoch = tablet.epoch,
+      .owner = context.Server(tablet.Owner().server).name,
+      .backups = context.Names(Nodes(tablet.members.begin() + 1, tablet.members.end())),
+      .filling = context.Names(tablet.filling),
+      .donors = context.Names(tablet.donors),
+      .state = StateOf(context, roster, tablet),
+      .started = tablet.started,
+      .traffic = usage.traffic,
+      .records = usage.records,
+      .key_value_bytes = usage.key_value_bytes};
+  if (status.state != TabletState::kUnavailable) return status;
+  for (const Holder& holder : HoldersOf(context, tablet.slots)) {
+    status.disks.push_back(
+        {context.Server(holder.node.server).name, holder.holding, holder.saved_at});
+  }
+  return status;
 }
 
 }  // namespace
 
 ClusterStatus DescribeCluster(const Context& context, const Roster& roster) {
   const ClusterMap& map = context.map();
-  ClusterStatus status{.healthy = !map.tablets().empty(),
+  // One that has just started has only the map's word for it, which a power cut leaves as it was.
+  const bool hears_any = std::ranges::any_of(map.servers(), [&](const auto& entry) {
+    return context.reports.Find(entry.first) != nullptr;
+  });
+  ClusterStatus status{.healthy = !map.tablets().empty() && hears_any,
                        .map_version = context.draft.version(),
                        .balancer_on = map.balancer_on()};
 

@@ -5,7 +5,9 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "coordinator/decide/holders.h"
 #include "coordinator/decide/layout.h"
+#include "coordinator/decide/restarts.h"
 #include "coordinator/decide/settling.h"
 #include "coordinator/decide/upkeep.h"
 #include "coordinator/status.h"
@@ -14,6 +16,16 @@ namespace gimbal::coordination {
 namespace {
 
 constexpr Duration kUpkeepInterval = 1s;
+
+constexpr std::string_view kWayBack =
+    "Nothing is changed meanwhile; see \"etcd has lost its data\" in docs/operations.md";
+
+bool IsAheadOf(const Reports::Server& server, const ClusterMap& map) {
+  return server.map_version > map.version() ||
+         std::ranges::any_of(server.shards, [&](const Reports::Shard& shard) {
+           return shard.report.disk.cluster == map.cluster() && IsAheadOf(shard.report.disk, map);
+         });
+}
 
 uint64_t DrawClusterId(uint64_t seed) { return std::mt19937_64(seed)() | 1; }
 
@@ -52,7 +64,9 @@ void Term::Decide() {
   if (!amnesia_.empty()) return;
 
   roster_.Review();
+  SeatHeirs(context_, moves_);
   RecordProgress(context_, moves_);
+  ReleaseLoadedCopies(context_);
   if (!roster_.IsRegrouping()) repair_.Review();
   moves_.Review(ledger_.map().version());
   balancer_.Review();
@@ -74,16 +88,15 @@ std::string Term::FindAmnesia() const {
       Mark("coordinator.store_emptied");
       return fmt::format(
           "{} belongs to a cluster that etcd does not know: etcd has been emptied, or is the wrong "
-          "one. Nothing is changed until its data is restored or the servers are restarted",
-          server.info.name);
+          "one. {}",
+          server.info.name, kWayBack);
     }
-    if (server.map_version > map.version() && !context_.reports.HasHeardRival(server.info)) {
+    if (IsAheadOf(server, map) && !context_.reports.HasHeardRival(server.info)) {
       Mark("coordinator.store_behind");
       return fmt::format(
           "{} has a newer map than this coordinator found in etcd, which may have been rolled "
-          "back. "
-          "Nothing is changed until its data is restored or the servers are restarted",
-          server.info.name);
+          "back. {}",
+          server.info.name, kWayBack);
     }
   }
   return "";
@@ -119,6 +132,12 @@ void Term::Init(size_t servers, Done done) {
     if (up < servers) {
       return done(absl::UnavailableError(fmt::format("{} of {} servers are up", up, servers)));
     }
+    if (const auto holders = HoldersOf(context_, kAllSlots); !holders.empty()) {
+      return done(absl::FailedPreconditionError(fmt::format(
+          "{} has data of a cluster that etcd does not know. `gimbal recover` makes a map from the "
+          "disks; to start afresh, restart the servers on empty ones",
+          context_.Server(holders.front().node.server).name)));
+    }
     draft_.PutTablets(LayOut(context_, config_.tablets_per_shard));
     draft_.SetBalancer(true);
     context_.events.Add("init", "{} tablets over {} servers", draft_.map().tablets().size(), up);
@@ -149,6 +168,14 @@ void Term::SetBalancer(bool on, Done done) {
 
 void Term::AcceptLoss(SlotRange slots, Reply<std::vector<SlotRange>> reply) {
   ReplyWhenRecorded(repair_.AcceptLoss(slots), std::move(reply));
+}
+
+void Term::Recover(Reply<std::vector<SlotRange>> reply) {
+  ReplyWhenRecorded(RecoverFromDisks(context_, repair_), std::move(reply));
+}
+
+void Term::ShutDown(bool force, Done done) {
+  ConfirmWhenRecorded(coordination::ShutDown(context_, force), std::move(done));
 }
 
 void Term::ConfirmWhenRecorded(const absl::Status& status, Done done) {

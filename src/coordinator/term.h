@@ -46,6 +46,8 @@ class Term : public Admin {
   void Rebalance(bool dry_run, Reply<std::vector<PlannedMove>> reply) override;
   void SetBalancer(bool on, Done done) override;
   void AcceptLoss(SlotRange slots, Reply<std::vector<SlotRange>> reply) override;
+  void Recover(Reply<std::vector<SlotRange>> reply) override;
+  void ShutDown(bool force, Done done) override;
 
  private:
   std::string FindAmnesia() const;

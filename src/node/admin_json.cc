@@ -16,6 +16,25 @@ void from_json(const Json& json, SlotRange& slots) {
   slots = {static_cast<Slot>(first), static_cast<Slot>(last)};
 }
 
+void to_json(Json& json, const ServerDisk& disk) {
+  json = {{"present", disk.present},
+          {"bytes", disk.bytes},
+          {"stopping", disk.stopping},
+          {"closed", disk.closed},
+          {"records_loaded", disk.records_loaded},
+          {"saved_at_ms", disk.saved_at},
+          {"stopped_cleanly", disk.stopped_cleanly},
+          {"alarms", disk.alarms}};
+}
+
+void to_json(Json& json, const DiskCopy& copy) {
+  json = {{"server", copy.server},
+          {"slots", copy.holding.slots},
+          {"epoch", copy.holding.epoch},
+          {"complete", copy.holding.complete},
+          {"saved_at_ms", copy.saved_at}};
+}
+
 void to_json(Json& json, const ServerStatus& server) {
   const ServerInfo& info = server.info;
   json = {{"name", info.name},
@@ -28,6 +47,7 @@ void to_json(Json& json, const ServerStatus& server) {
           {"memory_budget", info.memory_budget},
           {"slots_owned", server.slots_owned},
           {"copies", server.copies},
+          {"disk", server.disk},
           {"reads_per_second", server.traffic.reads},
           {"writes_per_second", server.traffic.writes}};
 }
@@ -41,6 +61,7 @@ void to_json(Json& json, const TabletStatus& tablet) {
           {"donors", tablet.donors},
           {"state", NameOf(tablet.state)},
           {"started", tablet.started},
+          {"disks", tablet.disks},
           {"records", tablet.records},
           {"bytes", tablet.key_value_bytes},
           {"reads_per_second", tablet.traffic.reads},

@@ -66,6 +66,14 @@ void AcceptLoss(const Call& call) {
   call.admin.AcceptLoss(call.arguments.at("slots"), ReplyAs<std::vector<SlotRange>>(call, "slots"));
 }
 
+void Recover(const Call& call) {
+  call.admin.Recover(ReplyAs<std::vector<SlotRange>>(call, "slots"));
+}
+
+void ShutDown(const Call& call) {
+  call.admin.ShutDown(call.arguments.value("force", false), ReplyWith(call, Json::object()));
+}
+
 using enum AdminRoute::Method;
 
 constexpr AdminRoute kRoutes[] = {
@@ -80,6 +88,8 @@ constexpr AdminRoute kRoutes[] = {
     {kPost, "/v1/rebalance", Rebalance},
     {kPost, "/v1/balancer", SetBalancer},
     {kPost, "/v1/accept-loss", AcceptLoss},
+    {kPost, "/v1/recover", Recover},
+    {kPost, "/v1/shutdown", ShutDown},
 };
 
 }  // namespace

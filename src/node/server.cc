@@ -3,6 +3,8 @@
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
+#include <future>
+
 #include "node/shard_thread.h"
 
 namespace gimbal {
@@ -80,15 +82,28 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
                info.host, info.port, static_cast<uint64_t>(info.id), info.shards,
                info.memory_budget >> 20, descriptors);
   auto server = std::make_unique<Server>(options.memory_bytes);
-  for (ShardThread::Setup& setup : setups) {
-    server->shards_.push_back(
-        std::make_unique<ShardThread>(std::move(setup), server->pool_, server->resolver_));
+  if (!options.data_dir.empty()) {
+    auto dir = DataDir::Open(options.data_dir, info.shards);
+    if (!dir.ok()) return dir.status();
+    server->data_dir_ = *std::move(dir);
+    for (size_t i = 0; i < setups.size(); ++i)
+      setups[i].folder = server->data_dir_.shard_folders[i];
   }
+  // The shards load their folders side by side.
+  std::vector<std::future<std::unique_ptr<ShardThread>>> starting;
+  for (ShardThread::Setup& setup : setups) {
+    starting.push_back(std::async(std::launch::async, [&] {
+      return std::make_unique<ShardThread>(std::move(setup), server->pool_, server->resolver_);
+    }));
+  }
+  for (auto& shard : starting) server->shards_.push_back(shard.get());
   return server;
 }
 
 Server::Server(uint64_t memory_bytes) : pool_(memory_bytes, MemoryPool::Backing::kMapped) {}
 
-Server::~Server() = default;
+Server::~Server() {
+  for (const auto& shard : shards_) shard->Stop();
+}
 
 }  // namespace gimbal

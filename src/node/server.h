@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "io/resolver.h"
+#include "node/data_dir.h"
 #include "node/identity.h"
 #include "store/memory_pool.h"
 
@@ -21,6 +22,8 @@ struct ServerOptions {
   uint64_t memory_bytes = uint64_t{4} << 30;
   // One for each shard; if empty, the kernel places them.
   std::vector<int> cpus;
+  // Empty to keep the data only in memory.
+  std::string data_dir;
 };
 
 // How many ports a server may use, from its --port up.
@@ -38,6 +41,7 @@ class Server {
   ~Server();
 
  private:
+  DataDir data_dir_;
   MemoryPool pool_;
   Resolver resolver_;
   std::vector<std::unique_ptr<ShardThread>> shards_;

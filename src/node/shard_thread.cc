@@ -3,6 +3,12 @@
 #include <fmt/format.h>
 #include <pthread.h>
 #include <sched.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "wire/timing.h"
 
 namespace gimbal {
 
@@ -11,14 +17,19 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver)
       resolver_(resolver),
       mesh_(loop_, {setup.shard.server.id, setup.shard.index}, std::move(setup.peer_listener),
             *this),
-      shard_(setup.shard, clock_, mesh_, pool),
+      disk_(setup.folder.empty() ? nullptr : std::make_unique<DiskThread>(setup.folder)),
+      shard_(setup.shard, clock_, mesh_, pool, disk_ == nullptr ? nullptr : disk_->setup()),
       clients_(loop_, std::move(setup.client_listener), shard_),
       map_log_({setup.shard.server.id, setup.shard.index}),
       thread_(&ShardThread::Run, this, setup.shard.index, setup.cpu) {}
 
 ShardThread::~ShardThread() {
-  loop_.Post([this] { stopping_ = true; });
+  Stop();
   thread_.join();
+}
+
+void ShardThread::Stop() {
+  loop_.Post([this] { stopping_ = true; });
 }
 
 void ShardThread::Run(uint16_t index, std::optional<int> cpu) {
@@ -28,7 +39,22 @@ void ShardThread::Run(uint16_t index, std::optional<int> cpu) {
     CPU_SET(*cpu, &only);
     sched_setaffinity(0, sizeof only, &only);
   }
-  while (!stopping_) Turn();
+  if (disk_ != nullptr) LogLoad(index, shard_.disk()->Status(), clock_.Now() - began_);
+  while (!stopping_ && !shard_.stopped()) Turn();
+  if (!stopping_) {
+    spdlog::info("the cluster is shutting down");
+    kill(getpid(), SIGTERM);
+  }
+  shard_.Stop();
+  if (disk_ != nullptr) CloseDisk();
+}
+
+void ShardThread::CloseDisk() {
+  const ShardDisk& disk = *shard_.disk();
+  while (!disk.IsClosed() && !disk.HasGivenUp()) Turn();
+  if (!disk.IsClosed()) spdlog::error("stopping without having saved everything");
+  // `gimbal shutdown` learns the outcome from a report.
+  for (const Instant until = clock_.Now() + 2 * kReportInterval; clock_.Now() < until;) Turn();
 }
 
 // Requests first, then one slice of background work: a request waits for at most one slice.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <filesystem>
+#include <memory>
 #include <optional>
 #include <thread>
 #include <vector>
@@ -7,6 +9,7 @@
 #include "io/mesh.h"
 #include "io/resolver.h"
 #include "node/client_port.h"
+#include "node/disk_thread.h"
 #include "node/map_log.h"
 #include "shard/shard.h"
 
@@ -22,14 +25,21 @@ class ShardThread final : private Mesh::Node {
     // Their peer ports.
     std::vector<Endpoint> coordinators;
     std::optional<int> cpu;
+    // Empty for no disk.
+    std::filesystem::path folder;
   };
 
+  // Returns when the folder is loaded.
   ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver);
   ~ShardThread() override;
+
+  // It saves its state, and ends; the destructor waits for that.
+  void Stop();
 
  private:
   void Run(uint16_t index, std::optional<int> cpu);
   void Turn();
+  void CloseDisk();
   bool WorkInBackground();
   void SendAll();
   void FollowMap();
@@ -42,6 +52,8 @@ class ShardThread final : private Mesh::Node {
   SystemClock clock_;
   EventLoop loop_;
   Mesh mesh_;
+  const Instant began_ = clock_.Now();
+  std::unique_ptr<DiskThread> disk_;
   Shard shard_;
   ClientPort clients_;
   MapLog map_log_;

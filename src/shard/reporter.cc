@@ -18,10 +18,11 @@ constexpr Duration kFreeingCheckInterval = 5ms;
 
 }  // namespace
 
-Reporter::Reporter(Context& context, Tablets& tablets, const ServerInfo& server,
+Reporter::Reporter(Context& context, Tablets& tablets, ShardDisk* disk, const ServerInfo& server,
                    uint16_t coordinators)
     : context_(context),
       tablets_(tablets),
+      disk_(disk),
       server_(server),
       coordinators_(coordinators),
       reported_at_(context.clock.Now() - kReportInterval),
@@ -53,15 +54,21 @@ void Reporter::SendReport(Instant now) {
   reported_at_ = now;
   said_freeing_ = IsFreeing();
   next_freeing_check_ = now + kFreeingCheckInterval;
-  Broadcast(Report{.sequence = ++sequence_,
-                   .server = server_,
-                   .cluster = context_.map.cluster(),
-                   .map_version = context_.map.version(),
-                   .silent = tablets_.peers().SilentServers(),
-                   .replicas = tablets_.UnsettledReplicas(),
-                   .memory_used = context_.pool.Used(),
-                   .records = context_.store.RecordCount(),
-                   .freeing = said_freeing_});
+  Report report{.sequence = ++sequence_,
+                .server = server_,
+                .cluster = context_.map.cluster(),
+                .map_version = context_.map.version(),
+                .silent = tablets_.peers().SilentServers(),
+                .replicas = tablets_.UnsettledReplicas(),
+                .memory_used = context_.pool.Used(),
+                .records = context_.store.RecordCount(),
+                .freeing = said_freeing_};
+  if (disk_ != nullptr) {
+    report.disk = disk_->Status();
+    for (ReplicaStatus& replica : report.replicas)
+      replica.on_disk = disk_->StateOf(replica.tablet.slots);
+  }
+  Broadcast(std::move(report));
 }
 
 void Reporter::SendLoad(Instant now) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "disk/shard_disk.h"
 #include "tablet/tablets.h"
 #include "wire/report_messages.h"
 
@@ -10,7 +11,8 @@ namespace gimbal {
 // Tells the coordinators how the shard is, and how busy its slots are.
 class Reporter {
  public:
-  Reporter(Context& context, Tablets& tablets, const ServerInfo& server, uint16_t coordinators);
+  Reporter(Context& context, Tablets& tablets, ShardDisk* disk, const ServerInfo& server,
+           uint16_t coordinators);
 
   void OnNews() { has_news_ = true; }
   void Advance(Instant now);
@@ -24,6 +26,8 @@ class Reporter {
 
   Context& context_;
   Tablets& tablets_;
+  // Null without one.
+  ShardDisk* disk_;
   const ServerInfo& server_;
   uint16_t coordinators_;
 

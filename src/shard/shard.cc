@@ -1,18 +1,23 @@
 #include "shard/shard.h"
 
 #include <algorithm>
+#include <utility>
 #include <variant>
 
 namespace gimbal {
 
-Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPool& pool)
+Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPool& pool,
+             const ShardDisk::Setup* disk)
     : options_(options),
       started_at_(clock.Now()),
       map_follower_(clock, outbox),
       store_(pool),
       context_{{options.server.id, options.index}, clock, outbox, pool, store_, map(), *this},
       tablets_(context_, options.server.shards, options.chunk_bytes),
-      reporter_(context_, tablets_, options_.server, options.coordinators),
+      disk_(disk == nullptr
+                ? nullptr
+                : std::make_unique<ShardDisk>(context_, tablets_, options.server.name, *disk)),
+      reporter_(context_, tablets_, disk_.get(), options_.server, options.coordinators),
       expirer_(context_, tablets_),
       commands_(*this),
       executor_(context_, tablets_, waitlist_),
@@ -23,6 +28,7 @@ std::unique_ptr<Session> Shard::Connect(ClientLink& link) {
 }
 
 void Shard::OnMessage(NodeId from, const Message& message) {
+  if (!TakesPart() && (stopped_ || !std::holds_alternative<MapUpdate>(message))) return;
   std::visit(
       [this, from](const auto& body) {
         // What neither takes is meant for coordinators.
@@ -37,7 +43,12 @@ void Shard::OnMessage(NodeId from, const Message& message) {
 
 void Shard::On(NodeId /*from*/, const MapUpdate& update) {
   if (!map_follower_.Apply(update)) return;
-  tablets_.OnMapChanged(update.tablets);
+  const ServerInfo* self = map().FindServer(options_.server.id);
+  if (self != nullptr && self->state == ServerState::kStopping) return Stop();
+  const bool took_part = TakesPart();
+  if (disk_ != nullptr) disk_->OnMapChanged();
+  if (!TakesPart()) return;
+  tablets_.OnMapChanged(took_part ? update.tablets : map().tablets());
   // A move is done when its former members say, of the new map, that they have nothing to free.
   if (tablets_.slots().HasFreeingWork()) reporter_.OnNews();
 }
@@ -47,33 +58,44 @@ void Shard::On(NodeId from, const Ping& ping) {
   tablets_.On(from, ping);
 }
 
+void Shard::Stop() {
+  if (std::exchange(stopped_, true)) return;
+  tablets_.SealAll();
+  if (disk_ != nullptr) disk_->Close();
+}
+
 void Shard::EndTurn() {
   const Instant now = context_.clock.Now();
-  tablets_.Advance(now);
+  if (!stopped_) tablets_.Advance(now);
   waitlist_.Expire(now);
   do {
     waitlist_.ResumeSessions();
-    tablets_.Flush();
+    if (!stopped_) tablets_.Flush();
   } while (waitlist_.AnySessionWoken());
+  if (disk_ != nullptr) disk_->Advance(now);
   reporter_.Advance(now);
   expirer_.Advance(now);
 }
 
 // Requests time out on the tablets' ticks, which are frequent enough.
 Instant Shard::NextDeadline() const {
-  return std::min(tablets_.NextDeadline(), reporter_.NextDeadline());
+  return std::min({stopped_ ? Instant::max() : tablets_.NextDeadline(), reporter_.NextDeadline(),
+                   disk_ == nullptr ? Instant::max() : disk_->NextDeadline()});
 }
 
-bool Shard::HasWork() const { return tablets_.HasWork() || store_.HasWork() || expirer_.HasWork(); }
+bool Shard::HasWork() const {
+  return TabletsHaveWork() || store_.HasWork() || expirer_.HasWork() || DiskHasWork();
+}
 
 void Shard::Work() {
   store_.WorkUrgently();
-  constexpr unsigned kKinds = 3;
+  constexpr unsigned kKinds = 4;
   for (unsigned tried = 0; tried < kKinds; ++tried) {
     const unsigned kind = work_turn_++ % kKinds;
-    if (kind == 0 && tablets_.HasWork()) return tablets_.Work();
+    if (kind == 0 && TabletsHaveWork()) return tablets_.Work();
     if (kind == 1 && store_.HasWork()) return store_.Work();
     if (kind == 2 && expirer_.HasWork()) return expirer_.Work();
+    if (kind == 3 && DiskHasWork()) return disk_->Work();
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "disk/shard_disk.h"
 #include "shard/executor.h"
 #include "shard/expirer.h"
 #include "shard/map_follower.h"
@@ -34,7 +35,9 @@ struct ShardOptions {
 // if HasWork(), one Work() and another EndTurn(). With no work it may sleep until NextDeadline().
 class Shard : private TabletEvents, private NodeView {
  public:
-  Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPool& pool);
+  // With a disk, this loads it.
+  Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPool& pool,
+        const ShardDisk::Setup* disk = nullptr);
 
   // The session must not outlive the shard.
   std::unique_ptr<Session> Connect(ClientLink& link);
@@ -48,10 +51,21 @@ class Shard : private TabletEvents, private NodeView {
   bool HasWork() const;
   void Work();
 
+  // Seals everything and falls silent to its peers, for good; it also does so when the map says.
+  // Turns should go on until the disk, if there is one, is closed.
+  void Stop();
+  bool stopped() const { return stopped_; }
+  // Null without one.
+  ShardDisk* disk() { return disk_.get(); }
+
   const ClusterMap& map() const { return map_follower_.map(); }
   const Tablets& tablets() const { return tablets_; }
 
  private:
+  bool TakesPart() const { return !stopped_ && (disk_ == nullptr || !disk_->AwaitsMap()); }
+  bool TabletsHaveWork() const { return !stopped_ && tablets_.HasWork(); }
+  bool DiskHasWork() const { return disk_ != nullptr && disk_->HasWork(); }
+
   void On(NodeId from, const MapUpdate& update);
   void On(NodeId from, const MapWanted& wanted) { map_follower_.OnWanted(from, wanted); }
   void On(NodeId /*from*/, const Outcome& outcome) { waitlist_.OnOutcome(outcome); }
@@ -75,11 +89,13 @@ class Shard : private TabletEvents, private NodeView {
   Context context_;
   Waitlist waitlist_;
   Tablets tablets_;
+  std::unique_ptr<ShardDisk> disk_;
   Reporter reporter_;
   Expirer expirer_;
   Commands commands_;
   Executor executor_;
   SessionServices services_;
+  bool stopped_ = false;
   // Whose turn it is at background work.
   unsigned work_turn_ = 0;
 };

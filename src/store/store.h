@@ -41,6 +41,8 @@ class Store {
 
   // Sum of RecordCount() over the slots that are not discarded; cheap.
   size_t RecordCount() const { return usage_.records; }
+  // Of their current records, as encoded.
+  size_t LiveBytes() const { return usage_.log_bytes - usage_.dead_bytes; }
 
  private:
   friend class SlotStore;

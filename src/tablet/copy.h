@@ -19,6 +19,23 @@ struct GivenPromise {
 };
 using GivenPromises = std::vector<GivenPromise>;
 
+struct Copy;
+
+// Told of every change to a shard's copies but for pulled records, so that it can keep them on
+// disk.
+class CopyWatcher {
+ public:
+  virtual ~CopyWatcher() = default;
+
+  virtual void OnStarted(Copy& copy) = 0;
+  virtual void OnApplied(const Copy& copy, const Entry& entry) = 0;
+  // `installed` or `through` has changed.
+  virtual void OnAdvanced(const Copy& copy) = 0;
+  virtual void OnCompleted(const Copy& copy) = 0;
+  // It has left the table.
+  virtual void OnDropped(const Copy& copy) = 0;
+};
+
 // What a shard has of one slot: the outcome of every write after `since`, up to `through`. Any
 // record in it is the last word on its key as of `through`, or is newer and committed.
 //
@@ -32,6 +49,19 @@ struct Copy {
   Version through{};
   std::unique_ptr<SlotStore> records;
 
+  // Null without a disk.
+  CopyWatcher* watcher = nullptr;
+  // The watcher's note of its latest image on disk.
+  struct Saved {
+    uint64_t run = 0;
+    uint64_t image_at = 0;
+  } saved;
+  Slot slot = 0;
+  // It came from disk, and has not been taken into an epoch since.
+  bool loaded = false;
+  // It was loaded after a crash, so entries that the member acknowledged may be missing.
+  bool lacks_tail = false;
+
   // Only while sealed.
   std::vector<Entry> pending;
   std::shared_ptr<const GivenPromises> promises;
@@ -44,6 +74,11 @@ struct Copy {
 
   // Takes `new_since` once everything after it has been merged.
   void Extend(Version new_since);
+
+  // After `installed` or `through` has changed.
+  void NoteAdvance() const {
+    if (watcher != nullptr) watcher->OnAdvanced(*this);
+  }
 
   // Stores a committed entry.
   void Apply(const Entry& entry, TabletEvents& events);

@@ -37,6 +37,7 @@ void Replica::Adopt(const LogTail& tail) {
     copy->pending = {};
     copy->promises = nullptr;
     copy->installed = ref_.epoch;
+    slots_.NoteAdopted(*copy);
     state.fence = ref_.epoch;
     state.replica = this;
   }
@@ -57,6 +58,7 @@ void Replica::Seal() {
     state.replica = nullptr;
     state.copy->through = std::max(state.copy->through, commit_);
     state.copy->promises = promises;
+    state.copy->NoteAdvance();
   }
   while (!log_.empty()) {
     Entry entry = log_.PopFront();

@@ -1,6 +1,7 @@
 #include "tablet/slot_table.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/marks.h"
@@ -32,12 +33,43 @@ bool SameStory(const Copy* a, const Copy* b) {
 Copy& SlotTable::StartCopy(Slot slot, Version commit) {
   auto copy = std::make_unique<Copy>();
   copy->id = ++copies_made_;
+  copy->slot = slot;
+  copy->watcher = watcher_;
   copy->since = copy->through = commit;
   copy->records = context_.store.Create();
   copy->records->KeepTombstones(!copy->IsComplete() && !Planted("fill.drops_tombstones"));
   copy->older = std::move(slots_[slot].copy);
   slots_[slot].copy = std::move(copy);
+  if (watcher_ != nullptr) watcher_->OnStarted(*slots_[slot].copy);
   return *slots_[slot].copy;
+}
+
+void SlotTable::NoteAdopted(Copy& copy) {
+  if (std::exchange(copy.loaded, false)) {
+    Mark("disk.copy_adopted");
+    --loaded_count_;
+  }
+  copy.lacks_tail = false;
+  copy.NoteAdvance();
+}
+
+void SlotTable::AddLoaded(std::unique_ptr<Copy> copy) {
+  copies_made_ = std::max(copies_made_, copy->id);
+  copy->loaded = true;
+  ++loaded_count_;
+  std::unique_ptr<Copy>* link = &slots_[copy->slot].copy;
+  while (*link != nullptr && (*link)->id > copy->id) link = &(*link)->older;
+  copy->older = std::move(*link);
+  *link = std::move(copy);
+}
+
+void SlotTable::SetWatcher(CopyWatcher* watcher) {
+  watcher_ = watcher;
+  for (SlotState& state : slots_) {
+    for (Copy* copy = state.copy.get(); copy != nullptr; copy = copy->older.get()) {
+      copy->watcher = watcher;
+    }
+  }
 }
 
 bool SlotTable::IsSuperseded(const TabletRef& tablet) const {
@@ -90,11 +122,34 @@ void SlotTable::FreeSome() {
 }
 
 void SlotTable::FreeOlderThan(Epoch settled, SlotState& state) {
-  std::unique_ptr<Copy>* link = &state.copy;
-  while (*link != nullptr && (*link)->installed >= settled) link = &(*link)->older;
-  CHECK(link != &state.copy || state.replica == nullptr);
-  for (auto copy = std::move(*link); copy != nullptr; copy = std::move(copy->older)) {
+  CHECK(state.replica == nullptr || state.copy->installed >= settled);
+  // After a loss of power even an old disk may be the best that is left.
+  const ServerInfo* server = context_.map.FindServer(context_.self.server);
+  const bool may_free_loaded = server != nullptr && server->may_free_loaded;
+  FreeIf(state.copy, [&](const Copy& copy) {
+    return copy.installed < settled && (!copy.loaded || may_free_loaded);
+  });
+}
+
+void SlotTable::FreeLoadedBefore(Copy& copy) {
+  FreeIf(copy.older, [](const Copy& older) { return older.loaded; });
+}
+
+void SlotTable::FreeAllLoaded() {
+  for (SlotState& state : slots_) FreeIf(state.copy, [](const Copy& copy) { return copy.loaded; });
+}
+
+void SlotTable::FreeIf(std::unique_ptr<Copy>& first,
+                       absl::FunctionRef<bool(const Copy&)> unwanted) {
+  for (std::unique_ptr<Copy>* link = &first; *link != nullptr;) {
+    if (!unwanted(**link)) {
+      link = &(*link)->older;
+      continue;
+    }
     Mark("donor.freed");
+    const std::unique_ptr<Copy> copy = std::exchange(*link, std::move((*link)->older));
+    if (copy->loaded) --loaded_count_;
+    if (watcher_ != nullptr) watcher_->OnDropped(*copy);
     context_.store.Discard(std::move(copy->records));
   }
 }

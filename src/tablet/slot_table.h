@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -40,6 +42,14 @@ class SlotTable {
   // An empty copy that follows the log from `commit`; any present one becomes its `older`.
   Copy& StartCopy(Slot slot, Version commit);
 
+  // The copy has been installed in a new epoch.
+  void NoteAdopted(Copy& copy);
+
+  // For a sealed copy from the disk, before any is started.
+  void AddLoaded(std::unique_ptr<Copy> copy);
+  size_t loaded_count() const { return loaded_count_; }
+  void SetWatcher(CopyWatcher* watcher);
+
   // Whether the shard knows of a later epoch in any of the tablet's slots.
   bool IsSuperseded(const TabletRef& tablet) const;
 
@@ -51,14 +61,20 @@ class SlotTable {
   void ScheduleFreeing(SlotRange slots);
   bool HasFreeingWork() const { return !to_free_.empty(); }
   void FreeSome();
+  // The slot's loaded copies that are older than this one.
+  void FreeLoadedBefore(Copy& copy);
+  void FreeAllLoaded();
 
  private:
   void FreeOlderThan(Epoch settled, SlotState& state);
+  void FreeIf(std::unique_ptr<Copy>& first, absl::FunctionRef<bool(const Copy&)> unwanted);
 
   Context& context_;
   std::vector<SlotState> slots_;
   DeletionCounts deletions_;
   uint64_t copies_made_ = 0;
+  size_t loaded_count_ = 0;
+  CopyWatcher* watcher_ = nullptr;
   // Holds no range twice, and drains far faster than maps change.
   std::deque<SlotRange> to_free_;
 };

@@ -38,6 +38,7 @@ void Tablets::OnMapChanged(std::span<const Tablet> changed) {
       handovers_.emplace_back(context_, peers_, tablet);
     }
   }
+  if (slots_.loaded_count() > 0) slots_.ScheduleFreeing(kAllSlots);
   peers_.Refresh();
   context_.events.OnChanged(kAllSlots);
 }

@@ -26,6 +26,9 @@ class Tablets {
   // The map has changed, and these are the tablets in it that did.
   void OnMapChanged(std::span<const Tablet> changed);
 
+  // Ends every membership, for good.
+  void SealAll() { SealBefore({kAllSlots, Next(kEpochMax)}); }
+
   void On(NodeId from, const Append& append);
   void On(NodeId from, const Ack& ack);
   void On(NodeId from, const Ping& ping) { peers_.OnPing(from, ping); }

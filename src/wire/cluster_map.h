@@ -27,7 +27,8 @@ inline bool Includes(const Nodes& nodes, NodeId node) {
   return std::find(nodes.begin(), nodes.end(), node) != nodes.end();
 }
 
-enum class ServerState : uint8_t { kUp, kDown, kDraining };
+// kStopping: told to save its state and exit, and expected back.
+enum class ServerState : uint8_t { kUp, kDown, kDraining, kStopping };
 
 struct ServerInfo {
   ServerId id{};
@@ -38,7 +39,9 @@ struct ServerInfo {
   uint16_t shards = 1;
   uint64_t memory_budget = 0;
   ServerState state = ServerState::kUp;
-  GIMBAL_FIELDS(id, name, host, zone, port, shards, memory_budget, state)
+  // The slots that it loaded from its disk are served without it, so those copies may be freed.
+  bool may_free_loaded = false;
+  GIMBAL_FIELDS(id, name, host, zone, port, shards, memory_budget, state, may_free_loaded)
 
   bool Valid() const { return id != ServerId{} && shards > 0; }
   uint16_t ClientPort(uint16_t shard) const { return port + shard; }

@@ -1,8 +1,9 @@
 #pragma once
 
 // The binary encoding of everything that travels between processes: fixed-width little-endian
-// numbers, length-prefixed strings and lists, and structs as their GIMBAL_FIELDS in order. Decoded
-// string_views point into the input. A struct with a Valid() method is checked as it is decoded.
+// numbers, length-prefixed strings and lists, structs as their GIMBAL_FIELDS in order, and variants
+// as a tag and the value. Decoded string_views point into the input. A struct with a Valid() method
+// is checked as it is decoded.
 
 #include <bit>
 #include <chrono>
@@ -12,6 +13,7 @@
 #include <string_view>
 #include <tuple>
 #include <type_traits>
+#include <variant>
 
 #include "base/time.h"
 
@@ -31,6 +33,9 @@ concept Text = std::is_same_v<T, std::string> || std::is_same_v<T, std::string_v
 template <typename T>
 concept Struct = requires(T value) { value.Fields(); };
 
+template <typename T>
+concept Choice = requires(T value) { value.valueless_by_exception(); };
+
 }  // namespace codec
 
 template <typename T>
@@ -39,6 +44,9 @@ void Encode(const T& value, std::string& out) {
     out.append(reinterpret_cast<const char*>(&value), sizeof value);
   } else if constexpr (codec::Struct<T>) {
     std::apply([&](const auto&... field) { (Encode(field, out), ...); }, value.Fields());
+  } else if constexpr (codec::Choice<T>) {
+    Encode(static_cast<uint8_t>(value.index()), out);
+    std::visit([&](const auto& chosen) { Encode(chosen, out); }, value);
   } else {
     Encode(static_cast<uint32_t>(value.size()), out);
     if constexpr (codec::Text<T>) {
@@ -65,6 +73,11 @@ template <typename T>
       return false;
     }
     if constexpr (requires { value.Valid(); }) return value.Valid();
+  } else if constexpr (codec::Choice<T>) {
+    uint8_t tag = 0;
+    return Decode(in, tag) && [&]<size_t... Tag>(std::index_sequence<Tag...>) {
+      return ((tag == Tag && Decode(in, value.template emplace<Tag>())) || ...);
+    }(std::make_index_sequence<std::variant_size_v<T>>());
   } else {
     uint32_t size = 0;
     if (!Decode(in, size) || size > in.size()) return false;

@@ -7,6 +7,7 @@
 
 #include "base/fields.h"
 #include "wire/cluster_map.h"
+#include "wire/disk_status.h"
 #include "wire/log_messages.h"
 
 namespace gimbal {
@@ -33,7 +34,8 @@ struct ReplicaStatus {
   // Of those, how many no live donor can complete.
   uint32_t slots_lost = 0;
   FillCounts filled;
-  GIMBAL_FIELDS(tablet, started, handover, worn, slots_incomplete, slots_lost, filled)
+  OnDisk on_disk = OnDisk::kNo;
+  GIMBAL_FIELDS(tablet, started, handover, worn, slots_incomplete, slots_lost, filled, on_disk)
 };
 
 // Every shard to every coordinator: each kReportInterval, and at once when there is news (a peer
@@ -56,8 +58,9 @@ struct Report {
   uint64_t records = 0;
   // As of `map_version`, memory that it may free has not all gone back yet.
   bool freeing = false;
+  DiskStatus disk;
   GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
-                freeing)
+                freeing, disk)
 };
 
 struct SlotLoad {

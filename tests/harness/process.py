@@ -53,8 +53,12 @@ class Process:
 
     def kill(self, how=signal.SIGKILL):
         """Returns its exit code."""
-        self._ended_by_test = True
         self._popen.send_signal(how)
+        return self.wait()
+
+    def wait(self):
+        """For one that was told to end. Returns its exit code."""
+        self._ended_by_test = True
         return self._popen.wait(PATIENCE)
 
     def restart(self):

@@ -38,6 +38,11 @@ Nodes Context::Live(const Nodes& nodes) const {
 
 bool Context::AllLive(const Nodes& nodes) const { return Live(nodes).size() == nodes.size(); }
 
+bool Context::IsRunning(ServerId id) const {
+  return map().IsLive(id) && Server(id).state != ServerState::kStopping &&
+         (reports.Hears(id) || !reports.HasHeardRival(Server(id)));
+}
+
 bool Context::IsWilling(ServerId id) const {
   return Server(id).state == ServerState::kUp && reports.Hears(id);
 }
@@ -66,7 +71,10 @@ bool Context::IsUnavailable(const Tablet& tablet) const {
 }
 
 bool Context::IsSound(const Tablet& tablet) const {
-  return tablet.started && AllLive(tablet.members) && !links.AnyBroken(tablet.members);
+  return tablet.started &&
+         std::ranges::all_of(tablet.members,
+                             [&](NodeId member) { return IsRunning(member.server); }) &&
+         !links.AnyBroken(tablet.members);
 }
 
 bool Context::IsAtRest(const Tablet& tablet) const {

@@ -34,6 +34,8 @@ struct Context {
 
   Nodes Live(const Nodes& nodes) const;
   bool AllLive(const Nodes& nodes) const;
+  // Live, not told to stop, and not known to have been restarted.
+  bool IsRunning(ServerId id) const;
   // Up, not draining, and heard: fit to be given new work.
   bool IsWilling(ServerId id) const;
   std::vector<const ServerInfo*> Willing() const;

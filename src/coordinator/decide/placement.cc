@@ -4,6 +4,7 @@
 #include <set>
 #include <string_view>
 
+#include "coordinator/decide/holders.h"
 #include "coordinator/decide/proposal.h"
 
 namespace gimbal::coordination {
@@ -19,9 +20,11 @@ constexpr size_t kCandidatesMax = 64;
 constexpr int kSameHost = 4;
 
 template <typename Cost>
-NodeId ChooseShard(ServerId server, const Tablet& old, const Share& share, Cost cost) {
+NodeId ChooseShard(const Context& context, ServerId server, const Tablet& old, const Share& share,
+                   Cost cost) {
   if (const auto member = NodeOn(old.members, server)) return *member;
   if (const auto donor = NodeOn(old.donors, server)) return *donor;
+  if (const auto holder = HolderOn(context, server, old.slots)) return *holder;
   const auto best = std::ranges::min_element(share.shards, {}, cost);
   return {server, static_cast<uint16_t>(best - share.shards.begin())};
 }
@@ -119,14 +122,14 @@ bool Placement::StrainsPeers(ServerId server, const Nodes& members) const {
 }
 
 NodeId Placement::BackupShard(ServerId server, const Tablet& old) const {
-  return ChooseShard(server, old, census_.Of(server), &Share::Shard::weight);
+  return ChooseShard(context_, server, old, census_.Of(server), &Share::Shard::weight);
 }
 
 NodeId Placement::OwnerShard(ServerId server, const Tablet& old) const {
   const Share& share = census_.Of(server);
   // Slots stand for the requests that are yet to come.
   const double per_slot = (1 + share.requests) / (1 + share.slots_owned);
-  return ChooseShard(server, old, share, [&](const Share::Shard& shard) {
+  return ChooseShard(context_, server, old, share, [&](const Share::Shard& shard) {
     return shard.requests + per_slot * shard.slots_owned;
   });
 }

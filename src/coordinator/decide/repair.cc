@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/marks.h"
+#include "coordinator/decide/holders.h"
 #include "coordinator/decide/proposal.h"
 
 namespace gimbal::coordination {
@@ -54,6 +55,7 @@ absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLoss(SlotRange slots) {
     if (!members) continue;
     Tablet next = Propose(tablet, tablet.slots, *members);
     next.accept_loss = true;
+    AddAsDonors(HoldersOf(context_, tablet.slots), next);
     context_.events.Add("loss", "{} go on with what has survived", Describe(tablet.slots));
     Replace(placement, tablet, next, "an operator accepted a loss");
     accepted.push_back(tablet.slots);
@@ -68,6 +70,12 @@ std::string Repair::Diagnose(const Tablet& tablet) const {
   if (!HasEpochsLeft(tablet)) return "";
   const Nodes live = context_.Live(tablet.members);
   if (live.empty() && !tablet.accept_loss) return "";
+  // As when the power comes back: the rest are about to be found dead too.
+  const auto is_unheard = [&](NodeId node) { return !context_.reports.Hears(node.server); };
+  if (!live.empty() && live.size() < tablet.members.size() &&
+      std::ranges::all_of(live, is_unheard) && !HoldersOf(context_, tablet.slots).empty()) {
+    return "";
+  }
   for (const NodeId member : tablet.members) {
     if (!Includes(live, member)) return context_.Server(member.server).name + " is down";
   }
@@ -98,10 +106,21 @@ std::optional<Nodes> Repair::ChooseMembers(const Placement& placement, const Tab
                            ? survivors
                            : OwnedBy(ChooseOwner(placement.census(), tablet, survivors), survivors);
     auto members =
-        placement.Complete(tablet, tablet.slots, kept, Placement::Need::kVital, tablet.members);
+        placement.Complete(tablet, tablet.slots, kept.empty() ? WhereItWas(tablet) : kept,
+                           Placement::Need::kVital, tablet.members);
     if (members) return members;
   }
   return std::nullopt;
+}
+
+// So that a recovery keeps the layout, and no server needs room for more than it had.
+Nodes Repair::WhereItWas(const Tablet& tablet) const {
+  std::vector<Holder> holders = HoldersOf(context_, tablet.slots);
+  const std::string& owner = context_.Server(tablet.Owner().server).name;
+  std::ranges::stable_partition(holders, [&](const Holder& holder) {
+    return context_.Server(holder.node.server).name == owner;
+  });
+  return WithHolders(context_, {}, holders);
 }
 
 // Every set of live members that could stay together. The largest need the least copying; then, of

@@ -28,6 +28,7 @@ class Repair {
   size_t CountComplete(const Tablet& tablet, const Nodes& nodes) const;
 
   std::optional<Nodes> ChooseMembers(const Placement& placement, const Tablet& tablet) const;
+  Nodes WhereItWas(const Tablet& tablet) const;
   std::vector<Nodes> SurvivorsByPreference(const Tablet& tablet) const;
   NodeId ChooseOwner(const Census& census, const Tablet& tablet, const Nodes& survivors) const;
   void Replace(Placement& placement, const Tablet& old, const Tablet& next, std::string_view why);

@@ -16,6 +16,9 @@ constexpr Duration kLongUnheard = 1s;
 constexpr Duration kReconnectTime = 2s;
 constexpr Duration kRegroupTime = 500ms;
 
+// Servers take different times to load their disks, and replacing one means copying all its data.
+constexpr Duration kRestartTime = 30s;
+
 constexpr Duration kRemovalInterval = 500ms;
 
 }  // namespace
@@ -29,6 +32,7 @@ Roster::Roster(const Context& context, const Notes& notes) : context_(context) {
 
 void Roster::Review() {
   FindTheMissing();
+  AwaitTheStopped();
   EjectTheSilent();
   AdmitTheHeard();
   RemoveTheForgotten();
@@ -75,6 +79,17 @@ void Roster::FindTheMissing() {
   }
 }
 
+void Roster::AwaitTheStopped() {
+  awaits_stopped_ = std::ranges::any_of(context_.map().servers(), [](const auto& entry) {
+    return entry.second.state == ServerState::kStopping;
+  });
+  if (!awaits_stopped_ || context_.Willing().empty()) {
+    restarting_since_.reset();
+  } else if (!restarting_since_) {
+    restarting_since_ = context_.clock.Now();
+  }
+}
+
 void Roster::EjectTheSilent() {
   const Instant now = context_.clock.Now();
   const Duration patience = hears_most_since_ ? kUnheard : kLongUnheard;
@@ -85,7 +100,11 @@ void Roster::EjectTheSilent() {
     if (server.state == ServerState::kDown) continue;
     const Duration unheard = context_.reports.Unheard(id);
     if (unheard < kUnheard) continue;
-    if (unheard >= patience && context_.links.IsAccused(id)) {
+    if (server.state == ServerState::kStopping && !context_.reports.HasHeardRival(server)) {
+      if (restarting_since_ && now - *restarting_since_ >= kRestartTime) {
+        verdicts.emplace_back(id, "it has not been started again");
+      }
+    } else if (unheard >= patience && context_.links.IsAccused(id)) {
       verdicts.emplace_back(id, "neither its peers nor the coordinator hear it");
     } else if (context_.reports.HasHeardRival(server)) {
       verdicts.emplace_back(id, "it has been restarted");

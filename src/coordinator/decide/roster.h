@@ -21,12 +21,13 @@ class Roster {
   void SetDraining(ServerId id, bool draining);
 
   // Many servers were down and are coming back, so the rest may be about to.
-  bool IsRegrouping() const { return context_.clock.Now() < regrouping_until_; }
+  bool IsRegrouping() const { return awaits_stopped_ || context_.clock.Now() < regrouping_until_; }
   // Up in the map, with nothing to show for it: it may be this coordinator that is cut off.
   bool IsMissing(ServerId id) const { return missing_.contains(id); }
 
  private:
   void FindTheMissing();
+  void AwaitTheStopped();
   void EjectTheSilent();
   void Eject(ServerId id, std::string_view why);
   void AdmitTheHeard();
@@ -40,6 +41,9 @@ class Roster {
   std::set<ServerId> refused_;
   std::optional<Instant> hears_most_since_;
   Instant regrouping_until_;
+  bool awaits_stopped_ = false;
+  // After a shutdown: when the first server was back.
+  std::optional<Instant> restarting_since_;
   Instant next_removal_;
 };
 

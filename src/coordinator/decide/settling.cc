@@ -13,9 +13,22 @@ bool ReportsComplete(const Context& context, NodeId member, const Tablet& tablet
   return status != nullptr && status->slots_incomplete == 0;
 }
 
+// Otherwise a loss of power could find the slots on no disk at all.
+bool AwaitsADisk(const Context& context, const Tablet& tablet) {
+  const auto any = [&](OnDisk state) {
+    return std::ranges::any_of(tablet.members, [&](NodeId member) {
+      const ReplicaStatus* status = context.reports.StatusOf(member, tablet);
+      return status != nullptr && status->on_disk == state;
+    });
+  };
+  return !tablet.donors.empty() && any(OnDisk::kSoon) && !any(OnDisk::kYes) &&
+         !Planted("coordinator.settles_before_saved");
+}
+
 // Donors free their copies on the strength of this, so a member that may be dead does not count.
 bool MaySettle(const Context& context, const Tablet& tablet) {
   if (Planted("coordinator.settles_before_complete")) return true;
+  if (AwaitsADisk(context, tablet)) return false;
   return std::ranges::all_of(tablet.members, [&](NodeId member) {
     return ReportsComplete(context, member, tablet) && context.map().IsLive(member.server) &&
            context.reports.Hears(member.server);

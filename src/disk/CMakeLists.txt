@@ -1,0 +1,1 @@
+gimbal_layer(disk gimbal_tablet absl::statusor xxhash)

@@ -1,0 +1,64 @@
+#include "disk/checked_frame.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <array>
+
+#include "base/fields.h"
+#include "wire/codec.h"
+
+namespace gimbal {
+namespace {
+
+// The same in every format, so that a later one is told from damage.
+struct Head {
+  FileKind kind{};
+  uint32_t format = 0;
+  uint32_t size = 0;
+  uint64_t checksum = 0;
+  GIMBAL_FIELDS(kind, format, size, checksum)
+};
+
+uint64_t Checksum(uint32_t format, std::string_view payload) {
+  return XXH3_64bits_withSeed(payload.data(), payload.size(), format);
+}
+
+}  // namespace
+
+std::string FrameHead(FileKind kind, std::string_view payload) {
+  std::string head;
+  Encode(Head{kind, kFileFormat, static_cast<uint32_t>(payload.size()),
+              Checksum(kFileFormat, payload)},
+         head);
+  return head;
+}
+
+CheckedFrame CheckFrame(FileKind kind, std::string_view bytes) {
+  using enum CheckedFrame::Verdict;
+  Head head;
+  if (!Decode(bytes, head)) return {kCutShort, kFrameHeadBytes};
+  if (head.kind != kind || head.size > kFramePayloadMax) return {kCorrupt};
+  const size_t size = kFrameHeadBytes + head.size;
+  if (bytes.size() < head.size) return {kCutShort, size};
+  const std::string_view payload = bytes.substr(0, head.size);
+  if (Checksum(head.format, payload) != head.checksum) return {kCorrupt};
+  return {head.format == kFileFormat ? kSound : kOtherFormat, size, payload};
+}
+
+size_t FindNextFrame(FileKind kind, std::string_view bytes) {
+  std::string magic;
+  Encode(kind, magic);
+  for (size_t at = bytes.find(magic, 1); at != bytes.npos; at = bytes.find(magic, at + 1)) {
+    if (CheckFrame(kind, bytes.substr(at)).verdict == CheckedFrame::Verdict::kSound) return at;
+  }
+  return bytes.size();
+}
+
+std::string_view Describe(CheckedFrame::Verdict verdict) {
+  constexpr std::array kWords = {"is sound", "is cut short", "is corrupt",
+                                 "has a format that this version cannot read"};
+  return kWords.at(static_cast<size_t>(verdict));
+}
+
+}  // namespace gimbal

@@ -1,0 +1,122 @@
+#include "disk/loader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "base/marks.h"
+#include "disk/checked_frame.h"
+#include "disk/replay.h"
+#include "wire/codec.h"
+
+namespace gimbal {
+namespace {
+
+// Should files of several of the server's streams be mixed, the one with the most.
+uint64_t ChooseStream(const std::vector<std::string>& names, const std::string& server) {
+  std::map<uint64_t, size_t> files;
+  for (const std::string& name : names) {
+    const auto file = LogFileName::Parse(name);
+    if (file && file->server == server) ++files[file->stream];
+  }
+  const auto most = std::ranges::max_element(files, {}, [](const auto& at) { return at.second; });
+  return most == files.end() ? 0 : most->first;
+}
+
+class Loader {
+ public:
+  Loader(Folder& folder, const StreamOwner& owner, Store& store)
+      : folder_(folder), owner_(owner), replay_(store) {}
+
+  Loaded Run();
+
+ private:
+  // These return what is wrong with the file, if anything.
+  std::string LoadFile(const std::string& name);
+  std::string LoadBlock(std::string_view payload);
+
+  void Gap() {
+    replay_.Gap();
+    loaded_.ends_soundly = false;
+  }
+
+  Folder& folder_;
+  const StreamOwner& owner_;
+  Replay replay_;
+  Loaded loaded_;
+  uint64_t stream_ = 0;
+  std::string bytes_;
+};
+
+Loaded Loader::Run() {
+  const auto names = folder_.List();
+  if (!names.ok()) return {.complaints = {std::string(names.status().message())}};
+  stream_ = ChooseStream(*names, owner_.server);
+
+  StreamPosition past_all = 0;
+  for (const std::string& name : *names) {
+    const auto file = LogFileName::Parse(name);
+    const bool ours = file && file->server == owner_.server && file->stream == stream_;
+    const std::string wrong = ours ? LoadFile(name) : "is foreign, and is set aside";
+    if (!wrong.empty()) loaded_.complaints.push_back(folder_.PathOf(name) + " " + wrong);
+    if (ours) past_all = std::max(file->position + 1, loaded_.end.position);
+  }
+  if (past_all > loaded_.end.position) Gap();
+  loaded_.end.stream = stream_;
+  loaded_.end.position = std::max(loaded_.end.position, past_all);
+  loaded_.heir_of = replay_.HeirOf();
+  loaded_.copies = replay_.TakeCopies();
+  return std::move(loaded_);
+}
+
+std::string Loader::LoadFile(const std::string& name) {
+  if (const absl::Status read = folder_.Read(name, bytes_); !read.ok()) {
+    Gap();
+    return fmt::format("cannot be read ({})", std::string(read.message()));
+  }
+  std::string first_wrong = bytes_.empty() ? "is empty" : "";
+  for (std::string_view rest = bytes_; !rest.empty();) {
+    const CheckedFrame frame = CheckFrame(FileKind::kLog, rest);
+    const bool sound = frame.verdict == CheckedFrame::Verdict::kSound;
+    if (!sound) {
+      Mark("disk.found_damage");
+      Gap();
+    }
+    const std::string wrong(sound ? LoadBlock(frame.payload) : Describe(frame.verdict));
+    if (first_wrong.empty() && !wrong.empty()) {
+      first_wrong = fmt::format("{} at byte {}", wrong, bytes_.size() - rest.size());
+    }
+    rest.remove_prefix(sound ? frame.size : FindNextFrame(FileKind::kLog, rest));
+  }
+  return first_wrong;
+}
+
+std::string Loader::LoadBlock(std::string_view payload) {
+  BlockHead head;
+  std::string_view items = payload;
+  if (!Decode(items, head) || head.owner != owner_ || head.stream != stream_ ||
+      head.position < loaded_.end.position) {
+    Gap();
+    return "has foreign data";
+  }
+  std::string wrong;
+  if (head.position != loaded_.end.position || head.follows != loaded_.end.run) {
+    if (loaded_.ends_soundly && head.follows != 0) wrong = "follows data that is missing";
+    replay_.Gap();
+  }
+  const StreamPosition items_at = head.position + (payload.size() - items.size());
+  loaded_.end = std::move(head);
+  loaded_.end.position += payload.size();
+  loaded_.ends_soundly = replay_.Take(items, items_at);
+  return loaded_.ends_soundly ? wrong : "is malformed";
+}
+
+}  // namespace
+
+Loaded LoadFolder(Folder& folder, const StreamOwner& owner, Store& store) {
+  return Loader(folder, owner, store).Run();
+}
+
+}  // namespace gimbal
