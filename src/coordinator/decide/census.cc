@@ -33,10 +33,15 @@ double Census::Fullness(ServerId id, double more) const {
   return (Of(id).weight + more) / std::max<double>(1, context_.Server(id).memory_budget);
 }
 
-double Census::Room(ServerId id) const {
+double Census::Unused(ServerId id) const {
   const Reports::Server* heard = context_.reports.Find(id);
-  const double used = (heard == nullptr ? 0 : heard->memory_used) + Of(id).bytes_incoming;
-  return std::max(0.0, kFillMax * context_.Server(id).memory_budget - used);
+  return static_cast<double>(context_.Server(id).memory_budget) -
+         (heard == nullptr ? 0 : heard->memory_used);
+}
+
+double Census::Room(ServerId id) const {
+  const double kept_free = (1 - kFillMax) * context_.Server(id).memory_budget;
+  return std::max(0.0, Unused(id) - kept_free - Of(id).bytes_incoming);
 }
 
 void Census::Count(const Tablet& tablet, int sign) {

@@ -45,6 +45,8 @@ class Census {
   double Weight(SlotRange slots) const;
   // Weight for each byte of its budget, were it to take `more`.
   double Fullness(ServerId id, double more = 0) const;
+  // Of its budget, as it last reported.
+  double Unused(ServerId id) const;
   // Bytes that it can still be given.
   double Room(ServerId id) const;
 

@@ -39,6 +39,35 @@ void Repair::Review() {
   }
 }
 
+void Repair::ReplaceStragglers() {
+  const std::vector<Straggler> stragglers = stragglers_.Find();
+  if (stragglers.empty()) return;
+  Placement placement(context_);
+  const Census& census = placement.census();
+  for (const auto& [tablet, member, cause] : stragglers) {
+    if (!HasEpochsLeft(tablet) || context_.IsUnavailable(tablet)) continue;
+    Nodes kept = Without(tablet.members, member);
+    kept = OwnedBy(ChooseOwner(census, tablet, kept), kept);
+    kept.resize(std::min(kept.size(), kCopies));
+    const std::optional<Nodes> members =
+        placement.Complete(tablet, tablet.slots, kept, Placement::Need::kVital, tablet.members);
+    if (!members) continue;
+
+    const bool full = cause == Straggler::Cause::kOutOfMemory;
+    if (const ServerId recruit = members->back().server; kept.size() < kCopies) {
+      // What a full server has left is headroom, which no copy may use.
+      const double needed = static_cast<double>(context_.load.Of(tablet.slots).memory_bytes) +
+                            (full ? census.Unused(member.server) : 0);
+      const double spare = census.Unused(recruit) - census.Of(recruit).bytes_incoming;
+      if (!context_.IsWilling(recruit) || spare <= needed) continue;
+    }
+    Mark(full ? "coordinator.replaced_a_full_member" : "coordinator.replaced_an_unheard_member");
+    Replace(placement, tablet, Propose(tablet, tablet.slots, *members),
+            context_.Server(member.server).name +
+                (full ? " has run out of memory" : " cannot be heard to say that it is complete"));
+  }
+}
+
 absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLoss(SlotRange slots) {
   std::vector<Tablet> lost;
   for (const Tablet& tablet : context_.map().Overlapping(slots)) {

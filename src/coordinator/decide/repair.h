@@ -9,6 +9,7 @@
 #include "coordinator/decide/context.h"
 #include "coordinator/decide/moves.h"
 #include "coordinator/decide/placement.h"
+#include "coordinator/decide/stragglers.h"
 
 namespace gimbal::coordination {
 
@@ -19,6 +20,8 @@ class Repair {
   Repair(const Context& context, Moves& moves) : context_(context), moves_(moves) {}
 
   void Review();
+  // Only with a server that will do better, since their tablets serve as they are.
+  void ReplaceStragglers();
   absl::StatusOr<std::vector<SlotRange>> AcceptLoss(SlotRange slots);
 
  private:
@@ -35,6 +38,7 @@ class Repair {
 
   const Context& context_;
   Moves& moves_;
+  Stragglers stragglers_{context_};
 };
 
 }  // namespace gimbal::coordination

@@ -125,6 +125,24 @@ TEST_F(Failure, AServerThatOnlyTheCoordinatorCannotHearKeepsItsTabletsAndGetsNoM
   EXPECT_EQ(StatusOf("s1").copies, copies);
 }
 
+TEST_F(Failure, AnUnheardMemberThatKeepsARepairFromEndingIsReplaced) {
+  Form(5);
+  server("s1").heard = false;
+  server("s2").running = false;
+  EXPECT_TRUE(Heals());
+}
+
+TEST_F(Failure, AFillerWithNoMemoryIsReplacedOnceThereIsABetterOne) {
+  memory_budget_ = kSlotCount * bytes_per_slot_;
+  Form(4);
+  for (auto& [id, server] : servers_) server.fills = false;
+  server("s4").running = false;
+  Run(1s);
+  ExpectNoChangeFor(10s);
+  AddServer("s4");
+  EXPECT_TRUE(Heals());
+}
+
 TEST_F(Failure, ABrokenLinkSeparatesItsEndsOnce) {
   Form(5);
   Cut("s1", "s2");
