@@ -1,7 +1,8 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
-gimbal_layer(cli gimbal_bench gimbal_check gimbal_node CLI11::CLI11 nlohmann_json::nlohmann_json)
+gimbal_layer(cli gimbal_bench gimbal_check gimbal_node gimbal_transfer
+             CLI11::CLI11 nlohmann_json::nlohmann_json)
 
 add_executable(gimbal gimbal_main.cc)
 target_compile_definitions(gimbal PRIVATE GIMBAL_VERSION="${PROJECT_VERSION}")

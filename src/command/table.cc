@@ -102,6 +102,17 @@ constexpr Command kVersions[] = {
           "Deletes the key and returns the deletion's version, or 0 if it was absent.", kOwn),
 };
 
+constexpr Command kSlots[] = {
+    Read("slotdump key cursor", 3, kOneKey, h::SlotDump,
+         "Returns the next cursor and some encoded records of the key's slot; cursor 0 is both "
+         "ends.",
+         kOwn),
+    Write("slotload key REPLACE|NX records...", -4, kOneKey, h::SlotLoad,
+          "Stores such records in the key's slot, with a new version, and counts them. They may be "
+          "cut into several arguments anywhere.",
+          kOwn),
+};
+
 constexpr Command kHashes[] = {
     Read("hget key field", 3, kOneKey, h::HGet, "Returns a field's value."),
     Read("hmget key field...", -3, kOneKey, h::HMGet, "Returns several fields' values."),
@@ -249,6 +260,7 @@ constexpr CommandGroup kGroups[] = {
     {"version", "Versioned commands", kVersions},
     {"hash", "Hashes", kHashes},
     {"generic", "Keys", kKeys},
+    {"slot", "Whole slots, for backup and restore", kSlots},
     {"transactions", "Transactions", kTransactions},
     {"connection", "Connections", kConnection},
     {"cluster", "The cluster", kCluster},

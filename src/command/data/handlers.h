@@ -22,6 +22,9 @@ SlotHandler Expire, PExpire, ExpireAt, PExpireAt, Persist, Ttl, PTtl, ExpireTime
 // hashes.cc
 SlotHandler HSet, HMSet, HSetNx, HDel, HIncrBy, HGet, HMGet, HGetAll, HExists, HLen, HKeys, HVals;
 
+// slots.cc
+SlotHandler SlotDump, SlotLoad;
+
 // versions.cc
 SlotHandler GetV, SetV, DelV;
 

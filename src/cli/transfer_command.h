@@ -1,0 +1,26 @@
+#pragma once
+
+// What `gimbal backup`, `gimbal restore` and `gimbal import` share.
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <string>
+
+#include "transfer/transfer.h"
+
+namespace gimbal {
+
+struct TransferFlags {
+  transfer::Options options;
+  bool json = false;
+
+  void AddTo(CLI::App& app);
+  void AddKeepExisting(CLI::App& app);
+
+  // With progress on standard error, and then the result, as in "Restored 12 records".
+  absl::Status Run(
+      std::string_view verb,
+      const std::function<absl::StatusOr<transfer::Tally>(const transfer::Options&)>& work) const;
+};
+
+}  // namespace gimbal

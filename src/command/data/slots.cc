@@ -1,0 +1,75 @@
+#include <algorithm>
+#include <vector>
+
+#include "base/slot.h"
+#include "command/arguments.h"
+#include "command/data/handlers.h"
+
+namespace gimbal::handlers {
+namespace {
+
+// Other requests wait behind a dump, so it is about as large as a move's chunk.
+constexpr size_t kDumpRecords = 128;
+constexpr size_t kDumpBytes = 32 * 1024;
+
+uint32_t ScanOrderOf(const Record& record) {
+  return static_cast<uint32_t>(HashOf(record.key) >> 32);
+}
+
+bool AreUsersRecordsOf(Slot slot, std::string_view run) {
+  while (const std::optional<Record> record = TakeRecord(run)) {
+    if (record->key.space != KeySpace::kUser || record->IsTombstone() ||
+        (record->type == ValueType::kHash && record->value.empty()) ||
+        SlotOfKey(record->key.bytes) != slot) {
+      return false;
+    }
+  }
+  return run.empty();
+}
+
+}  // namespace
+
+void SlotDump(Args args, Transaction& transaction, Reply& reply) {
+  const std::optional<uint32_t> cursor = ParseInteger<uint32_t>(args[2]);
+  if (!cursor) return reply.Error("ERR invalid cursor");
+  std::vector<std::pair<uint32_t, Record>> records;
+  std::optional<uint32_t> next = transaction.Scan(*cursor, kDumpRecords, [&](const Record& record) {
+    records.emplace_back(ScanOrderOf(record), record);
+  });
+  std::ranges::sort(records, {}, &std::pair<uint32_t, Record>::first);
+
+  std::string run;
+  for (size_t i = 0; i < records.size(); ++i) {
+    if (run.size() >= kDumpBytes && records[i].first != records[i - 1].first) {
+      next = records[i].first;
+      break;
+    }
+    AppendRecord(records[i].second, run);
+  }
+  reply.Array(2);
+  reply.Integer(next.value_or(0));
+  reply.Bulk(run);
+}
+
+void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
+  const bool keeps_existing = IsWord(args[2], "NX");
+  if (!keeps_existing && !IsWord(args[2], "REPLACE")) return reply.Error(kSyntaxError);
+  // The largest record is larger than an argument may be.
+  std::string joined;
+  for (const std::string_view piece : args.subspan(3)) joined += piece;
+  std::string_view run = joined;
+  if (!AreUsersRecordsOf(SlotOfKey(args[1]), run)) {
+    return reply.Error("ERR the records are malformed, or not all of that slot");
+  }
+  int64_t stored = 0;
+  while (const std::optional<Record> record = TakeRecord(run)) {
+    if (record->ExpiredAt(transaction.Now()) || (keeps_existing && transaction.Get(record->key))) {
+      continue;
+    }
+    transaction.Put(record->key, record->type, record->value, record->expires_at);
+    ++stored;
+  }
+  reply.Integer(stored);
+}
+
+}  // namespace gimbal::handlers

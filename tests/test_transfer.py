@@ -1,0 +1,115 @@
+"""gimbal backup, restore and import."""
+
+import json
+import subprocess
+
+import pytest
+
+from harness import GIMBAL, Connection, Process, encode, run_gimbal, wait_until
+
+KEYS = 20_000
+
+
+def transfer(cluster, *args):
+    return run_gimbal(*args, "--servers", cluster["s1"].address, "--json")
+
+
+def fill(run):
+    run([("SET", f"k{i}", f"v{i}") for i in range(KEYS)])
+    run([("SET", f"{{crowded}}{i}", i) for i in range(1000)])
+    run([("SET", f"{{large}}{i}", str(i) * (1 << 20)) for i in range(3)])
+    run([("HSET", "hash", "a", 1, "b", b"\0\xff"), ("SET", "expiring", 1, "PX", 3_600_000)])
+    return KEYS + 1005
+
+
+def assert_filled(cluster):
+    client = cluster.client()
+    assert client.pipeline([("GET", f"k{i}") for i in range(KEYS)]) == [f"v{i}" for i in range(KEYS)]
+    assert client.pipeline([("GET", f"{{crowded}}{i}") for i in range(1000)]) == list(map(str, range(1000)))
+    assert all(client.call("GET", f"{{large}}{i}") == str(i) * (1 << 20) for i in range(3))
+    assert client.call("HGETALL", "hash") == ["a", "1", "b", "\0\xff"]
+    assert 3_000_000 < client.call("PTTL", "expiring") <= 3_601_000 and client.call("PTTL", "k0") == -1
+
+
+def despite_a_move_and_a_crash(cluster, *args):
+    command = [GIMBAL, *args, "--servers", cluster["s1"].address, "--max-rate", "1M", "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as running:
+        cluster.admin("move", "0-9000", "--to", "s3")
+        cluster["s2"].kill()
+        output = running.communicate()[0]
+    assert running.returncode == 0
+    return json.loads(output)
+
+
+def test_a_backup_goes_into_a_cluster_of_another_size_despite_faults(new_cluster, tmp_path):
+    source, target, file = new_cluster(servers=5, threads=2), new_cluster(servers=4), tmp_path / "backup"
+    count = fill(source.client().pipeline)
+    source.client().call("SETV", "k0", "v0", "ONCE", 1, 1)
+    assert despite_a_move_and_a_crash(source, "backup", file)["records"] == count
+    assert despite_a_move_and_a_crash(target, "restore", file)["records"] == count
+    assert_filled(target)
+
+    target.client().call("SET", "k1", "newer")
+    assert transfer(target, "restore", file, "--keep-existing").returncode == 0
+    assert target.client().call("GET", "k1") == "newer"
+    assert transfer(target, "restore", file).returncode == 0
+    assert target.client().call("GET", "k1") == "v1"
+
+
+def test_a_damaged_backup_is_named_and_restores_nothing(new_cluster, tmp_path):
+    cluster, file = new_cluster(servers=3), tmp_path / "backup"
+    client = cluster.client()
+    client.pipeline([("SET", f"k{i}", "saved") for i in range(100)])
+    assert transfer(cluster, "backup", file).returncode == 0
+    client.pipeline([("DEL", f"k{i}") for i in range(100)])
+
+    sound = file.read_bytes()
+    flipped = [sound[:at] + bytes([sound[at] ^ 4]) + sound[at + 1:] for at in range(0, len(sound), 397)]
+    for damaged in (*flipped, sound[:-1], sound[:-33], sound + sound, b""):
+        file.write_bytes(damaged)
+        result = transfer(cluster, "restore", file)
+        assert result.returncode == 1 and str(file) in result.stderr
+    assert set(client.pipeline([("GET", f"k{i}") for i in range(100)])) == {None}
+
+
+@pytest.fixture
+def redis(new_cluster, tmp_path):
+    cluster = new_cluster(servers=3)
+    port = cluster.ports.take(1)
+    server = Process("redis", port, ["redis-server", "--port", port, "--bind", "127.0.0.1", "--save", "",
+                                     "--dir", tmp_path], tmp_path).start()
+    wait_until(lambda: "Ready to accept" in server.log(), "Redis")
+    with Connection(port) as connection:
+        yield cluster, server.address, connection
+    server.kill()
+
+
+def test_import_from_redis_says_what_it_left_out(redis):
+    cluster, address, source = redis
+    count = fill(source.pipeline)
+    source.pipeline([("LPUSH", "list", 1), ("SET", "huge", "x" * (2 << 20))])
+    result = transfer(cluster, "import", "--redis", address)
+    assert result.returncode == 1 and "2 keys were left out" in result.stderr
+    assert json.loads(result.stdout)["records"] == count
+    assert_filled(cluster)
+
+
+def test_import_from_every_node_of_a_cluster(new_cluster):
+    source, target = new_cluster(servers=4), new_cluster(servers=3)
+    fill(source.client().pipeline)
+    assert transfer(target, "import", "--redis", source["s1"].address).returncode == 0
+    assert_filled(target)
+
+
+def test_import_from_a_file_keeps_each_keys_order(new_cluster, tmp_path):
+    cluster, file = new_cluster(servers=3), tmp_path / "commands"
+    commands = []
+    fill(commands.extend)
+    file.write_bytes(b"SET n 1\nINCRBY n 4\n\nAPPEND n '0 '\n" + b"".join(encode(*c) for c in commands) + b"APPEND n !")
+    assert transfer(cluster, "import", "--file", file).returncode == 0
+    assert_filled(cluster)
+    assert cluster.client().call("GET", "n") == "50 !"
+
+    for bad, complaint in ((b"SET a 1\nFLUSHALL\n", "command 2"), (encode("SET", "a", "long")[:-4], "cut short")):
+        file.write_bytes(bad)
+        assert complaint in transfer(cluster, "import", "--file", file).stderr
