@@ -99,6 +99,8 @@ void Moves::Review(MapVersion recorded) {
   }
   for (auto& [id, record] : records_) {
     if (record.status.state == MoveState::kRunning) Follow(record, recorded);
+    // An overtaken move too: the pieces that no fault touched go on.
+    if (record.status.state != MoveState::kDone) ShareRateAgain(record);
   }
   ForgetTheOld();
 }
@@ -134,7 +136,7 @@ void Moves::Follow(Record& record, MapVersion recorded) {
       record.status.why = std::move(why);
       return Finish(record, MoveState::kOvertaken);
     }
-    if (!HasSettled(record)) return ShareRateAgain(record);
+    if (!HasSettled(record)) return;
     record.settled_in = context_.draft.version();
   }
   if (recorded < record.settled_in || !HasFreed(record)) return;
@@ -147,6 +149,7 @@ void Moves::ShareRateAgain(const Record& record) {
   const MoveRequest& request = record.status.request;
   if (request.rate_max == 0) return;
   const std::span<const Tablet> old = context_.map().Overlapping(request.slots);
+  if (std::ranges::find(old, record.status.id, &Tablet::move) == old.end()) return;
   std::vector<Tablet> tablets(old.begin(), old.end());
   DivideRate(context_.load, request.rate_max, record.status.id, tablets);
   const auto about_the_same = [](const Tablet& before, const Tablet& after) {
