@@ -157,9 +157,7 @@ class AimedRun {
 
   void Watch(const Step& step) {
     // With so little data, the copying would otherwise be over before a request met it.
-    scenario_.world.network.AddTap([](Envelope& envelope) {
-      if (envelope.As<SlotPull>() != nullptr) envelope.held = 5ms;
-    });
+    scenario_.world.network.weather.bulk_delay = 3ms;
     if (step.sign != nullptr) {
       scenario_.world.network.AddTap([this, sign = step.sign](Envelope& envelope) {
         if (sign(envelope, epoch_)) ++sightings_;

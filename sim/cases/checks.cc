@@ -44,7 +44,8 @@ std::optional<SlotRange> FindUnequalCopies(Scenario& scenario) {
   std::map<SlotRange, std::string> first_seen;
   for (const auto& [slots, digest] : digests) {
     const std::string reply = scenario.Await(digest);
-    if (!Succeeded(digest) || first_seen.emplace(slots, reply).first->second != reply) return slots;
+    const bool complete = Succeeded(digest) && reply.find("$-1") == std::string::npos;
+    if (!complete || first_seen.emplace(slots, reply).first->second != reply) return slots;
   }
   return std::nullopt;
 }
@@ -53,6 +54,8 @@ std::optional<SlotRange> FindUnequalCopies(Scenario& scenario) {
 void ExpectEqualCopies(Scenario& scenario) {
   std::optional<SlotRange> unequal;
   for (int attempt = 0; attempt < 10; ++attempt) {
+    // A move that was kept waiting by a fault may have begun only now.
+    scenario.AwaitSettled();
     unequal = FindUnequalCopies(scenario);
     if (!unequal) return;
     scenario.RunFor(100ms);

@@ -39,7 +39,8 @@ Weather DrawWeather(Random& random) {
   return {.latency = random.Scale(30us, 2ms),
           .straggle = random.OneOf({0.0, 0.01, 0.2}),
           .straggle_max = random.OneOf<Duration>({2ms, 10ms, 40ms}),
-          .repeat = random.OneOf({0.0, 0.0, 0.05})};
+          .repeat = random.OneOf({0.0, 0.0, 0.05}),
+          .bulk_delay = random.Chance(0.5) ? 0ms : random.Scale(1ms, 30ms)};
 }
 
 class Swarm {
@@ -77,8 +78,15 @@ class Swarm {
     scenario_.traffic.Burst(40, 12 * scenario_.world.network.weather.latency + 500us);
   }
 
-  // Within a handover, within a failover, or after both.
-  void Dawdle() { scenario_.RunFor(random_.Scale(200us, random_.OneOf<Duration>({20ms, 700ms}))); }
+  // Stops within a handover, within a failover, or after both.
+  void Dawdle() {
+    if (random_.Chance(0.6)) {
+      return scenario_.RunFor(random_.Scale(200us, random_.OneOf<Duration>({20ms, 700ms})));
+    }
+    const MapVersion version = scenario_.cluster.map().version();
+    scenario_.RunUntil([&] { return scenario_.cluster.map().version() > version; }, 400ms);
+    scenario_.RunFor(random_.Between(0ns, 5 * scenario_.world.network.weather.latency));
+  }
 
   MoveRequest DrawMove() {
     const Slot slot = random_.Between(hot_.first, hot_.last);

@@ -146,6 +146,22 @@ void ACappedMoveUsesItsWholeCap(Story& s) {
       "the move to end", [&] { return s.cluster.IsSettled(); }, 3s);
 }
 
+void AnOvertakenCappedMoveStillEnds(Story& s) {
+  const Slot last = s.tablet().slots.last;
+  s.Ask({"SET", KeyIn(last, "k"), std::string(20'000, 'x')});
+  s.Ask({"SET", KeyIn(last, "l"), std::string(20'000, 'x')});
+  auto bulk = s.Lose<SlotPull>();
+  const Tablet next = s.cluster.TabletOf(last + 1);
+  ServerNumber target = s.Outsider();
+  while (std::ranges::count(next.members, target, NumberOf) > 0) target = s.Outsider();
+  s.Move({.slots = {last, next.slots.last}, .to = NameOf(target), .rate_max = 100'000});
+  s.Crash(next.members.back());
+  s.AwaitMark("coordinator.move_overtaken");
+  bulk.Lift();
+  s.Await(
+      "the other piece", [&] { return s.cluster.TabletOf(last).IsSettled(); }, 3s);
+}
+
 }  // namespace
 
 std::vector<Script> CoordinatorStories() {
@@ -155,6 +171,7 @@ std::vector<Script> CoordinatorStories() {
           {"a-deaf-coordinator-is-replaced", ADeafCoordinatorIsReplaced},
           {"a-name-stays-with-its-holder", ANameStaysWithItsHolder},
           {"a-server-with-no-peers-is-missed", AServerWithNoPeersIsMissed},
+          {"an-overtaken-capped-move-still-ends", AnOvertakenCappedMoveStillEnds},
           {"etcd-is-rolled-back", EtcdIsRolledBack},
           {"etcd-is-emptied", EtcdIsEmptied},
           {"a-standby-starts-from-a-snapshot", AStandbyStartsFromASnapshot},

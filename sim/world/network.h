@@ -28,6 +28,8 @@ struct Weather {
   Duration straggle_max = 20ms;
   double repeat = 0;
   double loss = 0;
+  // Added on the bulk lane, so that even a little data takes a while to copy.
+  Duration bulk_delay{};
 };
 
 class Receiver {
