@@ -39,8 +39,7 @@ Weather DrawWeather(Random& random) {
   return {.latency = random.Scale(30us, 2ms),
           .straggle = random.OneOf({0.0, 0.01, 0.2}),
           .straggle_max = random.OneOf<Duration>({2ms, 10ms, 40ms}),
-          .repeat = random.OneOf({0.0, 0.0, 0.05}),
-          .bulk_delay = random.Chance(0.5) ? 0ms : random.Scale(1ms, 30ms)};
+          .repeat = random.OneOf({0.0, 0.0, 0.05})};
 }
 
 class Swarm {
@@ -53,6 +52,9 @@ class Swarm {
 
   Tally Run() {
     scenario_.cluster.on_new_map = [this] { Crowd(); };
+    // A chunk for each round trip must still outrun the writes, or no copy could ever complete.
+    const Duration slowest = std::min<Duration>(30ms, 30us * scenario_.cluster.shape().chunk_bytes);
+    if (random_.Chance(0.5)) scenario_.world.network.weather.bulk_delay = random_.Scale(1ms, slowest);
     scenario_.traffic.Start();
     scenario_.traffic.Burst(300, 40ms);
     scenario_.RunFor(50ms);

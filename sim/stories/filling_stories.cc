@@ -166,6 +166,22 @@ void ASilentDonorIsPassedOver(Story& s) {
   s.Saw("fill.donor_timed_out");
 }
 
+// The filler gets these writes through the log. A sweep that sent them too would never catch up.
+void ACappedMoveOutrunsItsWriters(Story& s) {
+  const auto write = [&](int key) {
+    s.See(fmt::format("SET {} {}", key, std::string(100, 'x')), "+OK");
+  };
+  int keys = 0;
+  while (keys < 100) write(keys++);
+  // The source stops taking writes, so it would be no test.
+  const auto pulls = s.Lose<SlotPull>(To(s.tablet().Owner()));
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider()), .rate_max = 20'000});
+  for (const Instant deadline = s.world.now() + 5s; !s.tablet().IsSettled(); s.RunFor(2ms)) {
+    Expect(s.world.now() < deadline, "the move does not end");
+    write(keys++);
+  }
+}
+
 }  // namespace
 
 std::vector<Script> FillingStories() {
@@ -179,7 +195,8 @@ std::vector<Script> FillingStories() {
           {"chained-moves-follow-every-link", ChainedMovesFollowEveryLink},
           {"there-and-back-revives-nothing", ThereAndBackRevivesNothing},
           {"priority-pulls-are-batched", PriorityPullsAreBatched},
-          {"a-silent-donor-is-passed-over", ASilentDonorIsPassedOver}};
+          {"a-capped-move-outruns-its-writers", ACappedMoveOutrunsItsWriters},
+{"a-silent-donor-is-passed-over", ASilentDonorIsPassedOver}};
 }
 
 }  // namespace gimbal::sim

@@ -113,11 +113,27 @@ void AnEpochThatMayHaveServedIsNotSkipped(Story& s) {
   s.See("GET k", "new");
 }
 
+void ADeepPipelineIsAnsweredInTime(Story& s) {
+  const NodeId owner = s.tablet().Owner();
+  s.faults.Isolate(NumberOf(owner));
+  const Command write{"SET", KeyIn(Story::kSlot, "k"), "x"};
+  const auto refused = std::make_shared<size_t>();
+  constexpr size_t kDepth = 2000;
+  for (size_t i = 0; i < kDepth; ++i) {
+    s.traffic.client(0).Call(Address::Of(owner), false, write,
+                             [refused](auto reply) { *refused += reply.has_value(); });
+  }
+  s.RunFor(2s);
+  Expect(*refused == kDepth, "only {} requests were answered", *refused);
+  s.Saw("request.refused_behind_a_time_out");
+}
+
 }  // namespace
 
 std::vector<Script> LossStories() {
   return {{"an-epoch-that-may-have-served-is-not-skipped", AnEpochThatMayHaveServedIsNotSkipped},
-          {"three-members-return", ThreeMembersReturn},
+          {"a-deep-pipeline-is-answered-in-time", ADeepPipelineIsAnsweredInTime},
+{"three-members-return", ThreeMembersReturn},
           {"three-members-are-given-up", ThreeMembersAreGivenUp},
           {"three-donors-return", ThreeDonorsReturn},
           {"three-donors-are-given-up", ThreeDonorsAreGivenUp}};
