@@ -196,7 +196,7 @@ std::vector<Script> FillingStories() {
           {"there-and-back-revives-nothing", ThereAndBackRevivesNothing},
           {"priority-pulls-are-batched", PriorityPullsAreBatched},
           {"a-capped-move-outruns-its-writers", ACappedMoveOutrunsItsWriters},
-{"a-silent-donor-is-passed-over", ASilentDonorIsPassedOver}};
+          {"a-silent-donor-is-passed-over", ASilentDonorIsPassedOver}};
 }
 
 }  // namespace gimbal::sim

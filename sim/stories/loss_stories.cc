@@ -133,7 +133,7 @@ void ADeepPipelineIsAnsweredInTime(Story& s) {
 std::vector<Script> LossStories() {
   return {{"an-epoch-that-may-have-served-is-not-skipped", AnEpochThatMayHaveServedIsNotSkipped},
           {"a-deep-pipeline-is-answered-in-time", ADeepPipelineIsAnsweredInTime},
-{"three-members-return", ThreeMembersReturn},
+          {"three-members-return", ThreeMembersReturn},
           {"three-members-are-given-up", ThreeMembersAreGivenUp},
           {"three-donors-return", ThreeDonorsReturn},
           {"three-donors-are-given-up", ThreeDonorsAreGivenUp}};

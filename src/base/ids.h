@@ -52,4 +52,12 @@ constexpr uint64_t SequenceOf(Version version) {
   return static_cast<uint64_t>(version) & kSequenceMax;
 }
 
+// The versions after one, up to and with another. By default, all.
+struct VersionRange {
+  Version after{};
+  Version through{~uint64_t{0}};
+
+  bool Contains(Version version) const { return after < version && version <= through; }
+};
+
 }  // namespace gimbal

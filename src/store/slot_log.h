@@ -84,7 +84,7 @@ class SlotLog {
   }
 
   // See SlotStore.
-  bool Export(uint64_t& position, size_t bytes_max, Version newer_than, std::string& out) const;
+  bool Export(uint64_t& position, size_t bytes_max, VersionRange versions, std::string& out) const;
   WallMs EarliestExpiry() const { return earliest_expiry_; }
   void VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> visit);
 
@@ -119,7 +119,7 @@ class SlotLog {
   uint32_t TakeSegmentNumber();
   void Release(uint32_t number);
   Footprint UsageOf(const Segment& segment) const;
-  void ExportSegment(uint32_t number, size_t from, size_t to, Version newer_than,
+  void ExportSegment(uint32_t number, size_t from, size_t to, VersionRange versions,
                      std::string& out) const;
 
   PagedVector<Segment> segments_;

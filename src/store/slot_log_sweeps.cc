@@ -12,7 +12,7 @@ constexpr size_t kExpiredRecordCost = 4;
 
 }  // namespace
 
-bool SlotLog::Export(uint64_t& position, size_t bytes_max, Version newer_than,
+bool SlotLog::Export(uint64_t& position, size_t bytes_max, VersionRange versions,
                      std::string& out) const {
   auto next = by_position_.upper_bound(position);
   if (next != by_position_.begin()) --next;
@@ -25,7 +25,7 @@ bool SlotLog::Export(uint64_t& position, size_t bytes_max, Version newer_than,
     // Better to stop between segments: in the middle, the next call must find its place again.
     if (size - from > bytes_left && bytes_left <= bytes_max / 2) return false;
     const size_t to = from + std::min(size - from, bytes_left);
-    ExportSegment(number, from, to, newer_than, out);
+    ExportSegment(number, from, to, versions, out);
     position = start + to;
     bytes_left -= to - from;
     if (to < size) return false;
@@ -34,14 +34,14 @@ bool SlotLog::Export(uint64_t& position, size_t bytes_max, Version newer_than,
 }
 
 // Exports the records that start in [from, to). So a cursor need not lie at the start of one.
-void SlotLog::ExportSegment(uint32_t number, size_t from, size_t to, Version newer_than,
+void SlotLog::ExportSegment(uint32_t number, size_t from, size_t to, VersionRange versions,
                             std::string& out) const {
   const char* data = segments_[number].block.Data();
   size_t run_start = 0;
   size_t run_end = 0;
   ForEachAlive(number, [&](const Record& record, Location at) {
     if (at.offset < from || at.offset >= to) return;
-    if (record.version <= newer_than || IsVoid(record, at)) return;
+    if (!versions.Contains(record.version) || IsVoid(record, at)) return;
     if (at.offset != run_end) {
       out.append(data + run_start, run_end - run_start);
       run_start = at.offset;

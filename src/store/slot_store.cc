@@ -83,10 +83,10 @@ void SlotStore::KeepTombstones(bool keep) { log_.KeepTombstones(keep); }
 
 void SlotStore::Expect(size_t records) { index_.Expect(records); }
 
-bool SlotStore::Export(LogCursor& cursor, size_t bytes_max, Version newer_than,
+bool SlotStore::Export(LogCursor& cursor, size_t bytes_max, VersionRange versions,
                        std::string& out) const {
   auto position = static_cast<uint64_t>(cursor);
-  const bool done = log_.Export(position, bytes_max, newer_than, out);
+  const bool done = log_.Export(position, bytes_max, versions, out);
   cursor = LogCursor{position};
   return done;
 }

@@ -53,11 +53,11 @@ class SlotStore {
   void Expect(size_t records);
 
   // Appends to `out` the current records (kept tombstones too) that lie at or after `cursor` and
-  // are newer than `newer_than`, looking at about `bytes_max` of the log, and moves the cursor on.
+  // are among `versions`, looking at about `bytes_max` of the log, and moves the cursor on.
   // Returns true at the end of the log. Nothing is pinned: new and cleaned records only ever go to
   // the end, so a sweep that ends has seen every record that is current at that moment.
   // Any cursor value is safe to pass.
-  bool Export(LogCursor& cursor, size_t bytes_max, Version newer_than, std::string& out) const;
+  bool Export(LogCursor& cursor, size_t bytes_max, VersionRange versions, std::string& out) const;
 
   // Visits about `count` live records of users in the order of the top 32 bits of HashOf(), from
   // `hash_from`. Returns where to go on, or nothing at the end. Every copy of a slot has the same

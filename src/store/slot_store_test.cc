@@ -119,7 +119,7 @@ class ModelledSlot {
 
   void ExportSome() {
     std::string out;
-    const bool done = slot_->Export(cursor_, random_() % (20 * keys_ + 300), newer_than_, out);
+    const bool done = slot_->Export(cursor_, random_() % (20 * keys_ + 300), {newer_than_}, out);
     std::string_view run = out;
     while (const auto record = TakeRecord(run)) {
       ASSERT_EQ(Encode(*record), model_.at(NameOf(record->key)));
@@ -251,7 +251,7 @@ TEST_F(SlotStoreTest, ExportsWholeRecordsFromAnyCursor) {
   for (uint64_t position = -100; position != 2000; ++position) {
     LogCursor cursor{position};
     std::string out;
-    while (!slot->Export(cursor, position % 70, Version{}, out)) {
+    while (!slot->Export(cursor, position % 70, {}, out)) {
     }
     ASSERT_TRUE(IsValidRun(out));
   }

@@ -37,7 +37,8 @@ class CopyWatcher {
 };
 
 // What a shard has of one slot: the outcome of every write after `since`, up to `through`. Any
-// record in it is the last word on its key as of `through`, or is newer and committed.
+// record in it is the last word on its key as of `through`, or is newer and committed, or has been
+// replaced by a write that committed after `through`.
 //
 // While the shard is a member, a Replica holds the log and keeps `through`. Once sealed the copy
 // stands alone with its part of that log, to be taken into a later epoch or to serve as a donor.

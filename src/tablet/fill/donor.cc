@@ -96,8 +96,10 @@ SlotPart Donor::NextPart(SlotAsk& ask) {
     return {.status = SlotPart::Status::kRefused, .version = FurthestBefore(ask.slot, ask.since)};
   }
   if (ask.cursor.copy != copy->id) ask.cursor = {.copy = copy->id};
+  // The filler has later writes from the log. Sent again, they could keep a capped sweep from ever
+  // reaching the end.
   const bool ended = copy->records->Export(ask.cursor.position, chunk_bytes_ - scratch_.size(),
-                                           Version{}, scratch_);
+                                           {.through = ask.since}, scratch_);
   // Its `since` at the end counts: what it merged during the sweep lay ahead of the cursor.
   return {.status = ended ? SlotPart::Status::kEnd : SlotPart::Status::kMore,
           .next = ask.cursor,
