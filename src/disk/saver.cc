@@ -130,7 +130,7 @@ void Saver::Work() {
     return;
   }
   scratch_.clear();
-  const bool last = copy->records->Export(sweep_->cursor, kSliceBytes, Version{}, scratch_);
+  const bool last = copy->records->Export(sweep_->cursor, kSliceBytes, {}, scratch_);
   stream_.Add(item::Swept{last, scratch_});
   const auto cost = static_cast<int64_t>(scratch_.size() + kImageBytes);
   allowance_ -= cost;
