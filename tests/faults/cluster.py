@@ -71,8 +71,17 @@ class Cluster:
         return Load(self.faults, self._list(f"{{}}:{PORT}", self.servers), clients or self.clients,
                     *flags, **options)
 
-    def wipe(self, server):
-        shutil.rmtree(self.network.directory / server, ignore_errors=True)
+    def wipe(self, name):
+        self.network.processes[name].popen.wait(60)
+        shutil.rmtree(self.network.directory / name, ignore_errors=True)
+
+    def swap_disk(self, server):
+        """Gives a stopped server the disk that it had when this was last called, or an empty one."""
+        self.network.processes[server].popen.wait(60)
+        disk, older, spare = (self.network.directory / f"{server}{end}" for end in ("", "-1", "-2"))
+        for source, destination in ((disk, spare), (older, disk), (spare, older)):
+            source.mkdir(exist_ok=True)
+            source.rename(destination)
 
     def call_all(self, commands):
         """Sends each command to its key's owner, following redirects."""

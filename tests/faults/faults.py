@@ -1,5 +1,6 @@
 """Does harm, and keeps the record that says which silences were excusable."""
 
+import signal
 import time
 
 # After a cut heals, TCP's backoff keeps the connections that it hit silent for a while longer.
@@ -27,6 +28,12 @@ class Faults:
             self.network.processes[name].kill()
         self._note("killed", names)
 
+    def terminate(self, *names):
+        for name in names:
+            self._begin("stopped", name)
+            self.network.processes[name].kill(signal.SIGTERM)
+        self._note("terminated", names)
+
     def power_off(self, *names):
         """The machines vanish without a word."""
         self._powered_off |= set(names)
@@ -38,7 +45,7 @@ class Faults:
             self._powered_off -= set(names)
             self._apply_cuts()
         for name in names:
-            self.network.processes[name].popen.wait()
+            self.network.processes[name].popen.wait(60)
             self.network.processes[name].start()
             self._end("stopped", name)
         self._note("restarted", names)

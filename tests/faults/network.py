@@ -73,9 +73,9 @@ class Process:
             self.popen = subprocess.Popen(self._command, stdin=subprocess.DEVNULL, stdout=log,
                                           stderr=log, env=ENVIRONMENT)
 
-    def kill(self):
+    def kill(self, how=signal.SIGKILL):
         self.killed = True
-        self.popen.kill()
+        self.popen.send_signal(how)
 
     def pause(self):
         self.popen.send_signal(signal.SIGSTOP)

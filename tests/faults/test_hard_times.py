@@ -94,7 +94,6 @@ def test_etcd_comes_back_empty(cluster):
     ballast, load = Ballast(cluster, (0, 16383), value_bytes=100), cluster.load()
     cluster.faults.kill(*cluster.etcds, *cluster.coordinators)
     for name in cluster.etcds:
-        cluster.network.processes[name].popen.wait()
         cluster.wipe(name)
     cluster.faults.restart(*cluster.etcds, *cluster.coordinators)
     cluster.etcd_leader()

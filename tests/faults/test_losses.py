@@ -50,6 +50,23 @@ def test_two_servers_restart_before_anyone_misses_them(cluster):
     ballast.assert_intact()
 
 
+@pytest.mark.parametrize("count", [1, 2])
+def test_servers_stop_cleanly_and_return_on_the_disks_of_an_earlier_clean_stop(cluster, count):
+    tablet = cluster.wait_healthy()["tablets"][0]
+    victims = members(tablet)[:count]
+    ballast, load = Ballast(cluster, tablet["slots"], count=50), cluster.load()
+    for _ in range(4):
+        time.sleep(0.3)
+        cluster.faults.terminate(*victims)
+        for victim in victims:
+            cluster.swap_disk(victim)
+        cluster.faults.restart(*victims)
+        time.sleep(0.7)
+        cluster.wait_healthy()
+    load.assert_promises_kept("--available-within-ms", 2000)
+    ballast.assert_intact()
+
+
 def lose_three(cluster, harm):
     """Returns the victims, and ballast of which exactly their tablets' part answers CLUSTERDOWN."""
     before = cluster.wait_healthy()

@@ -46,12 +46,17 @@ class Nemesis:
 
     def harm(self, victim):
         """Returns what undoes it."""
-        kind = self.random.choice(["kill", "power_off", "pause", "cut", "cut"])
+        kind = self.random.choice(["kill", "power_off", "terminate", "pause", "cut", "cut"])
         if kind == "cut":
             self.faults.cut(self.cut_around(victim))
             return self.faults.heal
         getattr(self.faults, kind)(victim)
-        return lambda: (self.faults.resume if kind == "pause" else self.faults.restart)(victim)
+        return lambda: (self.faults.resume if kind == "pause" else self.restart)(victim)
+
+    def restart(self, victim):
+        if victim in self.cluster.servers and self.random.random() < 0.5:
+            self.cluster.swap_disk(victim)
+        self.faults.restart(victim)
 
     def cut_around(self, victim):
         rest = [name for name in self.cluster.nodes if name != victim]
@@ -89,7 +94,7 @@ class Storm(Nemesis):
             else:
                 crashes.remove(victim)
                 self.faults.kill(victim)
-                self.faults.restart(victim)
+                self.restart(victim)
         self.faults.heal()
         self.faults.resume(*paused)
         self.cluster.admin("balancer", "off", check=False)
