@@ -49,12 +49,20 @@ class Cluster:
         return json.loads(result.stdout) if result.returncode == 0 else None
 
     def wait_status(self, condition, what):
-        def satisfying():
-            self.assert_nothing_died()
-            self.last_status = self.status()
-            return self.last_status and condition(self.last_status) and self.last_status
+        status = None
 
-        return wait_until(satisfying, what)
+        def satisfied():
+            nonlocal status
+            self.assert_nothing_died()
+            status = self.status()
+            return status and condition(status)
+
+        try:
+            wait_until(satisfied, what)
+        except AssertionError:
+            print("last status:", json.dumps(status))
+            raise
+        return status
 
     def wait_healthy(self, up=None):
         """Until every tablet has three copies, no lineage is left, and `up` (or all) are up."""

@@ -22,5 +22,4 @@ def network(tmp_path):
 def cluster(network):
     cluster = Cluster(network)
     yield cluster
-    print("last status:", cluster.last_status)
     cluster.assert_nothing_died()
