@@ -24,7 +24,8 @@ struct Options {
 
 std::vector<Case> SelectCases(const Options& options) {
   std::vector<Case> all = Stories();
-  all.push_back({"swarm", RunSwarm});
+  all.push_back({"swarm", [](World& world) { return RunSwarm(world, false); }});
+  all.push_back({"swarm-with-disks", [](World& world) { return RunSwarm(world, true); }});
   std::ranges::move(AimedCrashes(), std::back_inserter(all));
   all.push_back({"large", RunLargeCluster, 600});
   std::erase_if(all, [&](const Case& each) {
@@ -51,7 +52,7 @@ bool Run(const Options& options) {
   }
   std::vector<Trial> trials;
   for (const Case& each : cases) {
-    const uint64_t seeds = each.name == "swarm" ? options.seeds : options.script_seeds;
+    const uint64_t seeds = each.name.starts_with("swarm") ? options.seeds : options.script_seeds;
     for (uint64_t i = 0; i < seeds; ++i) trials.push_back({&each, options.seed + i});
   }
 
@@ -77,7 +78,7 @@ int main(int argc, char** argv) {
       ->delimiter(',');
   app.add_flag("--list", options.list, "Name the chosen cases instead of running them");
   app.add_option("--seed", options.seed, "The first seed");
-  app.add_option("--seeds", options.seeds, "How many seeds the swarm runs");
+  app.add_option("--seeds", options.seeds, "How many seeds each swarm runs");
   app.add_option("--script-seeds", options.script_seeds, "How many every other case runs");
   app.add_option("--jobs", options.jobs, "Runs at a time")->check(CLI::PositiveNumber);
   app.add_option("--trace", options.trace, "Print 1: events; 2: messages too; 3: heartbeats too")

@@ -16,6 +16,15 @@ void Faults::Crash(Process& process) {
   ++count_;
   NoteOutage(process.host());
   process.Crash();
+  if (process.host() >= cluster_.shape().servers) return;
+  for (FakeFolder& folder : cluster_.disk(process.host())) folder.LosePower(world_.random);
+}
+
+void Faults::Stop(ServerProcess& server) {
+  ++count_;
+  NoteOutage(server.host());
+  server.Stop();
+  stopping_.push_back(&server);
 }
 
 void Faults::Pause(Process& process) {
@@ -63,6 +72,8 @@ void Faults::Slow(Host host, Duration extra) {
 void Faults::EndAll() {
   world_.trace.Note("every fault ends");
   world_.network.Heal();
+  // Whoever was waiting for it to exit has lost patience.
+  for (Process* server : std::exchange(stopping_, {})) server->Crash();
   cluster_.ReviveAll();
   for (check::Outage& outage : outages_) outage.to = std::min(outage.to, world_.now());
 }

@@ -17,6 +17,7 @@ class Faults {
   Faults(World& world, Cluster& cluster) : world_(world), cluster_(cluster) {}
 
   void Crash(Process& process);
+  void Stop(ServerProcess& server);
   void Pause(Process& process);
   void CrashEtcdLeader();
   // The direction is as seen from `host`.
@@ -42,6 +43,7 @@ class Faults {
   World& world_;
   Cluster& cluster_;
   uint64_t count_ = 0;
+  std::vector<Process*> stopping_;
   std::vector<check::Outage> outages_;
 };
 

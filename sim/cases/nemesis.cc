@@ -16,6 +16,8 @@ Nemesis::Nemesis(Scenario& scenario, SlotRange hot)
       if (random_.Chance(chance)) kinds_.push_back(kind);
     }
   }
+  if (!scenario.cluster.shape().disks) return;
+  kinds_.insert(kinds_.end(), {&Nemesis::StopServer, &Nemesis::RestartOnAWorseDisk, &Nemesis::SpoilDisk});
 }
 
 void Nemesis::Strike(Restraint restraint) {
@@ -71,9 +73,48 @@ void Nemesis::RestartServer() {
   ++crashes_;
   ServerProcess& server = DrawServer();
   scenario_.faults.Crash(server);
+  StartSoon(server);
+}
+
+void Nemesis::StartSoon(const ServerProcess& server) {
   scenario_.world.scheduler.After(random_.Scale(1ms, 1s), [this, number = server.host()] {
     scenario_.cluster.StartServer(number);
   });
+}
+
+void Nemesis::StopServer() {
+  if (crashes_ == 2) return PauseServer();
+  ++crashes_;
+  ServerProcess& server = DrawServer();
+  scenario_.faults.Stop(server);
+  scenario_.RunUntil([&] { return !server.alive(); }, 500ms);
+  if (!server.alive()) old_disks_[server.host()] = scenario_.cluster.disk(server.host());
+  StartSoon(server);
+}
+
+// Empty, damaged, or as it was at an earlier stop or fault.
+void Nemesis::RestartOnAWorseDisk() {
+  if (crashes_ == 2) return PauseServer();
+  ++crashes_;
+  ServerProcess& server = DrawServer();
+  scenario_.faults.Crash(server);
+  Disk& disk = scenario_.cluster.disk(server.host());
+  if (random_.Chance(0.3)) {
+    disk[random_.Below(disk.size())].DamageAnywhere(random_);
+  } else {
+    disk = old_disks_.try_emplace(server.host(), disk.size()).first->second;
+  }
+  StartSoon(server);
+}
+
+void Nemesis::SpoilDisk() {
+  const ServerNumber server = DrawServer().host();
+  old_disks_.try_emplace(server, scenario_.cluster.disk(server));
+  const auto set_health = [this, server](FakeFolder::Health health) {
+    for (FakeFolder& folder : scenario_.cluster.disk(server)) folder.health = health;
+  };
+  set_health(random_.OneOf({FakeFolder::Health::kFailing, FakeFolder::Health::kHung}));
+  scenario_.world.scheduler.After(random_.Scale(50ms, 2s), [=] { set_health(FakeFolder::Health::kSound); });
 }
 
 void Nemesis::PauseServer() {

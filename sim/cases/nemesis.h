@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "sim/cases/scenario.h"
@@ -35,9 +36,13 @@ class Nemesis {
   Direction DrawDirection();
   Client& DrawClient();
   void MaybeResume(Process& process);
+  void StartSoon(const ServerProcess& server);
 
   void CrashServer();
   void RestartServer();
+  void StopServer();
+  void RestartOnAWorseDisk();
+  void SpoilDisk();
   void PauseServer();
   void IsolateServer();
   void CutServers();
@@ -53,6 +58,7 @@ class Nemesis {
   const SlotRange hot_;
   std::vector<Kind> kinds_;
   Restraint restraint_ = Restraint::kTolerable;
+  std::map<ServerNumber, Disk> old_disks_;
   int crashes_ = 0;
   int coordinator_faults_ = 0;
 };

@@ -8,7 +8,7 @@
 namespace gimbal::sim {
 
 // A run whose cluster, load, moves and faults are all drawn from its seed.
-Tally RunSwarm(World& world);
+Tally RunSwarm(World& world, bool disks);
 
 // Every single and every pair of crashes, at every step of every kind of move and of a recovery.
 std::vector<Case> AimedCrashes();

@@ -12,13 +12,14 @@ namespace {
 
 constexpr uint64_t kOperationsMin = 1000;
 
-Shape DrawShape(Random& random) {
+Shape DrawShape(Random& random, bool disks) {
   return {.servers = random.OneOf<size_t>({5, 5, 6, 6, 7, 8}),
           .shards = random.OneOf<uint16_t>({1, 1, 1, 2}),
           .coordinators = random.OneOf<uint16_t>({2, 2, 3}),
           .zones = random.OneOf<size_t>({1, 1, 3}),
           .tablets_per_shard = random.OneOf<size_t>({1, 1, 1, 2}),
-          .chunk_bytes = random.OneOf<size_t>({64, 256, 2048, 32 * 1024})};
+          .chunk_bytes = random.OneOf<size_t>({64, 256, 2048, 32 * 1024}),
+.disks = disks};
 }
 
 TrafficOptions DrawTraffic(Random& random) {
@@ -44,10 +45,10 @@ Weather DrawWeather(Random& random) {
 
 class Swarm {
  public:
-  Swarm(World& world, const TrafficOptions& traffic)
+  Swarm(World& world, const TrafficOptions& traffic, bool disks)
       : random_(world.random),
         hot_(traffic.workload.slots),
-        scenario_(world, DrawShape(random_), traffic),
+        scenario_(world, DrawShape(random_, disks), traffic),
         nemesis_(scenario_, hot_) {}
 
   Tally Run() {
@@ -219,9 +220,9 @@ class Swarm {
 
 }  // namespace
 
-Tally RunSwarm(World& world) {
+Tally RunSwarm(World& world, bool disks) {
   world.network.weather = DrawWeather(world.random);
-  return Swarm(world, DrawTraffic(world.random)).Run();
+  return Swarm(world, DrawTraffic(world.random), disks).Run();
 }
 
 }  // namespace gimbal::sim

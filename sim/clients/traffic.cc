@@ -42,6 +42,7 @@ void Traffic::StartReadBack() {
 }
 
 void Traffic::Issue(User& user) {
+  if (hushed_ && !reading_back_) return;
   std::optional<check::Request> next = workload_.Next(world_.now());
   if (!next) return;
   const auto request = std::make_shared<check::Request>(std::move(*next));

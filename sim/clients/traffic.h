@@ -26,6 +26,8 @@ class Traffic {
   // A handover lasts a few round trips, so steady traffic would rarely meet one. This sends
   // `requests` more, at random moments within `span`.
   void Burst(size_t requests, Duration span);
+  // No more requests until the read-back.
+  void Hush() { hushed_ = true; }
   // From here on, requests only read back every key that was written.
   void StartReadBack();
   bool ReadBackDone() const { return workload_.KeysLeftToReadBack() == 0 && in_flight_ == 0; }
@@ -59,6 +61,7 @@ class Traffic {
   std::vector<std::shared_ptr<const ClusterMap>> old_maps_;
   std::vector<check::Operation> history_;
   size_t in_flight_ = 0;
+  bool hushed_ = false;
   bool reading_back_ = false;
 };
 

@@ -14,6 +14,7 @@ Cluster::Cluster(World& world, const Shape& shape)
   for (size_t i = 0; i < shape.coordinators; ++i) {
     coordinator_hosts_.push_back(world.network.AddHost());
   }
+  disks_.resize(shape.servers, Disk(shape.disks ? shape.shards : 0));
   etcd_.emplace(world);
   ReviveAll();
 }
@@ -79,7 +80,7 @@ ServerProcess& Cluster::StartNamesake(ServerNumber number) {
   auto process = std::make_unique<ServerProcess>(
       world_, number,
       ShardOptions{
-          .server = info, .coordinators = shape_.coordinators, .chunk_bytes = shape_.chunk_bytes});
+          .server = info, .coordinators = shape_.coordinators, .chunk_bytes = shape_.chunk_bytes}, disks_[number]);
   ServerProcess& started = *process;
   every_process_.push_back(std::move(process));
   return started;
@@ -100,7 +101,10 @@ void Cluster::StartCoordinator(uint16_t index) {
 }
 
 void Cluster::OnMap(const ClusterMap& map) {
-  if (map.version() <= map_->version()) return;
+  const bool rebuilt = map.cluster() != map_->cluster() && !map.tablets().empty();
+  const bool newer = map.version() > map_->version() &&
+                     (map.cluster() == map_->cluster() || map_->version() == 0);
+  if (!newer && !rebuilt) return;
   if (world_.trace.Shows(Verbosity::kEvents)) NarrateChanges(map);
   map_ = std::make_shared<ClusterMap>(map);
   if (on_new_map) on_new_map();

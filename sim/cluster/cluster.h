@@ -20,6 +20,7 @@ struct Shape {
   size_t tablets_per_shard = 1;
   size_t chunk_bytes = 256;
   uint64_t memory_budget = uint64_t{1} << 30;
+  bool disks = false;
 };
 
 // Servers are numbered from 0, and server n runs on host n under the name "sn".
@@ -36,6 +37,8 @@ class Cluster {
   FakeEtcd& etcd() { return *etcd_; }
   // The latest incarnation, dead or alive.
   ServerProcess& server(ServerNumber number) { return *servers_[number]; }
+  // Swap it only while the server is down.
+  Disk& disk(ServerNumber number) { return disks_[number]; }
   CoordinatorProcess& coordinator(uint16_t index) { return *coordinators_[index]; }
   // Null if no running coordinator believes that it is.
   CoordinatorProcess* ActiveCoordinator();
@@ -69,6 +72,7 @@ class Cluster {
   const Shape shape_;
   std::optional<FakeEtcd> etcd_;
   std::vector<Host> coordinator_hosts_;
+  std::vector<Disk> disks_;
   std::vector<ServerProcess*> servers_;
   std::vector<CoordinatorProcess*> coordinators_;
   std::vector<std::unique_ptr<Process>> every_process_;

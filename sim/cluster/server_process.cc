@@ -1,10 +1,37 @@
 #include "sim/cluster/server_process.h"
 
+#include <algorithm>
+
 namespace gimbal::sim {
 
-ShardLoop::ShardLoop(Process& process, const ShardOptions& options, MemoryPool& pool)
-    : Loop(process, {options.server.id, options.index}),
-      shard_(std::make_unique<Shard>(options, process, *this, pool)) {}
+namespace {
+
+// Small, so that a short run sweeps, removes files and falls behind.
+constexpr DiskLimits kDiskLimits{
+    .block_bytes = 8 * 1024, .backlog_bytes = 256 * 1024, .slack_bytes = 64 * 1024};
+constexpr size_t kFileBytes = 32 * 1024;
+
+}  // namespace
+
+ShardLoop::ShardLoop(Process& process, const ShardOptions& options, MemoryPool& pool,
+                     FakeFolder* folder)
+    : Loop(process, {options.server.id, options.index}), folder_(folder) {
+  if (folder == nullptr) {
+    shard_ = std::make_unique<Shard>(options, process, *this, pool);
+    return;
+  }
+  const ShardDisk::Setup setup{*folder, blocks_, kDiskLimits};
+  shard_ = std::make_unique<Shard>(options, process, *this, pool, &setup);
+  scribe_.emplace(*folder, blocks_, kFileBytes);
+  WriteNowAndThen();
+}
+
+void ShardLoop::WriteNowAndThen() {
+  if (!process().alive()) return;
+  if (process().running() && folder_->health != FakeFolder::Health::kHung) scribe_->WriteQueued();
+  World& world = process().world();
+  world.scheduler.After(world.random.Between(5ms, 30ms), [this] { WriteNowAndThen(); });
+}
 
 // Sessions must go before their shard, whoever else still holds their sockets.
 ShardLoop::~ShardLoop() { ShardLoop::OnCrash(); }
@@ -28,13 +55,30 @@ void ShardLoop::OnCrash() {
   shard_.reset();
 }
 
-ServerProcess::ServerProcess(World& world, Host host, ShardOptions options)
+ServerProcess::ServerProcess(World& world, Host host, ShardOptions options, Disk& disk)
     : Process(world, host, options.server.name),
       info_(options.server),
       pool_(info_.memory_budget, MemoryPool::Backing::kHeap) {
   for (options.index = 0; options.index < info_.shards; ++options.index) {
-    loops_.push_back(std::make_unique<ShardLoop>(*this, options, pool_));
+    FakeFolder* folder = disk.empty() ? nullptr : &disk[options.index];
+    loops_.push_back(std::make_unique<ShardLoop>(*this, options, pool_, folder));
   }
+}
+
+void ServerProcess::Stop() {
+  world().trace.Note("{} stops", name());
+  for (const auto& loop : loops_) loop->Post([&loop = *loop] { loop.shard().Stop(); });
+  ExitWhenSaved();
+}
+
+void ServerProcess::ExitWhenSaved() {
+  if (!alive()) return;
+  const bool saved = std::ranges::all_of(loops_, [](const auto& loop) {
+    const ShardDisk* disk = loop->shard().disk();
+    return loop->shard().stopped() && (disk == nullptr || disk->IsClosed() || disk->HasGivenUp());
+  });
+  if (saved) return Crash();
+  world().scheduler.After(5ms, [this] { ExitWhenSaved(); });
 }
 
 }  // namespace gimbal::sim

@@ -1,9 +1,12 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "disk/scribe.h"
 #include "shard/shard.h"
+#include "sim/cluster/fake_folder.h"
 #include "sim/world/process.h"
 
 namespace gimbal::sim {
@@ -19,7 +22,8 @@ class Socket {
 
 class ShardLoop : public Loop {
  public:
-  ShardLoop(Process& process, const ShardOptions& options, MemoryPool& pool);
+  // `folder` is null on a server without a disk.
+  ShardLoop(Process& process, const ShardOptions& options, MemoryPool& pool, FakeFolder* folder);
   ~ShardLoop() override;
 
   // Only while the process is alive.
@@ -32,22 +36,36 @@ class ShardLoop : public Loop {
   Instant EndTurn() override;
   void OnCrash() override;
 
+  // Stands for the disk's own thread.
+  void WriteNowAndThen();
+
+  FakeFolder* const folder_;
+  BlockQueue blocks_;
+  std::optional<Scribe> scribe_;
   std::unique_ptr<Shard> shard_;
   std::vector<std::shared_ptr<Socket>> sockets_;
   bool flush_wanted_ = false;
 };
 
+// A folder for each shard, or none.
+using Disk = std::vector<FakeFolder>;
+
 // One incarnation of a server.
 class ServerProcess : public Process {
  public:
   // `options.index` is ignored.
-  ServerProcess(World& world, Host host, ShardOptions options);
+  ServerProcess(World& world, Host host, ShardOptions options, Disk& disk);
+
+  // Seals everything, and exits once that is saved or the disk has been given up on.
+  void Stop();
 
   const ServerInfo& info() const { return info_; }
   const MemoryPool& pool() const { return pool_; }
   ShardLoop& loop(uint16_t shard) { return *loops_[shard]; }
 
  private:
+  void ExitWhenSaved();
+
   const ServerInfo info_;
   MemoryPool pool_;
   std::vector<std::unique_ptr<ShardLoop>> loops_;

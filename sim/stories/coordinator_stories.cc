@@ -7,12 +7,6 @@
 namespace gimbal::sim {
 namespace {
 
-void CrashCoordinators(Story& s) {
-  for (uint16_t i = 0; i < s.cluster.shape().coordinators; ++i) {
-    s.faults.Crash(s.cluster.coordinator(i));
-  }
-}
-
 void HandoverNeedsNoCoordinator(Story& s) {
   const ServerNumber target = s.Outsider();
   auto seals = s.Lose<Seal>();
@@ -20,7 +14,7 @@ void HandoverNeedsNoCoordinator(Story& s) {
   s.RunFor(10ms);
   // The old epoch serves until the seals arrive.
   s.See(s.BeginAt(s.tablet().history.front().members.front(), "SET k old"), "+OK");
-  CrashCoordinators(s);
+  s.CrashCoordinators();
   s.cluster.etcd().Stall(3s);
   seals.Lift();
   s.See("GET k", "old");
@@ -88,7 +82,7 @@ void AServerWithNoPeersIsMissed(Story& s) {
 void ExpectNothingChangesWith(Story& s, FakeEtcd::Values wrong, std::string_view mark) {
   s.MoveTo(s.Outsider());
   s.AwaitSettled();
-  CrashCoordinators(s);
+  s.CrashCoordinators();
   s.RunFor(20ms);
   std::swap(s.cluster.etcd().values, wrong);
   s.faults.EndAll();

@@ -30,8 +30,8 @@ void Obstacle::Lift() {
   if (tap_) network_.RemoveTap(*std::exchange(tap_, std::nullopt));
 }
 
-Story::Story(World& world)
-    : Scenario(world, {.servers = 10, .coordinators = 3},
+Story::Story(World& world, bool disks)
+    : Scenario(world, {.servers = 10, .coordinators = 3, .disks = disks},
                {.workload = {.seed = world.random.Next(),
                              .slots = {kSlot + 1, kSlots.last},
                              .cold_keys_max = 50}}) {
@@ -70,6 +70,10 @@ NodeId Story::AwaitEpochAfter(Epoch epoch) {
   return tablet().Owner();
 }
 
+void Story::CrashCoordinators() {
+  for (uint16_t i = 0; i < cluster.shape().coordinators; ++i) faults.Crash(cluster.coordinator(i));
+}
+
 void Story::AwaitMark(std::string_view mark) {
   RunUntil([&] { return world.trace.marks().contains(mark); }, 10s);
   Saw(mark);
@@ -85,11 +89,11 @@ int64_t IntegerIn(std::string_view reply) {
 std::vector<Case> Stories() {
   std::vector<Case> cases;
   for (const auto& scripts :
-       {FillingStories(), HandoverStories(), CoordinatorStories(), LossStories()}) {
+       {FillingStories(), HandoverStories(), CoordinatorStories(), LossStories(), DiskStories()}) {
     for (const Script& script : scripts) {
-      cases.push_back({fmt::format("story/{}", script.name), [tell = script.tell](World& world) {
-                         Story story(world);
-                         tell(story);
+      cases.push_back({fmt::format("story/{}", script.name), [script](World& world) {
+                         Story story(world, script.disks);
+                         script.tell(story);
                          return Conclude(story, story.losses);
                        }});
     }

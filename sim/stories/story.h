@@ -37,7 +37,7 @@ class Story : public Scenario {
   static constexpr SlotRange kSlots{kSlot, kSlot + 15};
   static constexpr std::string_view kNil = "$-1\r\n";
 
-  explicit Story(World& world);
+  Story(World& world, bool disks);
 
   const Tablet& tablet() const { return cluster.TabletOf(kSlot); }
   ServerNumber Outsider() { return Scenario::Outsider(kSlot); }
@@ -64,6 +64,7 @@ class Story : public Scenario {
 
   void Crash(NodeId node) { faults.Crash(ServerOf(node)); }
   void Pause(NodeId node) { faults.Pause(ServerOf(node)); }
+  void CrashCoordinators();
   void Saw(std::string_view mark) const { ExpectMark(*this, mark); }
   void AwaitMark(std::string_view mark);
 
@@ -94,11 +95,13 @@ int64_t IntegerIn(std::string_view reply);
 struct Script {
   std::string_view name;
   void (*tell)(Story&);
+  bool disks = false;
 };
 
 std::vector<Script> FillingStories();
 std::vector<Script> HandoverStories();
 std::vector<Script> CoordinatorStories();
 std::vector<Script> LossStories();
+std::vector<Script> DiskStories();
 
 }  // namespace gimbal::sim

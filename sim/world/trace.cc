@@ -11,7 +11,7 @@ Trace::Trace(const Scheduler& scheduler, Verbosity verbosity)
   mark_listener = this;
 }
 
-Trace::~Trace() { mark_listener = nullptr; }
+Trace::~Trace() { mark_listener = outer_listener_; }
 
 void Trace::Record(std::string_view bytes) {
   const uint64_t now = scheduler_.now().time_since_epoch().count();

@@ -44,6 +44,7 @@ class Trace : public MarkListener {
 
   const Scheduler& scheduler_;
   const Verbosity verbosity_;
+  MarkListener* const outer_listener_ = mark_listener;
   uint64_t fingerprint_ = 0;
   MarkCounts marks_;
   std::string_view actor_;

@@ -1,0 +1,180 @@
+// Servers that come back with what their disks have: all of it, most of it, or something else.
+
+#include "sim/stories/story.h"
+
+namespace gimbal::sim {
+namespace {
+
+void SetHealthOfEveryDisk(Story& s, FakeFolder::Health health) {
+  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
+    s.cluster.disk(server).front().health = health;
+  }
+}
+
+void CrashEveryServer(Story& s) {
+  s.losses = Losses::kBeyondPromise;
+  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
+    s.faults.Crash(s.cluster.server(server));
+  }
+}
+
+void ShutDown(Story& s) {
+  s.losses = Losses::kBeyondPromise;
+  s.Await("a shutdown", [&] {
+    return s.Insist([](Admin& admin, Admin::Done done) { admin.ShutDown(false, done); }).ok();
+  });
+  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
+    s.faults.Stop(s.cluster.server(server));
+  }
+  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
+    s.Await("the servers to exit", [&] { return !s.cluster.server(server).alive(); });
+  }
+}
+
+// A loss of power takes the last moments' writes, so the history must have none.
+void LetTheDisksCatchUp(Story& s) {
+  s.traffic.Hush();
+  s.RunFor(2s);
+}
+
+void Recover(Story& s) {
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  const absl::Status status = s.Insist([](Admin& admin, Admin::Done done) {
+    admin.Recover([done](const auto& ranges) { done(ranges.status()); });
+  });
+  Expect(status.ok(), "recovery was refused: {}", status.ToString());
+  s.Await("a map", [&] { return s.cluster.IsRunning(s.tablet().Owner()); });
+  s.AwaitSettled();
+}
+
+void AShutdownLosesNothing(Story& s) {
+  const auto bulk = s.Hold<SlotPull>(100ms);
+  s.See("SET before 1", "+OK");
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  s.See("SET during 2", "+OK");
+  ShutDown(s);
+  s.faults.EndAll();
+  s.AwaitSettled();
+  s.Saw("coordinator.seated_an_heir");
+  s.See("GET before", "1");
+  s.See("GET during", "2");
+}
+
+void ADamagedDiskIsNoHeir(Story& s) {
+  s.See("SET k old", "+OK");
+  s.RunFor(1s);
+  s.See("SET k the-latest-value", "+OK");
+  s.RunFor(300ms);
+  const Nodes members = s.tablet().members;
+  ShutDown(s);
+  s.cluster.disk(NumberOf(members[0])).front().Damage("the-latest-value");
+  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
+    const bool stays_away = server == NumberOf(members[1]) || server == NumberOf(members[2]);
+    if (!stays_away) s.cluster.StartServer(server);
+  }
+  s.RunFor(2 * kRecoveryBound);
+  s.Saw("disk.found_damage");
+  s.See(s.BeginAt(members[0], "GET k"), "-CLUSTERDOWN");
+  s.faults.EndAll();
+  s.AwaitSettled();
+  s.See("GET k", "the-latest-value");
+}
+
+void PulledRecordsOutliveALossOfPower(Story& s) {
+  s.See("SET k kept", "+OK");
+  s.RunFor(1s);
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  s.AwaitSettled();
+  LetTheDisksCatchUp(s);
+  CrashEveryServer(s);
+  Recover(s);
+  s.See("GET k", "kept");
+}
+
+void TheMapIsRebuiltFromTheDisks(Story& s) {
+  const int64_t version = IntegerIn(s.Do("SETV k kept"));
+  LetTheDisksCatchUp(s);
+  CrashEveryServer(s);
+  s.CrashCoordinators();
+  s.RunFor(20ms);
+  s.cluster.etcd().values.clear();
+  Recover(s);
+  s.Saw("coordinator.rebuilt_the_map");
+  s.See("GET k", "kept");
+  Expect(IntegerIn(s.Do("SETV k new")) > version, "a version fell");
+}
+
+// The power goes just after the disks work again, before they have caught up.
+void OldFilesOutliveAFailure(Story& s) {
+  s.See("SET k kept", "+OK");
+  LetTheDisksCatchUp(s);
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kFailing);
+  for (Slot slot = 0; slot < kSlotCount; slot += 512) s.Ask({"SET", KeyIn(slot, "k"), "lost"});
+  s.RunFor(5s);
+  s.Saw("disk.write_failed");
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
+  s.RunFor(120ms);
+  CrashEveryServer(s);
+  Recover(s);
+  s.See("GET k", "kept");
+}
+
+void AHungDiskCostsRequestsNothing(Story& s) {
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kHung);
+  for (int i = 0; i < 20; ++i) s.See("SET k " + std::string(20'000, 'x'), "+OK");
+  s.RunFor(200ms);
+  s.Saw("disk.fell_behind");
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
+  s.AwaitMark("disk.removed_a_file");
+  ExpectNoErrorsYet(s);
+}
+
+void AnOldDiskRevivesNothing(Story& s) {
+  s.See("SET k old", "+OK");
+  s.RunFor(1s);
+  const ServerNumber owner = NumberOf(s.tablet().Owner());
+  const Disk old = s.cluster.disk(owner);
+  s.See("DEL k", ":1");
+  s.faults.Crash(s.cluster.server(owner));
+  s.cluster.disk(owner) = old;
+  s.faults.EndAll();
+  s.AwaitSettled();
+  s.MoveTo(owner);
+  s.See("GET k", Story::kNil);
+}
+
+void AnotherClustersDiskIsSetAside(Story& s) {
+  const ServerNumber owner = NumberOf(s.tablet().Owner());
+  s.faults.Crash(s.cluster.server(owner));
+  {
+    World elsewhere(s.world.random.Next(), Verbosity::kSilent);
+    Story other(elsewhere, /*disks=*/true);
+    other.See("SET k foreign", "+OK");
+    other.RunFor(1s);
+    s.cluster.disk(owner) = other.cluster.disk(owner);
+  }
+  s.faults.EndAll();
+  s.AwaitSettled();
+  s.MoveTo(owner);
+  s.Saw("disk.was_another_clusters");
+  s.See("GET k", Story::kNil);
+}
+
+}  // namespace
+
+std::vector<Script> DiskStories() {
+  std::vector<Script> scripts{
+      {"a-shutdown-loses-nothing", AShutdownLosesNothing},
+      {"a-damaged-disk-is-no-heir", ADamagedDiskIsNoHeir},
+      {"pulled-records-outlive-a-loss-of-power", PulledRecordsOutliveALossOfPower},
+      {"the-map-is-rebuilt-from-the-disks", TheMapIsRebuiltFromTheDisks},
+      {"old-files-outlive-a-failure", OldFilesOutliveAFailure},
+      {"a-hung-disk-costs-requests-nothing", AHungDiskCostsRequestsNothing},
+      {"an-old-disk-revives-nothing", AnOldDiskRevivesNothing},
+      {"another-clusters-disk-is-set-aside", AnotherClustersDiskIsSetAside}};
+  for (Script& script : scripts) script.disks = true;
+  return scripts;
+}
+
+}  // namespace gimbal::sim
