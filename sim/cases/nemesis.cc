@@ -17,7 +17,8 @@ Nemesis::Nemesis(Scenario& scenario, SlotRange hot)
     }
   }
   if (!scenario.cluster.shape().disks) return;
-  kinds_.insert(kinds_.end(), {&Nemesis::StopServer, &Nemesis::RestartOnAWorseDisk, &Nemesis::SpoilDisk});
+  kinds_.insert(kinds_.end(),
+                {&Nemesis::StopServer, &Nemesis::RestartOnAWorseDisk, &Nemesis::SpoilDisk});
 }
 
 void Nemesis::Strike(Restraint restraint) {
@@ -114,7 +115,8 @@ void Nemesis::SpoilDisk() {
     for (FakeFolder& folder : scenario_.cluster.disk(server)) folder.health = health;
   };
   set_health(random_.OneOf({FakeFolder::Health::kFailing, FakeFolder::Health::kHung}));
-  scenario_.world.scheduler.After(random_.Scale(50ms, 2s), [=] { set_health(FakeFolder::Health::kSound); });
+  scenario_.world.scheduler.After(random_.Scale(50ms, 2s),
+                                  [=] { set_health(FakeFolder::Health::kSound); });
 }
 
 void Nemesis::PauseServer() {

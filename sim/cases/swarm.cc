@@ -19,7 +19,7 @@ Shape DrawShape(Random& random, bool disks) {
           .zones = random.OneOf<size_t>({1, 1, 3}),
           .tablets_per_shard = random.OneOf<size_t>({1, 1, 1, 2}),
           .chunk_bytes = random.OneOf<size_t>({64, 256, 2048, 32 * 1024}),
-.disks = disks};
+          .disks = disks};
 }
 
 TrafficOptions DrawTraffic(Random& random) {

@@ -80,7 +80,8 @@ ServerProcess& Cluster::StartNamesake(ServerNumber number) {
   auto process = std::make_unique<ServerProcess>(
       world_, number,
       ShardOptions{
-          .server = info, .coordinators = shape_.coordinators, .chunk_bytes = shape_.chunk_bytes}, disks_[number]);
+          .server = info, .coordinators = shape_.coordinators, .chunk_bytes = shape_.chunk_bytes},
+      disks_[number]);
   ServerProcess& started = *process;
   every_process_.push_back(std::move(process));
   return started;
@@ -102,8 +103,8 @@ void Cluster::StartCoordinator(uint16_t index) {
 
 void Cluster::OnMap(const ClusterMap& map) {
   const bool rebuilt = map.cluster() != map_->cluster() && !map.tablets().empty();
-  const bool newer = map.version() > map_->version() &&
-                     (map.cluster() == map_->cluster() || map_->version() == 0);
+  const bool newer =
+      map.version() > map_->version() && (map.cluster() == map_->cluster() || map_->version() == 0);
   if (!newer && !rebuilt) return;
   if (world_.trace.Shows(Verbosity::kEvents)) NarrateChanges(map);
   map_ = std::make_shared<ClusterMap>(map);

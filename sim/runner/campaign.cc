@@ -36,12 +36,16 @@ std::set<std::string> NamesPassedTo(std::string_view function,
 bool RunCampaign(std::span<const Trial> trials, size_t jobs, std::set<std::string> marks) {
   const auto began = std::chrono::steady_clock::now();
   Result sum;
+  size_t finished = 0;
   size_t failed = 0;
   RunInPool(trials, jobs, [&](const Trial& trial, const Result& result) {
     if (!result.failure.empty()) {
       ++failed;
       fmt::print("FAILED {}: {}\n", HowToRepeat(trial), FirstLine(result.failure));
       std::fflush(stdout);
+    }
+    if (++finished % 5000 == 0) {
+      fmt::print(stderr, "{} of {} runs, {} failed\n", finished, trials.size(), failed);
     }
     sum.fingerprint += result.fingerprint;
     sum.tally.operations += result.tally.operations;

@@ -67,12 +67,14 @@ void ADamagedDiskIsNoHeir(Story& s) {
   s.See("SET k the-latest-value", "+OK");
   s.RunFor(300ms);
   const Nodes members = s.tablet().members;
-  ShutDown(s);
-  s.cluster.disk(NumberOf(members[0])).front().Damage("the-latest-value");
-  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
-    const bool stays_away = server == NumberOf(members[1]) || server == NumberOf(members[2]);
-    if (!stays_away) s.cluster.StartServer(server);
-  }
+  s.losses = Losses::kBeyondPromise;
+  s.Pause(members[1]);
+  s.Pause(members[2]);
+  ServerProcess& owner = s.ServerOf(members[0]);
+  s.faults.Stop(owner);
+  s.Await("the owner to exit", [&] { return !owner.alive(); });
+  s.cluster.disk(owner.host()).front().Damage("the-latest-value");
+  s.cluster.StartServer(owner.host());
   s.RunFor(2 * kRecoveryBound);
   s.Saw("disk.found_damage");
   s.See(s.BeginAt(members[0], "GET k"), "-CLUSTERDOWN");
@@ -120,11 +122,13 @@ void OldFilesOutliveAFailure(Story& s) {
   s.See("GET k", "kept");
 }
 
-void AHungDiskCostsRequestsNothing(Story& s) {
+void ABadDiskCostsRequestsNothing(Story& s) {
   SetHealthOfEveryDisk(s, FakeFolder::Health::kHung);
-  for (int i = 0; i < 20; ++i) s.See("SET k " + std::string(20'000, 'x'), "+OK");
+  for (int i = 0; i < 20; ++i) s.See(fmt::format("SET {} {}", i, std::string(20'000, 'x')), "+OK");
   s.RunFor(200ms);
   s.Saw("disk.fell_behind");
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kFailing);
+  s.AwaitMark("disk.abandoned_a_sweep");
   SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
   s.AwaitMark("disk.removed_a_file");
   ExpectNoErrorsYet(s);
@@ -170,7 +174,7 @@ std::vector<Script> DiskStories() {
       {"pulled-records-outlive-a-loss-of-power", PulledRecordsOutliveALossOfPower},
       {"the-map-is-rebuilt-from-the-disks", TheMapIsRebuiltFromTheDisks},
       {"old-files-outlive-a-failure", OldFilesOutliveAFailure},
-      {"a-hung-disk-costs-requests-nothing", AHungDiskCostsRequestsNothing},
+      {"a-bad-disk-costs-requests-nothing", ABadDiskCostsRequestsNothing},
       {"an-old-disk-revives-nothing", AnOldDiskRevivesNothing},
       {"another-clusters-disk-is-set-aside", AnotherClustersDiskIsSetAside}};
   for (Script& script : scripts) script.disks = true;

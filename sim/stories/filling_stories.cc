@@ -182,6 +182,17 @@ void ACappedMoveOutrunsItsWriters(Story& s) {
   }
 }
 
+void AnOwnerThatReachesNoDonorIsReplaced(Story& s) {
+  s.See("SET k old", "+OK");
+  const Nodes donors = s.tablet().members;
+  const auto bulk = s.Lose<SlotPull>();
+  const NodeId owner = s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  for (const NodeId donor : donors) s.faults.Cut(NumberOf(owner), NumberOf(donor));
+  ExpectServiceBy(s, s.world.now() + kRecoveryBound);
+  s.See("GET k", "old");
+  s.Saw("coordinator.owner_cut_off_from_the_past");
+}
+
 }  // namespace
 
 std::vector<Script> FillingStories() {
@@ -196,6 +207,7 @@ std::vector<Script> FillingStories() {
           {"there-and-back-revives-nothing", ThereAndBackRevivesNothing},
           {"priority-pulls-are-batched", PriorityPullsAreBatched},
           {"a-capped-move-outruns-its-writers", ACappedMoveOutrunsItsWriters},
+          {"an-owner-that-reaches-no-donor-is-replaced", AnOwnerThatReachesNoDonorIsReplaced},
           {"a-silent-donor-is-passed-over", ASilentDonorIsPassedOver}};
 }
 

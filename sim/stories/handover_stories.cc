@@ -154,6 +154,16 @@ void AnInheritedEntryIsNotPulled(Story& s) {
   s.See(s.BeginAt(s.tablet().filling.back(), "GET k"), "old");
 }
 
+// Its seals arrive, so the old epoch stops serving; but no answer comes back.
+void ATargetThatHearsNoOldMemberIsReplaced(Story& s) {
+  const ServerNumber target = s.Outsider();
+  const Nodes members = s.tablet().members;
+  s.Move({.slots = Story::kSlots, .to = NameOf(target), .new_backups = true});
+  for (const NodeId member : members) s.faults.Cut(target, NumberOf(member), Direction::kIncoming);
+  ExpectServiceBy(s, s.world.now() + kRecoveryBound);
+  s.Saw("coordinator.owner_cut_off_from_the_past");
+}
+
 // A proposal is given up for dead, and its install arrives between its successor's seal and
 // install.
 void ALateInstallMeetsTheFence(Story& s) {
@@ -243,6 +253,7 @@ std::vector<Script> HandoverStories() {
           {"expiry-is-the-owners-decision", ExpiryIsTheOwnersDecision},
           {"an-install-replaces-pending-entries", AnInstallReplacesPendingEntries},
           {"an-inherited-entry-is-not-pulled", AnInheritedEntryIsNotPulled},
+          {"a-target-that-hears-no-old-member-is-replaced", ATargetThatHearsNoOldMemberIsReplaced},
           {"a-late-install-meets-the-fence", ALateInstallMeetsTheFence}};
 }
 

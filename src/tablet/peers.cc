@@ -26,6 +26,10 @@ void Peers::Refresh() {
   for (auto& [node, peer] : peers_) peer.needed = false;
   for (const Replica& replica : replicas_.All()) Need(replica.members());
   for (const Tablet& tablet : context_.map.tablets()) {
+    // Its requests wait on the donors, so the coordinator must learn if it cannot reach them.
+    if (tablet.Owner() == context_.self && tablet.filling.size() == tablet.members.size()) {
+      Need(tablet.donors);
+    }
     if (tablet.started || !Includes(tablet.members, context_.self)) continue;
     Need(tablet.members);
     if (tablet.Owner() != context_.self) continue;

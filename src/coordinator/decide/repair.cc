@@ -112,7 +112,26 @@ std::string Repair::Diagnose(const Tablet& tablet) const {
     Mark("coordinator.broken_link");
     return "a link is broken among " + context_.List(live);
   }
+  const auto is_cut_off = [&](NodeId node) { return IsCutOffFromThePast(tablet, node); };
+  if (is_cut_off(tablet.Owner()) && !std::ranges::all_of(live, is_cut_off)) {
+    Mark("coordinator.owner_cut_off_from_the_past");
+    return context_.Server(tablet.Owner().server).name + " cannot reach the earlier members";
+  }
   return IsOverdue(tablet) ? "the change of membership has stalled" : "";
+}
+
+bool Repair::IsCutOffFromThePast(const Tablet& tablet, NodeId node) const {
+  // Whether broken links, with or without crashes, keep it from that many of them.
+  const auto misses = [&](const Nodes& holders, size_t count) {
+    const Nodes live = context_.Live(holders);
+    const size_t broken = std::ranges::count_if(
+        live, [&](NodeId holder) { return context_.links.IsBroken(node.server, holder.server); });
+    return broken > 0 && broken + holders.size() - live.size() >= count;
+  };
+  if (tablet.filling.size() == tablet.members.size() && misses(tablet.donors, kCopies)) return true;
+  return std::ranges::any_of(tablet.history, [&](const Membership& earlier) {
+    return misses(earlier.members, earlier.members.size());
+  });
 }
 
 bool Repair::IsOverdue(const Tablet& tablet) const {
@@ -183,7 +202,8 @@ NodeId Repair::ChooseOwner(const Census& census, const Tablet& tablet,
                           (stalled && node == tablet.Owner());
     // An owner that serves stays, even if it is filling: clients need not be redirected.
     const bool serving = tablet.started && node == tablet.Owner();
-    return std::tuple(doubtful, !serving, Includes(tablet.filling, node), node != tablet.Owner(),
+    return std::tuple(IsCutOffFromThePast(tablet, node), doubtful, !serving,
+                      Includes(tablet.filling, node), node != tablet.Owner(),
                       std::round(share.requests), share.slots_owned);
   });
 }

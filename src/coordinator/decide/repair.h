@@ -27,6 +27,8 @@ class Repair {
  private:
   // Why the tablet needs other members; empty if it does not, or if none could help.
   std::string Diagnose(const Tablet& tablet) const;
+  // As owner, it might find nobody to ask for an earlier epoch's log, or for the older records.
+  bool IsCutOffFromThePast(const Tablet& tablet, NodeId node) const;
   bool IsOverdue(const Tablet& tablet) const;
   size_t CountComplete(const Tablet& tablet, const Nodes& nodes) const;
 
