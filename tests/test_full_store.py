@@ -20,15 +20,16 @@ def test_a_full_member(new_cluster, role):
 
     records = {}
     for start in itertools.count(0, 100):
-        assert start * len(VALUE) <= BUDGET, "nothing was refused"
         keys = [key_in(i % 100, i) for i in range(start, start + 100)]
         replies = client.pipeline([("SET", key, VALUE) for key in keys])
         assert all(reply == "OK" or reply.code == "OOM" for reply in replies), set(replies)
         records |= {key: VALUE if reply == "OK" else None for key, reply in zip(keys, replies)}
+        accepted = sum(len(value) for value in records.values() if value)
+        assert accepted <= BUDGET
         if "OK" not in replies:
             break
 
-    assert start * len(VALUE) > BUDGET / 2
+    assert accepted > BUDGET / 2
     assert cluster.server_status(small.name)["memory_used"] <= BUDGET
     assert_holds(client, records)
     cluster.assert_copies_identical(0, 99)
