@@ -41,6 +41,20 @@ checked apart: by stories, and by a toy store that shares no code with it, sound
 Cluster without faults, and catches it losing writes in a partition (130 keys in the first run). A search that gives up is
 reported as a failure, never as a pass.
 
+The fault tests were also run against a scratch build of the real servers with one safety rule switched off at a time. They caught
+11 of the 13 tried. The two misses, `ONCE` records that are not pulled and a returning source that reuses its old copy, both need a
+key to be touched in a narrow window, which random load seldom does. Each got a test aimed at it (ffae3ef), and is now caught.
+
+**What was wrong at first.** All three showed in the first runs against Gimbal, and Redis had shown none.
+
+- The model made an expiry take a version. Gimbal logs the expiry and the next write as one entry, which is allowed.
+- The search gave up on a key with many unknown writes that expire: each has its own deadline, so they were not alike. They are
+  once that deadline has passed. With that, and a look ahead before ordering an operation early, the history is judged in under a
+  second. We made both changes at once, and do not know which mattered more.
+- Unavailability counted the whole wait of a failed request. A deposed owner holds one for 1.8 s while its successor serves, so
+  it reported outages of over 2 s that were not there. A failure now counts at the moment it was sent, and not at all from a client
+  that is itself cut off.
+
 **Naming the broken promise.** One search covers three. If the history passes with versions ignored, versions are to blame.
 Otherwise, if the writes and the final read-back alone have no order, a write was lost. Otherwise a read was wrong.
 
