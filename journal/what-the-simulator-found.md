@@ -1,0 +1,57 @@
+# What the simulator found
+
+The first 300 seeds passed, which proves nothing until the checks are seen to fail. So the planted bugs came next, and
+then more seeds. No seed has yet shown a wrong answer. Every bug below is a move or a tablet that stops making progress.
+Seeds are those of the time; each bug is kept as a story in `sim/stories`.
+
+## Bugs
+
+1. **A capped move could take hours.** Three of the first 1,500 seeds (505, 935, 1092) never settled. `--max-rate` was
+   divided among a move's pieces once, by sizes that can be a second old, so a piece whose data was new got almost
+   nothing. Worse, a pull was paid for in advance, in time at that rate, and a pull that was lost was never refunded.
+   The coordinator now divides the cap again as pieces finish, and the filler keeps its allowance in bytes.
+   With only the first half, the story `a-capped-move-uses-its-whole-cap` still failed.
+2. **The same, once the move was overtaken.** Seed 589. A fault in one piece ends the move's record, but the other
+   pieces go on, and nobody looked at their shares any more. Story: `an-overtaken-capped-move-still-ends`.
+3. **A capped move never ended if writes to one slot outran the cap.** A sweep runs to the end of the donor's log, and a
+   donor that is still a member keeps appending. It was sending those writes too, although the filler has them from the
+   log. This was noticed while reading the trace of a slow seed, and confirmed by `a-capped-move-outruns-its-writers`
+   (4 of 4 seeds). A sweep now leaves out everything newer than the filler's `since`. The price is a weaker invariant: a
+   copy can hold an outdated record, or none, for a key whose newer write has committed and is still pending there.
+   Reads already wait for that entry.
+4. **A target that could be heard by the old members, but could not hear them, stopped the tablet beyond the 2 s bound.**
+   Seed 8823, the only failure in a campaign that was stopped after about 30 core-minutes. With `--new-backups` the
+   target shares no epoch with the old members. Its seals arrived and their answers did not. The coordinator looked
+   for broken links only among the new members, so only its 3 s timeout for a stalled proposal was left. It now gives
+   the tablet to a member that reaches them. Story: `a-target-that-hears-no-old-member-is-replaced`.
+5. **An owner that reached no donor could not answer reads, and nobody knew.** The same seed, once 4 was fixed. Donors
+   were not pinged after the handover, so no broken link was reported. An owner with no complete member now pings them.
+   Story: `an-owner-that-reaches-no-donor-is-replaced`.
+
+## Where the simulator was wrong
+
+- A connection to a machine that had crashed and restarted stayed silent for ever, and the judge blamed the new server
+  (seed 1009). A real machine sends a reset. With that modelled, the grace given after each outage could go too.
+- Digests were compared while a move that had been kept waiting was still filling (seed 643). The check now waits for
+  it, and also refuses a digest with an incomplete slot.
+- With 64-byte chunks and up to 30 ms on the bulk lane, copying was about as slow as the writes (seeds 264, 1031, 2941).
+  The delay now goes with the chunk size. Looking into this is what led to bug 3.
+- One story wrote its "new" value through a redirect, at the old owner before the seal, and so tested nothing on one seed
+  in five. Its mark gave it away.
+
+## Planted bugs
+
+The first hunt reported all 34 as caught. Three of them were "caught" by a story that failed anyway, and six only
+because a mark went missing. So the stories must now pass unplanted first, and a missing mark does not count. Six more
+stories were needed before every bug did visible harm; the hardest needed an install to arrive between its successor's
+seal and install.
+
+## Cost
+
+The aim was 50 ms a seed. It takes about 100 ms (3,000 seeds and 1,205 scripted runs in 29 s on 12 jobs, on a machine
+with a load of 38 on 32 cores). The profile is flat, no function above 5%, and mostly per-slot work: each run makes,
+walks and frees three copies of 16,384 slots. jemalloc gave 12%. A build with fewer slots would be much faster, but would
+no longer be the code that ships, and was not tried.
+
+The Spin model with twelve sequences of memberships has 16 million states and took 147 s and 3.5 GB. The tests check one
+sequence of three epochs (885,000 states) and one of four (653,000), in 6 and 7 s.
