@@ -36,7 +36,7 @@ absl::Status FakeFolder::Sync() {
 }
 
 absl::Status FakeFolder::Remove(const std::string& name) {
-  files_.erase(name);
+  removed_ += files_.erase(name);
   return absl::OkStatus();
 }
 

@@ -28,6 +28,8 @@ class FakeFolder : public Folder {
   // Wherever those bytes are.
   void Damage(std::string_view bytes);
 
+  size_t removed() const { return removed_; }
+
   Health health = Health::kSound;
 
  private:
@@ -40,6 +42,7 @@ class FakeFolder : public Folder {
 
   std::map<std::string, File> files_;
   std::string open_;
+  size_t removed_ = 0;
 };
 
 }  // namespace gimbal::sim

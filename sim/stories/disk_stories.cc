@@ -107,17 +107,36 @@ void TheMapIsRebuiltFromTheDisks(Story& s) {
   Expect(IntegerIn(s.Do("SETV k new")) > version, "a version fell");
 }
 
-// The power goes just after the disks work again, before they have caught up.
+// The power goes as soon as a disk that was failing removes a file, and it is the only one left.
 void OldFilesOutliveAFailure(Story& s) {
   s.See("SET k kept", "+OK");
   LetTheDisksCatchUp(s);
-  SetHealthOfEveryDisk(s, FakeFolder::Health::kFailing);
-  for (Slot slot = 0; slot < kSlotCount; slot += 512) s.Ask({"SET", KeyIn(slot, "k"), "lost"});
-  s.RunFor(5s);
+  const Nodes members = s.tablet().members;
+  FakeFolder& folder = s.cluster.disk(NumberOf(members[0])).front();
+  folder.health = FakeFolder::Health::kFailing;
+  s.See("SET other x", "+OK");
+  s.RunFor(20s);
   s.Saw("disk.write_failed");
-  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
-  s.RunFor(120ms);
+  const size_t removed = folder.removed();
+  folder.health = FakeFolder::Health::kSound;
+  Expect(s.RunUntil([&] { return folder.removed() > removed; }, 30s), "no file was removed");
   CrashEveryServer(s);
+  s.cluster.disk(NumberOf(members[1])) = s.cluster.disk(NumberOf(members[2])) = Disk(1);
+  Recover(s);
+  s.See("GET k", "kept");
+}
+
+// The power goes when the donors have let go, before the new members' slow disks have the data.
+void DonorsWaitForTheNewMembersDisks(Story& s) {
+  s.See("SET k kept", "+OK");
+  LetTheDisksCatchUp(s);
+  s.Move({.slots = Story::kSlots, .to = NameOf(s.Outsider()), .new_backups = true});
+  for (const NodeId member : s.tablet().members) {
+    s.cluster.disk(NumberOf(member)).front().health = FakeFolder::Health::kHung;
+  }
+  s.RunFor(500ms);
+  CrashEveryServer(s);
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
   Recover(s);
   s.See("GET k", "kept");
 }
@@ -173,6 +192,7 @@ std::vector<Script> DiskStories() {
       {"a-damaged-disk-is-no-heir", ADamagedDiskIsNoHeir},
       {"pulled-records-outlive-a-loss-of-power", PulledRecordsOutliveALossOfPower},
       {"the-map-is-rebuilt-from-the-disks", TheMapIsRebuiltFromTheDisks},
+      {"donors-wait-for-the-new-members-disks", DonorsWaitForTheNewMembersDisks},
       {"old-files-outlive-a-failure", OldFilesOutliveAFailure},
       {"a-bad-disk-costs-requests-nothing", ABadDiskCostsRequestsNothing},
       {"an-old-disk-revives-nothing", AnOldDiskRevivesNothing},

@@ -138,6 +138,8 @@ void FallbackMayChooseAShorterLog(Story& s) {
 // The same, but the target is a former backup, which comes back as a donor.
 void AnInheritedEntryIsNotPulled(Story& s) {
   s.See("SET k old", "+OK");
+  // So that it is not inherited too, and has to be pulled.
+  s.RunFor(200ms);
   const Nodes members = s.tablet().members;
   const auto appends = s.Lose<Append>(From(members[0]));
   s.SeeWaiting(s.Begin("SET k lost"));
