@@ -11,6 +11,8 @@ constexpr double kBytesExpected = 32 * 1024 * 1024;
 constexpr double kWeightOfASlotMin = 16;
 // The rest of the budget is for the cleaner, and for writes during the move.
 constexpr double kFillMax = 0.9;
+// Here a server stops pulling: see MemoryPool::Room().
+constexpr double kFillAdmitted = 63.0 / 64;
 
 double WeightOfASlot(const Load& load) {
   const double to_come = kBytesExpected - static_cast<double>(load.Of(kAllSlots).memory_bytes);
@@ -33,15 +35,16 @@ double Census::Fullness(ServerId id, double more) const {
   return (Of(id).weight + more) / std::max<double>(1, context_.Server(id).memory_budget);
 }
 
-double Census::Unused(ServerId id) const {
-  const Reports::Server* heard = context_.reports.Find(id);
-  return static_cast<double>(context_.Server(id).memory_budget) -
-         (heard == nullptr ? 0 : heard->memory_used);
+double Census::Room(ServerId id) const { return std::max(0.0, BytesUntil(id, kFillMax)); }
+
+bool Census::CouldSqueezeIn(ServerId id, SlotRange slots) const {
+  return BytesUntil(id, kFillAdmitted) > static_cast<double>(context_.load.Of(slots).memory_bytes);
 }
 
-double Census::Room(ServerId id) const {
-  const double kept_free = (1 - kFillMax) * context_.Server(id).memory_budget;
-  return std::max(0.0, Unused(id) - kept_free - Of(id).bytes_incoming);
+double Census::BytesUntil(ServerId id, double fill) const {
+  const Reports::Server* heard = context_.reports.Find(id);
+  const double used = (heard == nullptr ? 0 : heard->memory_used) + Of(id).bytes_incoming;
+  return fill * context_.Server(id).memory_budget - used;
 }
 
 void Census::Count(const Tablet& tablet, int sign) {

@@ -45,12 +45,13 @@ class Census {
   double Weight(SlotRange slots) const;
   // Weight for each byte of its budget, were it to take `more`.
   double Fullness(ServerId id, double more = 0) const;
-  // Of its budget, as it last reported.
-  double Unused(ServerId id) const;
   // Bytes that it can still be given.
   double Room(ServerId id) const;
+  // Whether a copy would fit at all, though with no room left for writes.
+  bool CouldSqueezeIn(ServerId id, SlotRange slots) const;
 
  private:
+  double BytesUntil(ServerId id, double fill) const;
   void Count(const Tablet& tablet, int sign);
 
   const Context& context_;

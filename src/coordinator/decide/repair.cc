@@ -55,11 +55,7 @@ void Repair::ReplaceStragglers() {
 
     const bool full = cause == Straggler::Cause::kOutOfMemory;
     if (const ServerId recruit = members->back().server; kept.size() < kCopies) {
-      // What a full server has left is headroom, which no copy may use.
-      const double needed = static_cast<double>(context_.load.Of(tablet.slots).memory_bytes) +
-                            (full ? census.Unused(member.server) : 0);
-      const double spare = census.Unused(recruit) - census.Of(recruit).bytes_incoming;
-      if (!context_.IsWilling(recruit) || spare <= needed) continue;
+      if (!context_.IsWilling(recruit) || !census.CouldSqueezeIn(recruit, tablet.slots)) continue;
     }
     Mark(full ? "coordinator.replaced_a_full_member" : "coordinator.replaced_an_unheard_member");
     Replace(placement, tablet, Propose(tablet, tablet.slots, *members),

@@ -141,6 +141,7 @@ TEST_F(Failure, AFillerWithNoMemoryIsReplacedOnceThereIsABetterOne) {
   ExpectNoChangeFor(10s);
   AddServer("s4");
   EXPECT_TRUE(Heals());
+  EXPECT_TRUE(marks_.contains("coordinator.replaced_a_full_member"));
 }
 
 TEST_F(Failure, ABrokenLinkSeparatesItsEndsOnce) {

@@ -1,0 +1,32 @@
+# One key elects the coordinator and fences it
+
+**Problem.** A server and the active coordinator may crash together, and writes must be back within 2 s. etcd's leases
+last at least 2 s, so its usual election is too slow. Calls to etcd are given up after about 100 ms, so a transaction
+with an unknown outcome is routine, and it may be applied long after.
+
+**Choice.** One key, the head, holds the term and a count of the term's transactions. Every transaction compares the
+whole value and replaces it; an empty one is the heartbeat. So there is one mechanism for three things: a standby that
+sees the same value for 500 ms claims it, a deposed coordinator's next write is refused, and a late copy of a write
+finds its guard gone. After an unknown outcome the same transaction is sent again; if that is refused, reading the head
+says whether the first one was applied.
+
+No alternative was built. These were thought through and dropped:
+
+- *Comparing only the term.* It fences a deposed coordinator, but not a coordinator's own late transaction.
+- *Resuming a term after stepping down.* The next write could have the same count as a lost one and other contents, and
+  reading the head could not tell them apart. A term is led once; a coordinator that comes back claims the next.
+- *Stepping down on hearing no servers.* If the servers really are all down, the coordinators would pass the role round
+  for ever. Instead the head carries how many servers its holder reaches, and a standby that hears more takes over.
+- *Refusing all work when any server names another cluster.* One stray process on a reused port would then stop every
+  failover. That refusal applies only while etcd has no tablets, which is how an emptied etcd looks.
+
+Decisions are made on a draft of the map that ends with the term, so nothing is ever undone. The price is that
+`gimbal status` shows the draft: while etcd is electing, it can list members that the servers have not been told of.
+
+Standbys keep the servers' reports, so they can judge at once. In the unit tests' virtual time, with ideal servers,
+a server that dies together with the coordinator is replaced within 0.8 s.
+
+**Publishing.** Sending every change to every shard grows as the square of the cluster. Above 128 shards, only those
+that a change concerns get it at once; the rest get all that they have missed, as one update, in answer to their next
+report. That needed two changes elsewhere, both found by reading: such an update must apply to any version in between,
+and a shard must wait two report intervals, not 80 ms, before it asks a peer for the whole map.
