@@ -1,7 +1,7 @@
 # What the simulator found
 
 The first 300 seeds passed, which proves nothing until the checks are seen to fail. So the planted bugs came next, and
-then more seeds. No seed has yet shown a wrong answer. Every bug below is a move or a tablet that stops making progress.
+then more seeds. No seed has yet shown a wrong answer. Each bug below is a move or a tablet that stops making progress, or a crash.
 Seeds are those of the time; each bug is kept as a story in `sim/stories`.
 
 ## Bugs
@@ -27,6 +27,10 @@ Seeds are those of the time; each bug is kept as a story in `sim/stories`.
 5. **An owner that reached no donor could not answer reads, and nobody knew.** The same seed, once 4 was fixed. Donors
    were not pinged after the handover, so no broken link was reported. An owner with no complete member now pings them.
    Story: `an-owner-that-reaches-no-donor-is-replaced`.
+6. **A clean restart during `--copy-first` left a tablet with four to six members for good, and a drain then crashed the
+   coordinator.** Nine of the first 300 seeds with disks. Taking the restarted server back ended the move, but kept the
+   members that were copying; nothing ever removed them, and the drain's planner indexed past the end of its list. They
+   now become donors, as in a repair. Story: `a-restart-leaves-no-fourth-member`.
 
 ## Where the simulator was wrong
 

@@ -61,6 +61,17 @@ void AShutdownLosesNothing(Story& s) {
   s.See("GET during", "2");
 }
 
+void ARestartLeavesNoFourthMember(Story& s) {
+  const auto bulk = s.Lose<SlotPull>();
+  s.Move({.slots = Story::kSlots, .to = NameOf(s.Outsider()), .copy_first = true});
+  s.RunFor(300ms);
+  ServerProcess& backup = s.ServerOf(s.tablet().members[1]);
+  s.faults.Stop(backup);
+  s.Await("the backup to exit", [&] { return !backup.alive(); });
+  s.faults.EndAll();
+  s.AwaitMark("coordinator.seated_an_heir");
+}
+
 void ADamagedDiskIsNoHeir(Story& s) {
   s.See("SET k old", "+OK");
   s.RunFor(1s);
@@ -189,6 +200,7 @@ void AnotherClustersDiskIsSetAside(Story& s) {
 std::vector<Script> DiskStories() {
   std::vector<Script> scripts{
       {"a-shutdown-loses-nothing", AShutdownLosesNothing},
+      {"a-restart-leaves-no-fourth-member", ARestartLeavesNoFourthMember},
       {"a-damaged-disk-is-no-heir", ADamagedDiskIsNoHeir},
       {"pulled-records-outlive-a-loss-of-power", PulledRecordsOutliveALossOfPower},
       {"the-map-is-rebuilt-from-the-disks", TheMapIsRebuiltFromTheDisks},

@@ -69,8 +69,9 @@ void PausedOwnerWakesToNothing(Story& s) {
   s.See("SET k old", "+OK");
   const Tablet before = s.tablet();
   s.Pause(before.Owner());
-  WriteAsSoonAsPossible(s, before.epoch);
+  // So that no news is waiting when it wakes.
   s.faults.Isolate(NumberOf(before.Owner()));
+  WriteAsSoonAsPossible(s, before.epoch);
   s.ServerOf(before.Owner()).Resume();
   ExpectNoStaleRead(s, before.Owner());
   s.Saw("read.lacked_a_promise");

@@ -168,7 +168,9 @@ void SeatHeirs(const Context& context, Moves& moves) {
     if (needs_epoch && HasEpochsLeft(tablet)) {
       Mark("coordinator.seated_an_heir");
       moves.Overtake(tablet, "a server was restarted");
-      changed.push_back(Propose(seated, tablet.slots, seated.members));
+      // Any more were copying first, for the move that ends here.
+      const Nodes serving(seated.members.begin(), seated.members.begin() + kCopies);
+      changed.push_back(Propose(seated, tablet.slots, serving));
     } else if (has_new_donor && !needs_epoch) {
       changed.push_back(std::move(seated));
     }
