@@ -10,7 +10,7 @@ from pathlib import Path
 
 from harness import GIMBAL
 
-from . import day, failover, grow, handover, memory, move, priority_pulls, saturation
+from . import disk, day, failover, grow, handover, memory, move, priority_pulls, saturation
 from .rig import table
 
 BENCHMARKS = {
@@ -21,6 +21,7 @@ BENCHMARKS = {
     "day": day,
     "grow": grow,
     "memory": memory,
+    "disk": disk,
     "priority-pulls": priority_pulls,
 }
 
@@ -36,6 +37,7 @@ def parse_args():
         own.add_argument("--background-cpus", type=int, default=0, help="of each server, besides its shards'")
         own.add_argument("--generators", type=int, default=14, help="the most threads that send load")
         own.add_argument("--no-pin", action="store_true", help="for a quick try on a busy machine")
+        own.add_argument("--no-disk", action="store_true", help="run the servers without a --data-dir")
         own.add_argument("--server-flags", default="", help="added to every Gimbal server's")
         own.add_argument("--bench-flags", default="", help="added to every gimbal bench's")
         own.add_argument("--out", type=Path, default=GIMBAL.parent / "bench",

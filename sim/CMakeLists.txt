@@ -28,7 +28,7 @@ else()
   math(EXPR seeds "1000 + 125 * ${cores}")
   sim_test(campaign --cases story/,aimed/,swarm --seeds ${seeds} --marks-in ${PROJECT_SOURCE_DIR}/src)
   math(EXPR seeds "10 * ${cores}")
-  sim_test(disks --cases swarm-with-disks --seeds ${seeds})
+  sim_test(disks --cases swarm-with-disks,swarm-of-restarts --seeds ${seeds})
   add_test(NAME sim.large COMMAND gimbal-sim --cases large)
   add_test(NAME sim.determinism
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/determinism_test.sh $<TARGET_FILE:gimbal-sim>)

@@ -26,6 +26,7 @@ std::vector<Case> SelectCases(const Options& options) {
   std::vector<Case> all = Stories();
   all.push_back({"swarm", [](World& world) { return RunSwarm(world, false); }});
   all.push_back({"swarm-with-disks", [](World& world) { return RunSwarm(world, true); }});
+  all.push_back({"swarm-of-restarts", RunRestartSwarm});
   std::ranges::move(AimedCrashes(), std::back_inserter(all));
   all.push_back({"large", RunLargeCluster, 600});
   std::erase_if(all, [&](const Case& each) {

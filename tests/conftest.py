@@ -20,8 +20,8 @@ def new_cluster(tmp_path):
     yield start
     for cluster in clusters:
         cluster.stop()
-        for member in cluster.etcd:  # Each preallocates 128 MB.
-            shutil.rmtree(cluster.folder / member.name, ignore_errors=True)
+        for process in cluster.processes:  # Only the logs stay; each etcd alone takes 128 MB.
+            shutil.rmtree(cluster.folder / process.name, ignore_errors=True)
 
 
 @pytest.fixture

@@ -28,7 +28,7 @@ def add_server(args, cores, cluster, *flags):
 @contextlib.contextmanager
 def gimbal_cluster(args, cores, folder, memory, flags_of=lambda name: [], before_init=None, servers=None):
     """Yields a harness.Cluster that serves, with the balancer off."""
-    cluster = Cluster(Path(tempfile.mkdtemp(prefix="cluster-", dir=folder)), args.threads, memory)
+    cluster = Cluster(Path(tempfile.mkdtemp(prefix="cluster-", dir=folder)), args.threads, memory, not args.no_disk)
     try:
         cluster.start(servers=0, init=False)
         for index in range(servers or args.servers):
@@ -39,7 +39,8 @@ def gimbal_cluster(args, cores, folder, memory, flags_of=lambda name: [], before
         yield cluster
     finally:
         cluster.stop()
-        shutil.rmtree(cluster.folder / "etcd1", ignore_errors=True)
+        for process in cluster.processes:
+            shutil.rmtree(cluster.folder / process.name, ignore_errors=True)
 
 
 def await_command(cluster, *gone):

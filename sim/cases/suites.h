@@ -10,6 +10,9 @@ namespace gimbal::sim {
 // A run whose cluster, load, moves and faults are all drawn from its seed.
 Tally RunSwarm(World& world, bool disks);
 
+// The same for shutdowns, losses of power and recoveries of the whole cluster.
+Tally RunRestartSwarm(World& world);
+
 // Every single and every pair of crashes, at every step of every kind of move and of a recovery.
 std::vector<Case> AimedCrashes();
 

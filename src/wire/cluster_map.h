@@ -87,7 +87,7 @@ struct Tablet {
   // Bulk bytes a second for each filling member; 0 leaves it to the pacer.
   uint64_t rate_max = 0;
   // An operator has allowed the owner to go on without logs and intervals that it cannot reach.
-  // Carried from epoch to epoch until one settles.
+  // Carried from epoch to epoch until one settles, or one more member or donor is down.
   bool accept_loss = false;
 
   GIMBAL_FIELDS(slots, epoch, members, started, history, settled, filling, donors, move,

@@ -11,8 +11,8 @@ from .resp import Client, Connection
 class Cluster:
     """Processes are found by name: cluster["s1"], cluster["c1"], cluster["etcd1"]."""
 
-    def __init__(self, folder, threads=1, memory="256M"):
-        self.folder, self.threads, self.memory = folder, threads, memory
+    def __init__(self, folder, threads=1, memory="256M", disks=True):
+        self.folder, self.threads, self.memory, self.disks = folder, threads, memory, disks
         self.ports = PortBlock()
         self.etcd, self.coordinators, self.servers = [], [], []
         self._to_close = []
@@ -56,7 +56,7 @@ class Cluster:
         return self._add(self.servers, name, port, [
             GIMBAL, "server", "--name", name, "--port", port, "--coordinators", self.at,
             "--threads", self.threads, "--memory", memory or self.memory,
-            "--data-dir", self.folder / name, *flags,
+            *(["--data-dir", self.folder / name] if self.disks else []), *flags,
         ])
 
     def _add(self, group, name, port, command):

@@ -8,6 +8,9 @@
 namespace gimbal::coordination {
 namespace {
 
+// Epochs can settle within milliseconds, so a crash may keep the last few from every disk.
+constexpr uint32_t kEpochsUnsavedMax = 4;
+
 void AddHolders(const Context& context, ServerId id, SlotRange slots,
                 std::vector<Holder>& holders) {
   const Reports::Server* server = context.reports.Find(id);
@@ -18,7 +21,7 @@ void AddHolders(const Context& context, ServerId id, SlotRange slots,
     for (Holding holding : disk.holdings) {
       if (!holding.slots.Overlaps(slots)) continue;
       holding.slots = holding.slots.Intersect(slots);
-      holders.push_back({{id, shard}, holding, disk.saved_at});
+      holders.push_back({{id, shard}, holding, disk.saved_at, !disk.heir_of.empty()});
     }
   }
 }
@@ -59,7 +62,10 @@ void AddAsDonors(const std::vector<Holder>& holders, Tablet& tablet) {
 bool HoldAll(const std::vector<Holder>& holders, SlotRange slots, Epoch epoch) {
   std::vector<bool> held(slots.Size());
   for (const Holder& holder : holders) {
-    if (!holder.holding.complete || holder.holding.epoch < epoch) continue;
+    const uint32_t lag = holder.stopped_cleanly ? 0 : kEpochsUnsavedMax;
+    if (!holder.holding.complete ||
+        Epoch{static_cast<uint32_t>(holder.holding.epoch) + lag} < epoch)
+      continue;
     for (const Slot slot : holder.holding.slots.Each()) held[slot - slots.first] = true;
   }
   return std::ranges::all_of(held, std::identity());

@@ -14,6 +14,7 @@ struct Holder {
   // Cut down to the slots that were asked about.
   Holding holding;
   WallMs saved_at = 0;
+  bool stopped_cleanly = false;
 };
 
 // Likeliest to be newest first; a node may come more than once. While the map has no tablets, any
@@ -28,7 +29,7 @@ Nodes WithHolders(const Context& context, Nodes members, const std::vector<Holde
 
 void AddAsDonors(const std::vector<Holder>& holders, Tablet& tablet);
 
-// Whether each slot has a complete copy from that epoch or a later one.
+// Whether each slot has a complete copy that may be of that epoch or a later one.
 bool HoldAll(const std::vector<Holder>& holders, SlotRange slots, Epoch epoch);
 
 }  // namespace gimbal::coordination

@@ -94,11 +94,11 @@ absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLoss(SlotRange slots) {
 std::string Repair::Diagnose(const Tablet& tablet) const {
   if (!HasEpochsLeft(tablet)) return "";
   const Nodes live = context_.Live(tablet.members);
-  if (live.empty() && !tablet.accept_loss) return "";
+  if (live.empty()) return "";
   // As when the power comes back: the rest are about to be found dead too.
   const auto is_unheard = [&](NodeId node) { return !context_.reports.Hears(node.server); };
-  if (!live.empty() && live.size() < tablet.members.size() &&
-      std::ranges::all_of(live, is_unheard) && !HoldersOf(context_, tablet.slots).empty()) {
+  if (live.size() < tablet.members.size() && std::ranges::all_of(live, is_unheard) &&
+      !HoldersOf(context_, tablet.slots).empty()) {
     return "";
   }
   for (const NodeId member : tablet.members) {

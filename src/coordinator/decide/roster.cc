@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/marks.h"
+#include "coordinator/decide/proposal.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -121,6 +122,15 @@ void Roster::Eject(ServerId id, std::string_view why) {
   server.state = ServerState::kDown;
   context_.draft.PutServer(server);
   context_.events.Add("server", "{} is down: {}", server.name, why);
+
+  // The operator weighed one loss. What this server takes with it is another.
+  std::vector<Tablet> lapsed;
+  for (const Tablet& tablet : context_.map().tablets()) {
+    if (!tablet.accept_loss || !(NodeOn(tablet.members, id) || NodeOn(tablet.donors, id))) continue;
+    lapsed.push_back(tablet);
+    lapsed.back().accept_loss = false;
+  }
+  if (!lapsed.empty()) context_.draft.PutTablets(std::move(lapsed));
 }
 
 // Of two live processes with one name, the one that has it keeps it.

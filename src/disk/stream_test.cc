@@ -1,0 +1,170 @@
+// A stream as a shard writes it, and what any damage to its files can make of it.
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "disk/loader.h"
+#include "disk/memory_folder.h"
+#include "disk/saver.h"
+#include "disk/scribe.h"
+
+namespace gimbal {
+namespace {
+
+using State = std::map<std::string, std::string>;
+
+struct Surroundings final : Clock, Outbox, TabletEvents {
+  Instant Now() const override { return now; }
+  WallMs WallNow() const override { return 1; }
+  void Send(NodeId, const Message&) override {}
+  void OnCommitted(Slot, Version) override {}
+  void OnKeyPulled(Slot, uint64_t) override {}
+  void OnChanged(SlotRange) override {}
+  void OnNews() override {}
+
+  Instant now;
+};
+
+State StateOf(const Copy& copy) {
+  State state;
+  copy.records->Scan(0, SIZE_MAX,
+                     [&](const Record& record) { state.emplace(record.key.bytes, record.value); });
+  return state;
+}
+
+class StreamTest : public testing::Test {
+ protected:
+  static constexpr Slot kSlots = 4;
+  static constexpr DiskLimits kLimits{.block_bytes = 200, .backlog_bytes = 4000, .slack_bytes = 0};
+
+  StreamTest() {
+    slots_.SetWatcher(&saver_);
+    for (Slot slot = 0; slot < kSlots; ++slot) {
+      slots_.StartCopy(slot, Version{});
+      history_[slot][Version{}];
+    }
+  }
+
+  // Sets or deletes one of a few keys.
+  void Write() {
+    version_ = Next(version_);
+    const auto number = static_cast<uint64_t>(version_);
+    const std::string key = std::to_string(number * 7 % 9);
+    const std::string value = number % 5 == 0 ? "" : std::to_string(number);
+    Entry entry{static_cast<Slot>(number % kSlots), version_};
+    AppendRecord(
+        {{key}, value, version_, value.empty() ? ValueType::kTombstone : ValueType::kString},
+        entry.records);
+    Copy& copy = *slots_[entry.slot].copy;
+    copy.Apply(entry, around_);
+    copy.through = version_;
+    history_[entry.slot][version_] = StateOf(copy);
+  }
+
+  void Run(int writes, bool disk_runs = true) {
+    for (int i = 0; i < writes; ++i) {
+      Write();
+      around_.now += 100ms;
+      if (stream_.Poll(around_.now)) saver_.OnBlocksLost();
+      saver_.Allow(1000);
+      if (saver_.HasWork()) saver_.Work();
+      if (i % 3 == 0 || i + 1 == writes) stream_.Flush();
+      if (disk_runs) scribe_.WriteQueued();
+    }
+  }
+
+  // Every copy that loads must be a state that it once had. Returns how many are the latest.
+  size_t CountLatest(MemoryFolder folder, std::vector<std::string>* complaints = nullptr) {
+    const Loaded loaded = LoadFolder(folder, {"s1"}, store_);
+    if (complaints != nullptr) *complaints = loaded.complaints;
+    size_t latest = 0;
+    for (const auto& copy : loaded.copies) {
+      EXPECT_EQ(StateOf(*copy), history_[copy->slot].at(copy->through));
+      latest += copy->through == history_[copy->slot].rbegin()->first ? 1 : 0;
+    }
+    return latest;
+  }
+
+  size_t FolderBytes() const {
+    size_t bytes = 0;
+    for (const auto& [name, file] : folder_.files) bytes += file.bytes.size();
+    return bytes;
+  }
+
+  Surroundings around_;
+  MemoryPool pool_{size_t{1} << 30, MemoryPool::Backing::kHeap};
+  Store store_{pool_};
+  ClusterMap map_;
+  Context context_{{ServerId{1}}, around_, around_, pool_, store_, map_, around_};
+  SlotTable slots_{context_};
+  MemoryFolder folder_;
+  BlockQueue queue_;
+  Scribe scribe_{folder_, queue_, 600};
+  StreamWriter stream_{context_, queue_, kLimits, {.owner = {"s1"}}};
+  Saver saver_{context_, slots_, stream_, kLimits, {}};
+  Version version_{};
+  std::map<Slot, std::map<Version, State>> history_;
+};
+
+TEST_F(StreamTest, StaysShortAndWholeUnderEndlessWrites) {
+  for (int round = 0; round < 300; ++round) {
+    Run(7);
+    ASSERT_EQ(CountLatest(folder_), kSlots);
+    ASSERT_LT(FolderBytes(), 6000);
+  }
+}
+
+TEST_F(StreamTest, AnyFlippedByteIsNamedAndInventsNothing) {
+  Run(200);
+  ASSERT_GT(folder_.files.size(), 1);
+  for (const auto& [name, file] : folder_.files) {
+    for (size_t at = 0; at < file.bytes.size(); ++at) {
+      MemoryFolder damaged = folder_;
+      damaged.files[name].bytes[at] ^= static_cast<char>(1 << at % 8);
+      std::vector<std::string> complaints;
+      CountLatest(damaged, &complaints);
+      ASSERT_THAT(complaints, testing::Contains(testing::HasSubstr(name))) << at;
+    }
+  }
+}
+
+TEST_F(StreamTest, AnyShortenedOrMissingFileInventsNothing) {
+  Run(200);
+  for (const auto& [name, file] : folder_.files) {
+    MemoryFolder damaged = folder_;
+    for (std::string& bytes = damaged.files[name].bytes; !bytes.empty(); bytes.pop_back()) {
+      CountLatest(damaged);
+    }
+    damaged.files.erase(name);
+    CountLatest(damaged);
+  }
+}
+
+TEST_F(StreamTest, AHungDiskCostsBoundedMemoryAndIsCaughtUpWith) {
+  Run(2000, /*disk_runs=*/false);
+  EXPECT_LT(stream_.Backlog(), 2 * kLimits.backlog_bytes);
+  EXPECT_THAT(stream_.Trouble(around_.now), testing::HasSubstr("slow"));
+  Run(20);
+  EXPECT_EQ(stream_.Trouble(around_.now), "");
+  EXPECT_EQ(CountLatest(folder_), kSlots);
+}
+
+TEST_F(StreamTest, AFailureAtAnyMomentCostsNoCopyItsOlderImage) {
+  Run(50);
+  for (uint64_t changes = 0; changes < 60; ++changes) {
+    folder_.changes_left = changes;
+    while (folder_.changes_left > 0) Run(1);
+    Run(5);
+    EXPECT_THAT(stream_.Trouble(around_.now), testing::HasSubstr("no space"));
+    folder_.changes_left = MemoryFolder::kNever;
+    for (int step = 0; step < 20; ++step) {
+      Run(1);
+      ASSERT_EQ(LoadFolder(folder_, {"s1"}, store_).copies.size(), kSlots);
+    }
+    ASSERT_EQ(CountLatest(folder_), kSlots);
+  }
+}
+
+}  // namespace
+}  // namespace gimbal
