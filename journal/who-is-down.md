@@ -21,10 +21,12 @@ tablets that served and never *settled*:
 - With every server full, a failover takes a full one, since reads must come back. Nothing moved the copy on when an
   empty server joined. Now a filler that is nearly full and has not progressed for 2 s is replaced, if another fits.
 
-The first form of that rule took the full server's unused memory as the headroom that the next must leave. Pulls in
-flight can take a server past its budget, which made that negative, and copies went back to servers that were full.
+Under the first form of that rule, copies were seen back on servers that were full. It took the full server's unused
+memory as the headroom that the next must leave, and pulls in flight can make that negative; we think that was the
+cause. It now asks only whether the copy fits under the point where pulls stop.
 
 **Still open.** Four servers of 32 MB written to until all refuse, then one replaced: the newcomer stops pulling just
 short of what its predecessor held, because writes are admitted a little past the point where pulls stop (we saw
 32,335 KB held against a limit of 32,256). Letting pulls use half of the headroom was not enough, and a larger headroom
-broke overwrites at 85% live. Both were taken back.
+broke overwrites at 85% live. Both were taken back. A server that restarts with its old copies from disk is full before
+it is given anything, which blocks the same repair.
