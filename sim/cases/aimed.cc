@@ -127,6 +127,8 @@ class AimedRun {
     scenario_.traffic.Start();
     scenario_.traffic.Burst(400, 40ms);
     scenario_.RunFor(50ms);
+    // Writes that are still pending would travel in the handover, and leave nothing to copy.
+    scenario_.Await("the first writes", [&] { return scenario_.traffic.in_flight() == 0; });
     scenario_.cluster.on_new_map = [this] { OnNewMap(); };
     before_ = scenario_.cluster.TabletOf(kMoving.first);
     epoch_ = Epoch{static_cast<uint32_t>(before_.epoch) + change_.stage};
