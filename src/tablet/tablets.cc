@@ -20,7 +20,7 @@ Tablets::Tablets(Context& context, int shards, size_t chunk_bytes)
       replicas_(context, slots_),
       peers_(context, replicas_),
       fills_(context, slots_, replicas_),
-      bulk_puller_(context, slots_, fills_, chunk_bytes),
+      bulk_puller_(context, slots_, fills_),
       key_puller_(context, slots_, fills_, shards),
       donor_(context, slots_, chunk_bytes),
       next_tick_(context.clock.Now()) {}
@@ -125,6 +125,7 @@ void Tablets::Tick(Instant now) {
   peers_.Tick(now);
   key_puller_.Tick(now);
   bulk_puller_.Tick(now);
+  fills_.PutHotSlotsFirst();
   const bool starting = std::ranges::any_of(replicas_.All(), [](const Replica& replica) {
     return replica.IsOwner() && !replica.HasStarted();
   });

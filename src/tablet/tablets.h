@@ -38,6 +38,8 @@ class Tablets {
   void On(NodeId from, const Install& install);
   void On(NodeId from, const KeyPull& pull) { donor_.OnKeyPull(from, pull); }
   void On(NodeId from, const KeyReply& reply) { key_puller_.OnReply(from, reply); }
+  void On(NodeId from, const Probe& probe) { context_.outbox.Send(from, Echo{probe.sent_at}); }
+  void On(NodeId /*from*/, const Echo& echo) { bulk_puller_.OnEcho(echo); }
   void On(NodeId from, const SlotPull& pull) { donor_.OnSlotPull(from, pull); }
   void On(NodeId from, const SlotChunk& chunk) { bulk_puller_.OnChunk(from, chunk); }
 

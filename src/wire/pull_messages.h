@@ -66,14 +66,14 @@ struct SlotAsk {
   bool Valid() const { return slot < kSlotCount; }
 };
 
-// A bulk pull: the donor sweeps the slots in turn, until it has sent `chunks` SlotChunks.
+// A bulk pull: the donor sweeps the slots in turn, until it has sent about `bytes`.
 struct SlotPull {
   uint64_t id = 0;
-  uint32_t chunks = 1;
+  uint32_t bytes = 1;
   std::vector<SlotAsk> asks;
-  GIMBAL_FIELDS(id, chunks, asks)
+  GIMBAL_FIELDS(id, bytes, asks)
 
-  bool Valid() const { return chunks > 0 && !asks.empty(); }
+  bool Valid() const { return bytes > 0 && !asks.empty(); }
 };
 
 // The next piece of the slot that the sweep has reached.
@@ -95,8 +95,20 @@ struct SlotChunk {
   uint64_t id = 0;
   // Counts this pull's chunks from 0, so that a lost one is noticed.
   uint32_t index = 0;
+  bool last = false;
   std::vector<SlotPart> parts;
-  GIMBAL_FIELDS(id, index, parts)
+  GIMBAL_FIELDS(id, index, last, parts)
+};
+
+// Measures the round trip on the urgent connection while bulk data flows.
+struct Probe {
+  Instant sent_at;
+  GIMBAL_FIELDS(sent_at)
+};
+
+struct Echo {
+  Instant probe_sent_at;
+  GIMBAL_FIELDS(probe_sent_at)
 };
 
 }  // namespace gimbal

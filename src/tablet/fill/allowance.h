@@ -15,7 +15,8 @@ namespace gimbal {
 class Allowance {
  public:
   void Spend(size_t bytes) { bytes_ -= static_cast<double>(bytes); }
-  void Refund(size_t bytes) { bytes_ += static_cast<double>(bytes); }
+  // Negative if more came than was paid for.
+  void Refund(int64_t bytes) { bytes_ += static_cast<double>(bytes); }
 
   // `rate` is in bytes a second; 0 is no cap.
   Instant NextPullAt(uint64_t rate, Instant now) {

@@ -8,8 +8,14 @@
 namespace gimbal {
 namespace {
 
-constexpr size_t kPullsInFlightMax = 4;
-constexpr uint32_t kChunksPerPull = 4;
+// The window is asked for in this many pieces, so that the stream flows while one is renewed.
+constexpr size_t kPullsPerWindow = 4;
+// Only reached when slots are nearly empty, or a donor has stopped answering.
+constexpr size_t kPullsInFlightMax = 16;
+// A capped fill asks for this much of its allowance at a time.
+constexpr Duration kRateStep = 10ms;
+// How soon to look again when the pool has not faulted enough memory in yet.
+constexpr Duration kColdPoolWait = 200us;
 // Bounds the work of one chunk when slots are nearly empty.
 constexpr size_t kSlotsPerPullMax = 128;
 constexpr Duration kPatienceMax = 5s;
@@ -21,11 +27,42 @@ void BulkPuller::Advance() {
   wake_at_ = Instant::max();
   if (!fills_.AnyIncomplete()) return;
   const Instant now = context_.clock.Now();
+  if (!pulls_.empty()) MaybeProbe(pulls_.begin()->second.donor, now);
   while (pulls_.size() < kPullsInFlightMax && context_.pool.Room() > 0) {
     Fill* fill = NextFill(now);
     if (fill == nullptr) return;
-    StartPull(*fill, *fills_.Lineage(*fill), now);
+    const Tablet& lineage = *fills_.Lineage(*fill);
+    const SlotTask& first = fill->ready.front();
+    const auto donor = first.donor ? first.donor : donors_.Pick(lineage, first.refused);
+    if (!donor) {
+      SlotTask task = std::move(fill->ready.front());
+      fill->ready.pop_front();
+      GiveUp(*fill, lineage, std::move(task));
+      continue;
+    }
+    const size_t window = pacer_.Window();
+    const size_t bytes = window / kPullsPerWindow;
+    MaybeProbe(*donor, now);
+    if (window == 0 || BytesInFlight() + bytes > window) return pacer_.NoteLimited();
+    if (!context_.pool.Warm()) {
+      wake_at_ = std::min(wake_at_, now + kColdPoolWait);
+      return;
+    }
+    StartPull(*fill, *donor, bytes, now);
   }
+}
+
+void BulkPuller::MaybeProbe(NodeId donor, Instant now) {
+  if (now >= pacer_.NextProbeAt() && pacer_.TakeProbe(now, BytesInFlight())) {
+    context_.outbox.Send(donor, Probe{now});
+  }
+  wake_at_ = std::min(wake_at_, pacer_.NextProbeAt());
+}
+
+size_t BulkPuller::BytesInFlight() const {
+  size_t bytes = 0;
+  for (const auto& [id, pull] : pulls_) bytes += std::max<int64_t>(pull.bytes_due, 1);
+  return bytes;
 }
 
 // Repairs before moves; among them the fewest complete copies first, then in turn.
@@ -48,31 +85,26 @@ Fill* BulkPuller::NextFill(Instant now) {
   return best;
 }
 
-void BulkPuller::StartPull(Fill& fill, const Tablet& lineage, Instant now) {
-  const SlotTask& first = fill.ready.front();
-  const auto donor = first.donor ? first.donor : donors_.Pick(lineage, first.refused);
-  if (!donor) {
-    SlotTask task = std::move(fill.ready.front());
-    fill.ready.pop_front();
-    GiveUp(fill, lineage, std::move(task));
-    return;
-  }
-
-  Pull pull{.tablet = fill.tablet, .donor = *donor, .heard_at = now};
-  pull.chunks = lineage.rate_max == 0 ? kChunksPerPull : 1;
-  SlotPull message{.id = ++pulls_started_, .chunks = pull.chunks};
+void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) {
+  const uint64_t rate_max = fills_.Lineage(fill)->rate_max;
+  if (rate_max != 0) bytes = std::clamp<size_t>(rate_max / (1s / kRateStep), 1, bytes);
+  Pull pull{.tablet = fill.tablet,
+            .donor = donor,
+            .bytes_due = static_cast<int64_t>(bytes),
+            .heard_at = now};
+  SlotPull message{.id = ++pulls_started_, .bytes = static_cast<uint32_t>(bytes)};
   while (!fill.ready.empty() && pull.tasks.size() < slots_per_pull_) {
     SlotTask& task = fill.ready.front();
-    if (task.donor.value_or(*donor) != *donor || Includes(task.refused, *donor)) break;
+    if (task.donor.value_or(donor) != donor || Includes(task.refused, donor)) break;
     message.asks.push_back({task.slot, slots_[task.slot].copy->since, task.cursor});
     pull.tasks.push_back(std::move(task));
     fill.ready.pop_front();
   }
   fill.pulled_at = now;
-  // As a full chunk, until the pull ends and what it brought is known.
-  fill.allowance.Spend(chunk_bytes_);
-  donors_.OnAsked(*donor);
-  context_.outbox.Send(*donor, message);
+  // In advance, until the pull ends and what it brought is known.
+  fill.allowance.Spend(bytes);
+  donors_.OnAsked(donor);
+  context_.outbox.Send(donor, message);
   pulls_.emplace(message.id, std::move(pull));
 }
 
@@ -95,17 +127,15 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
   Pull& pull = found->second;
   Fill* fill = fills_.Find(pull.tablet);
   bool sound = fill != nullptr && chunk.index == pull.chunks_received;
-  size_t bytes = 0;
   for (const SlotPart& part : chunk.parts) {
     sound = sound && !pull.tasks.empty() && Merge(*fill, pull, part);
-    bytes += part.records.size();
+    pull.bytes_due -= std::ssize(part.records);
   }
   pull.heard_at = context_.clock.Now();
   patience_ = kPatienceMin;
   ++pull.chunks_received;
 
-  if (fill != nullptr) fill->allowance.Spend(bytes);
-  if (sound && !pull.tasks.empty() && pull.chunks_received < pull.chunks) return;
+  if (sound && !chunk.last) return;
   slots_per_pull_ = pull.tasks.empty()
                         ? std::min(slots_per_pull_ * 2, kSlotsPerPullMax)
                         : std::max<size_t>(slots_per_pull_ - pull.tasks.size() / 2, 1);
@@ -141,7 +171,7 @@ BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {
   Pull& pull = at->second;
   answered ? donors_.OnAnswered(pull.donor) : donors_.OnTimedOut(pull.donor);
   if (Fill* fill = fills_.Find(pull.tablet)) {
-    fill->allowance.Refund(chunk_bytes_);
+    fill->allowance.Refund(pull.bytes_due);
     for (SlotTask& task : std::views::reverse(pull.tasks)) {
       if (!answered) {
         task.donor.reset();
@@ -164,7 +194,10 @@ void BulkPuller::Tick(Instant now) {
     patience_ = std::min(patience * 2, kPatienceMax);
     at = End(at, false);
   }
-  if (pulls_.empty() && !fills_.AnyIncomplete()) donors_.Forget();
+  if (pulls_.empty() && !fills_.AnyIncomplete()) {
+    donors_.Forget();
+    pacer_.Reset();
+  }
 
   if (now - stuck_retried_at_ < kStuckRetryInterval) return;
   stuck_retried_at_ = now;

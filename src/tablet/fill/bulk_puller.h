@@ -7,20 +7,19 @@
 
 #include "tablet/fill/donor_choice.h"
 #include "tablet/fill/fill.h"
+#include "tablet/fill/pacer.h"
 
 namespace gimbal {
 
-// Completes a shard's copies, with a few pulls in flight, spread over slots and donors.
+// Completes a shard's copies, with as many pulls in flight as the pacer allows, spread over slots
+// and donors.
 class BulkPuller {
  public:
-  BulkPuller(Context& context, SlotTable& slots, Fills& fills, size_t chunk_bytes)
-      : context_(context),
-        slots_(slots),
-        fills_(fills),
-        donors_(context),
-        chunk_bytes_(chunk_bytes) {}
+  BulkPuller(Context& context, SlotTable& slots, Fills& fills)
+      : context_(context), slots_(slots), fills_(fills), donors_(context), pacer_(context.clock) {}
 
   void OnChunk(NodeId from, const SlotChunk& chunk);
+  void OnEcho(const Echo& echo) { pacer_.OnEcho(echo.probe_sent_at, context_.clock.Now()); }
 
   // Starts the pulls that may start now.
   void Advance();
@@ -33,14 +32,17 @@ class BulkPuller {
     NodeId donor;
     // Those not yet finished; the donor is at the first.
     std::deque<SlotTask> tasks;
-    uint32_t chunks = 0;
+    // Asked for and not received; negative if a large record came.
+    int64_t bytes_due = 0;
     uint32_t chunks_received = 0;
     Instant heard_at;
   };
   using Pulls = std::map<uint64_t, Pull>;
 
   Fill* NextFill(Instant now);
-  void StartPull(Fill& fill, const Tablet& lineage, Instant now);
+  void MaybeProbe(NodeId donor, Instant now);
+  void StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now);
+  size_t BytesInFlight() const;
   void GiveUp(Fill& fill, const Tablet& lineage, SlotTask task);
   bool Merge(Fill& fill, Pull& pull, const SlotPart& part);
   // Puts back the tasks that it did not finish.
@@ -50,7 +52,7 @@ class BulkPuller {
   SlotTable& slots_;
   Fills& fills_;
   DonorChoice donors_;
-  size_t chunk_bytes_;
+  Pacer pacer_;
 
   Pulls pulls_;
   uint64_t pulls_started_ = 0;

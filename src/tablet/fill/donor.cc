@@ -89,7 +89,7 @@ void Donor::OnSlotPull(NodeId from, const SlotPull& pull) {
   if (sweeps_.size() < kSweepsMax) sweeps_.push_back({from, pull});
 }
 
-SlotPart Donor::NextPart(SlotAsk& ask) {
+SlotPart Donor::NextPart(SlotAsk& ask, size_t bytes) {
   const Copy* copy = BestCopy(ask.slot, ask.since);
   if (copy == nullptr) {
     Mark("donor.refused");
@@ -98,8 +98,8 @@ SlotPart Donor::NextPart(SlotAsk& ask) {
   if (ask.cursor.copy != copy->id) ask.cursor = {.copy = copy->id};
   // The filler has later writes from the log. Sent again, they could keep a capped sweep from ever
   // reaching the end.
-  const bool ended = copy->records->Export(ask.cursor.position, chunk_bytes_ - scratch_.size(),
-                                           {.through = ask.since}, scratch_);
+  const bool ended =
+      copy->records->Export(ask.cursor.position, bytes, {.through = ask.since}, scratch_);
   // Its `since` at the end counts: what it merged during the sweep lay ahead of the cursor.
   return {.status = ended ? SlotPart::Status::kEnd : SlotPart::Status::kMore,
           .next = ask.cursor,
@@ -108,25 +108,26 @@ SlotPart Donor::NextPart(SlotAsk& ask) {
 }
 
 void Donor::Work() {
-  Sweep sweep = std::move(sweeps_.front());
-  sweeps_.pop_front();
+  Sweep& sweep = sweeps_.front();
+  SlotPull& pull = sweep.pull;
+  const size_t bytes = std::min<size_t>(chunk_bytes_, pull.bytes);
 
-  Message message{SlotChunk{.id = sweep.pull.id, .index = sweep.chunks_sent++}};
-  auto& parts = std::get<SlotChunk>(message).parts;
+  Message message{SlotChunk{.id = pull.id, .index = sweep.chunks_sent++}};
+  auto& chunk = std::get<SlotChunk>(message);
   std::vector<size_t> ends;
   scratch_.clear();
-  while (sweep.next_ask < sweep.pull.asks.size() && scratch_.size() < chunk_bytes_) {
-    parts.push_back(NextPart(sweep.pull.asks[sweep.next_ask]));
+  while (sweep.next_ask < pull.asks.size() && scratch_.size() < bytes) {
+    chunk.parts.push_back(NextPart(pull.asks[sweep.next_ask], bytes - scratch_.size()));
     ends.push_back(scratch_.size());
-    if (parts.back().status == SlotPart::Status::kMore) break;
+    if (chunk.parts.back().status == SlotPart::Status::kMore) break;
     ++sweep.next_ask;
   }
-  PointInto(scratch_, ends, parts, &SlotPart::records);
+  PointInto(scratch_, ends, chunk.parts, &SlotPart::records);
+  // Dead records count too, or a slot full of them could keep a pull going for long.
+  pull.bytes -= std::min<size_t>(std::max(bytes, scratch_.size()), pull.bytes);
+  chunk.last = pull.bytes == 0 || sweep.next_ask == pull.asks.size();
   context_.outbox.Send(sweep.filler, message);
-
-  if (sweep.next_ask < sweep.pull.asks.size() && sweep.chunks_sent < sweep.pull.chunks) {
-    sweeps_.push_back(std::move(sweep));
-  }
+  if (chunk.last) sweeps_.pop_front();
 }
 
 }  // namespace gimbal

@@ -39,7 +39,7 @@ class Donor {
   bool Reaches(SlotState& state, Copy& copy, Version since);
   Version FurthestBefore(Slot slot, Version since) const;
   // Appends the part's records to `scratch_`.
-  SlotPart NextPart(SlotAsk& ask);
+  SlotPart NextPart(SlotAsk& ask, size_t bytes);
 
   Context& context_;
   SlotTable& slots_;

@@ -1,10 +1,18 @@
 #include "tablet/fill/fill.h"
 
 #include <algorithm>
+#include <functional>
+#include <utility>
 
 #include "base/marks.h"
 
 namespace gimbal {
+namespace {
+
+// About as many as are pulled between two ticks; sorting them all would stall the shard.
+constexpr ptrdiff_t kHotSlots = 16;
+
+}  // namespace
 
 void Fills::Refresh() {
   std::erase_if(fills_, [&](const auto& at) { return replicas_.Find(at.first) == nullptr; });
@@ -19,6 +27,7 @@ void Fills::Add(const TabletRef& tablet) {
   Fill& fill = fills_[tablet];
   fill.tablet = tablet;
   fill.lost.resize(tablet.slots.Size());
+  fill.misses.resize(tablet.slots.Size());
   fill.pulled_at = context_.clock.Now();
   for (const Slot slot : tablet.slots.Each()) {
     if (!slots_[slot].copy->IsComplete()) fill.ready.push_back({slot});
@@ -56,6 +65,18 @@ void Fills::Extend(Fill& fill, Slot slot, Version since) {
   Mark("fill.complete");
   --incomplete_fills_;
   context_.events.OnNews();
+}
+
+void Fills::PutHotSlotsFirst() {
+  for (auto& [tablet, fill] : fills_) {
+    if (!std::exchange(fill.missed_since_sorted, false)) continue;
+    // A sweep that has begun goes on: nothing is gained until it ends.
+    const auto rank = [&fill = fill](const SlotTask& task) {
+      return std::pair(task.donor.has_value(), fill.misses[task.slot - fill.tablet.slots.first]);
+    };
+    const auto sorted = std::min(std::ssize(fill.ready), kHotSlots);
+    std::ranges::partial_sort(fill.ready, fill.ready.begin() + sorted, std::greater(), rank);
+  }
 }
 
 void Fills::SetLost(Fill& fill, Slot slot, bool lost) {

@@ -40,6 +40,10 @@ struct Fill {
   uint32_t slots_lost = 0;
   FillCounts counts;
 
+  // By offset in the tablet: how many keys requests have had to wait for.
+  std::vector<uint32_t> misses;
+  bool missed_since_sorted = false;
+
   Allowance allowance;
   Instant pulled_at;
 };
@@ -64,6 +68,8 @@ class Fills {
 
   // Every write to the slot after `since` has been merged.
   void Extend(Fill& fill, Slot slot, Version since);
+  // Brings the slots with the most misses to the front of each fill.
+  void PutHotSlotsFirst();
   void SetLost(Fill& fill, Slot slot, bool lost);
   bool IsLost(const Replica& replica, Slot slot) const;
 

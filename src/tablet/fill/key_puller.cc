@@ -92,6 +92,8 @@ void KeyPuller::SendBatch(Instant now) {
       continue;
     }
     ++fill->counts.priority_keys;
+    ++fill->misses[wanted.slot - wanted.tablet.slots.first];
+    fill->missed_since_sorted = true;
     batch.keys.push_back(std::move(wanted));
   }
   if (batch.keys.empty()) return;
