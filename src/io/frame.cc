@@ -60,9 +60,4 @@ FrameStatus TakeFrame(std::string_view& input, size_t payload_bytes_max,
   return FrameStatus::kWhole;
 }
 
-size_t FrameBytesMissing(std::string_view input) {
-  Header header;
-  return Decode(input, header) ? header.payload_bytes - input.size() : 0;
-}
-
 }  // namespace gimbal

@@ -40,7 +40,4 @@ enum class FrameStatus : uint8_t { kWhole, kPartial, kCorrupt };
 // For kWhole, takes the frame off the front of `input`.
 FrameStatus TakeFrame(std::string_view& input, size_t payload_bytes_max, std::string_view& payload);
 
-// How many more bytes make whole the partial frame that is `input`; 0 if its header is not there.
-size_t FrameBytesMissing(std::string_view input);
-
 }  // namespace gimbal

@@ -13,9 +13,10 @@ constexpr Duration kCheckInterval = 25ms;
 
 }  // namespace
 
-Mesh::Mesh(EventLoop& loop, NodeId self, Socket listener, Node& node)
+Mesh::Mesh(EventLoop& loop, NodeId self, Socket listener, Node& node, Lane lane)
     : loop_(loop),
       self_(self),
+      lane_(lane),
       node_(node),
       acceptor_(loop, std::move(listener),
                 [this](Socket socket) { AddLink(std::move(socket), std::nullopt); }) {}
@@ -23,20 +24,20 @@ Mesh::Mesh(EventLoop& loop, NodeId self, Socket listener, Node& node)
 void Mesh::Send(NodeId to, const Message& message) {
   if (to == self_) {
     EncodeMessage(message, own_.emplace_back());
-  } else if (PeerLink* link = LinkTo(to, LaneOf(message))) {
+  } else if (PeerLink* link = LinkTo(to)) {
     link->Send(message);
   }
 }
 
-PeerLink* Mesh::LinkTo(NodeId peer, Lane lane) {
-  Route& route = routes_[{peer, lane}];
+PeerLink* Mesh::LinkTo(NodeId peer) {
+  Route& route = routes_[peer];
   if (route.in_use != nullptr || loop_.Now() < route.next_dial) return route.in_use;
   const std::optional<Address> address = node_.Locate(peer);
   if (!address) return nullptr;
   route.next_dial = loop_.Now() + kRedialGap;
   auto socket = Socket::Connect(*address);
   if (!socket.ok()) return nullptr;
-  route.dialled = &AddLink(*std::move(socket), Hello{.from = self_, .to = peer, .lane = lane});
+  route.dialled = &AddLink(*std::move(socket), Hello{.from = self_, .to = peer, .lane = lane_});
   return route.in_use = route.dialled;
 }
 
@@ -55,10 +56,10 @@ bool Mesh::OnHello(PeerLink& link, const Hello& hello) {
     return false;
   }
   const bool for_us = self_.IsCoordinator() ? hello.to.IsCoordinator() : hello.to == self_;
-  if (!for_us || hello.from.IsCoordinator()) return false;
+  if (!for_us || hello.lane != lane_ || hello.from.IsCoordinator()) return false;
 
   // The peer dials only when it has no link, so any that we have may be dead.
-  Route& route = routes_[{hello.from, hello.lane}];
+  Route& route = routes_[hello.from];
   if (route.accepted != nullptr) route.accepted->Close();
   route.in_use = route.accepted = &link;
   return true;
@@ -66,14 +67,14 @@ bool Mesh::OnHello(PeerLink& link, const Hello& hello) {
 
 void Mesh::OnMessage(PeerLink& link, const Message& message) {
   // One side follows the other's choice, so that TCP's acknowledgements ride on replies.
-  if (link.peer() < self_) routes_[{link.peer(), link.lane()}].in_use = &link;
+  if (link.peer() < self_) routes_[link.peer()].in_use = &link;
   node_.OnMessage(link.peer(), message);
 }
 
 void Mesh::OnClosed(PeerLink& link) {
   any_closed_ = true;
   if (!link.introduced()) return;
-  Route& route = routes_.at({link.peer(), link.lane()});
+  Route& route = routes_.at(link.peer());
   (route.dialled == &link ? route.dialled : route.accepted) = nullptr;
   route.in_use = route.dialled != nullptr ? route.dialled : route.accepted;
 }
@@ -86,15 +87,9 @@ void Mesh::DeliverOwn() {
   }
 }
 
-void Mesh::ReceiveBulk() {
-  PeerLink* link = bulk_waiting_.front();
-  bulk_waiting_.pop_front();
-  link->ReadBulk();
-}
-
-void Mesh::Flush(Lane lane) {
-  for (PeerLink* link : Unflushed(lane)) link->Flush();
-  Unflushed(lane).clear();
+void Mesh::Flush() {
+  for (PeerLink* link : unflushed_) link->Flush();
+  unflushed_.clear();
 }
 
 void Mesh::Tidy() {
@@ -107,8 +102,7 @@ void Mesh::Tidy() {
   }
   if (!std::exchange(any_closed_, false)) return;
   const auto closed = [](const auto& link) { return link->closed(); };
-  for (auto& unflushed : unflushed_) std::erase_if(unflushed, closed);
-  std::erase_if(bulk_waiting_, closed);
+  std::erase_if(unflushed_, closed);
   std::erase_if(links_, closed);
 }
 

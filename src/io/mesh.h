@@ -2,8 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <array>
-#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -15,11 +13,12 @@
 
 namespace gimbal {
 
-// One node's connections to its peers: one for each peer and lane, dialled when first needed and
-// used in both directions. A broken connection loses what it held, and the protocol sends again.
+// One node's connections to its peers on one lane: one for each peer, dialled when first needed
+// and used in both directions. A broken connection loses what it held, and the protocol sends
+// again.
 //
-// Urgent messages are delivered inside EventLoop::Poll(). The rest happens when the owner asks, so
-// that it decides the order of a turn.
+// Messages are delivered inside EventLoop::Poll(). The rest happens when the owner asks, so that it
+// decides the order of a turn.
 class Mesh final : public Outbox, private PeerLink::Owner {
  public:
   class Node {
@@ -31,7 +30,7 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   };
 
   // A coordinator answers to any coordinator's id, since each server numbers them for itself.
-  Mesh(EventLoop& loop, NodeId self, Socket listener, Node& node);
+  Mesh(EventLoop& loop, NodeId self, Socket listener, Node& node, Lane lane = Lane::kUrgent);
 
   void Send(NodeId to, const Message& message) override;
 
@@ -39,12 +38,8 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   void DeliverOwn();
   bool HasOwn() const { return !own_.empty(); }
 
-  // Reads one chunk's worth from the bulk connection that has waited longest.
-  void ReceiveBulk();
-  bool HasBulk() const { return !bulk_waiting_.empty(); }
-
   // Sends what the turn has gathered: one write for each connection.
-  void Flush(Lane lane);
+  void Flush();
 
   // Clears away connections that broke or never came up. Call it in each turn; since only sending
   // needs its results, it asks for no turns of its own.
@@ -59,24 +54,21 @@ class Mesh final : public Outbox, private PeerLink::Owner {
     Instant next_dial;
   };
 
-  PeerLink* LinkTo(NodeId peer, Lane lane);
+  PeerLink* LinkTo(NodeId peer);
   PeerLink& AddLink(Socket socket, const std::optional<Hello>& hello);
 
   bool OnHello(PeerLink& link, const Hello& hello) override;
   void OnMessage(PeerLink& link, const Message& message) override;
-  void OnBulkWaiting(PeerLink& link) override { bulk_waiting_.push_back(&link); }
-  void OnOutput(PeerLink& link) override { Unflushed(link.lane()).push_back(&link); }
+  void OnOutput(PeerLink& link) override { unflushed_.push_back(&link); }
   void OnClosed(PeerLink& link) override;
-
-  std::vector<PeerLink*>& Unflushed(Lane lane) { return unflushed_[static_cast<size_t>(lane)]; }
 
   EventLoop& loop_;
   const NodeId self_;
+  const Lane lane_;
   Node& node_;
   std::vector<std::unique_ptr<PeerLink>> links_;
-  absl::flat_hash_map<std::pair<NodeId, Lane>, Route> routes_;
-  std::array<std::vector<PeerLink*>, 2> unflushed_;
-  std::deque<PeerLink*> bulk_waiting_;
+  absl::flat_hash_map<NodeId, Route> routes_;
+  std::vector<PeerLink*> unflushed_;
   std::vector<std::string> own_;
   bool any_closed_ = false;
   Instant next_check_;

@@ -44,8 +44,7 @@ class MeshTest : public testing::Test {
     while (!done()) {
       ASSERT_LT(loop_.Now(), deadline);
       for (TestNode* node : {&a_, &*b_}) {
-        node->mesh.Flush(Lane::kUrgent);
-        node->mesh.Flush(Lane::kBulk);
+        node->mesh.Flush();
         node->mesh.Tidy();
       }
       loop_.Poll(loop_.Now() + 1ms);
@@ -100,22 +99,13 @@ TEST_F(MeshTest, MessagesToItselfWait) {
   EXPECT_THAT(a_.numbers, ElementsAre(1));
 }
 
-TEST_F(MeshTest, BulkIsReadOneChunkAtATimeAndHoldsNothingUp) {
+TEST_F(MeshTest, LargeMessagesArriveWholeAndInOrder) {
   std::vector<std::string> sent;
   for (int i = 0; i < 300; ++i) {
     sent.emplace_back(i == 7 ? 1'000'000 : 32'000 + i, static_cast<char>(i));
     a_.mesh.Send(b_->id, SlotChunk{.parts = {{.records = sent.back()}}});
   }
-  a_.mesh.Send(b_->id, MapWanted{1});
-  RunUntil([&] { return !b_->numbers.empty(); });
-  EXPECT_TRUE(b_->chunks.empty());
-
-  RunUntil([&] {
-    const size_t before = b_->chunks.size();
-    if (b_->mesh.HasBulk()) b_->mesh.ReceiveBulk();
-    EXPECT_LE(b_->chunks.size(), before + 1);
-    return b_->chunks.size() == sent.size();
-  });
+  RunUntil([&] { return b_->chunks.size() == sent.size(); });
   EXPECT_TRUE(b_->chunks == sent);
 }
 

@@ -20,9 +20,6 @@ constexpr size_t kBacklogBytesMax = kMessageBytesMax;
 // Links are few and busy: keep buffers that a window of chunks fits in.
 constexpr size_t kSpareBytes = size_t{1024} * 1024;
 
-// Enough for many pulls, and little to copy if it turns out to be the start of a chunk.
-constexpr size_t kBulkPeekBytes = 1024;
-
 }  // namespace
 
 PeerLink::PeerLink(EventLoop& loop, Socket socket, Owner& owner, const std::optional<Hello>& hello)
@@ -39,7 +36,6 @@ PeerLink::PeerLink(EventLoop& loop, Socket socket, Owner& owner, const std::opti
 void PeerLink::Introduce(NodeId peer, Lane lane) {
   introduced_ = true;
   peer_ = peer;
-  lane_ = lane;
   const bool urgent = lane == Lane::kUrgent;
   stream_.socket().GiveUpAfter(urgent ? kUrgentSilenceMax : kBulkSilenceMax);
   if (urgent) loop_.SetPriority(stream_.socket().fd(), Priority::kUrgent);
@@ -66,21 +62,7 @@ void PeerLink::OnReady(Readiness ready) {
   if (closed_) return;
   if (ready.write) AskForFlush();
   if (!ready.read && !ready.failed) return;
-  if (!introduced_) {
-    Read(kFrameHeaderBytes + kHelloBytesMax);
-  } else if (lane_ == Lane::kUrgent) {
-    Read(SIZE_MAX);
-  } else if (!std::exchange(bulk_waiting_, true)) {
-    owner_.OnBulkWaiting(*this);
-  }
-}
-
-// Stopping just past the next header means that the next chunk, too, is read straight into the
-// place from which it is merged.
-void PeerLink::ReadBulk() {
-  bulk_waiting_ = false;
-  const size_t missing = FrameBytesMissing(stream_.Unconsumed());
-  if (!closed_) Read(missing > 0 ? missing + kFrameHeaderBytes : kBulkPeekBytes);
+  Read(introduced_ ? SIZE_MAX : kFrameHeaderBytes + kHelloBytesMax);
 }
 
 void PeerLink::Read(size_t bytes_max) {

@@ -16,8 +16,6 @@ class PeerLink final : private Watcher {
     // Returns whether the dialer is welcome.
     virtual bool OnHello(PeerLink& link, const Hello& hello) = 0;
     virtual void OnMessage(PeerLink& link, const Message& message) = 0;
-    // Asks for a call to ReadBulk() when there is time for it.
-    virtual void OnBulkWaiting(PeerLink& link) = 0;
     // Asks for a call to Flush() at the end of the turn.
     virtual void OnOutput(PeerLink& link) = 0;
     virtual void OnClosed(PeerLink& link) = 0;
@@ -28,8 +26,6 @@ class PeerLink final : private Watcher {
 
   void Send(const Message& message);
   void Flush();
-  // Reads at most one chunk.
-  void ReadBulk();
   // Closes it if it has taken too long to connect, or to say hello.
   void CheckProgress(Instant now);
   void Close();
@@ -37,7 +33,6 @@ class PeerLink final : private Watcher {
   // Both ends are known. True from the start for the side that dialled.
   bool introduced() const { return introduced_; }
   NodeId peer() const { return peer_; }
-  Lane lane() const { return lane_; }
   bool closed() const { return closed_; }
 
  private:
@@ -53,11 +48,9 @@ class PeerLink final : private Watcher {
   Stream stream_;
   const Instant opened_at_;
   NodeId peer_;
-  Lane lane_ = Lane::kUrgent;
   bool introduced_ = false;
   bool connecting_ = false;
   bool flush_asked_ = false;
-  bool bulk_waiting_ = false;
   bool closed_ = false;
 };
 

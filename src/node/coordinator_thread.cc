@@ -26,9 +26,8 @@ void CoordinatorThread::Run() {
   uint64_t logged = 0;
   while (!stopping_) {
     loop_.Poll(coordinator_.NextDeadline());
-    while (mesh_.HasBulk()) mesh_.ReceiveBulk();
     coordinator_.EndTurn();
-    mesh_.Flush(Lane::kUrgent);
+    mesh_.Flush();
     mesh_.Tidy();
     for (const Event& event : coordinator_.EventsAfter(logged)) {
       spdlog::info("{}: {}", event.kind, event.text);

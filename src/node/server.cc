@@ -78,10 +78,13 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
     setups.push_back(*std::move(setup));
   }
 
+  auto bulk = Socket::Listen(options.identity.Bound(info.BulkPort()));
+  if (!bulk.ok()) return bulk.status();
+
   spdlog::info("serving at {}:{} as incarnation {:016x}: {} threads, {} MiB, {} descriptors",
                info.host, info.port, static_cast<uint64_t>(info.id), info.shards,
                info.memory_budget >> 20, descriptors);
-  auto server = std::make_unique<Server>(options.memory_bytes);
+  auto server = std::make_unique<Server>(info, *std::move(bulk));
   if (!options.data_dir.empty()) {
     auto dir = DataDir::Open(options.data_dir, info.shards);
     if (!dir.ok()) return dir.status();
@@ -93,14 +96,17 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   std::vector<std::future<std::unique_ptr<ShardThread>>> starting;
   for (ShardThread::Setup& setup : setups) {
     starting.push_back(std::async(std::launch::async, [&] {
-      return std::make_unique<ShardThread>(std::move(setup), server->pool_, server->resolver_);
+      return std::make_unique<ShardThread>(std::move(setup), server->pool_, server->resolver_,
+                                           server->relay_);
     }));
   }
   for (auto& shard : starting) server->shards_.push_back(shard.get());
   return server;
 }
 
-Server::Server(uint64_t memory_bytes) : pool_(memory_bytes, MemoryPool::Backing::kMapped) {}
+Server::Server(const ServerInfo& info, Socket bulk_listener)
+    : pool_(info.memory_budget, MemoryPool::Backing::kMapped),
+      relay_(info, std::move(bulk_listener), resolver_) {}
 
 Server::~Server() {
   for (const auto& shard : shards_) shard->Stop();

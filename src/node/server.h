@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "io/resolver.h"
+#include "node/bulk_relay.h"
 #include "node/data_dir.h"
 #include "node/identity.h"
 #include "store/memory_pool.h"
@@ -37,13 +38,14 @@ class Server {
  public:
   static absl::StatusOr<std::unique_ptr<Server>> Start(const ServerOptions& options);
 
-  explicit Server(uint64_t memory_bytes);
+  Server(const ServerInfo& info, Socket bulk_listener);
   ~Server();
 
  private:
   DataDir data_dir_;
   MemoryPool pool_;
   Resolver resolver_;
+  BulkRelay relay_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
 };
 

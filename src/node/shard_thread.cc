@@ -12,13 +12,14 @@
 
 namespace gimbal {
 
-ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver)
+ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay)
     : coordinators_(std::move(setup.coordinators)),
       resolver_(resolver),
       mesh_(loop_, {setup.shard.server.id, setup.shard.index}, std::move(setup.peer_listener),
             *this),
+      bulk_(loop_, relay, setup.shard.index),
       disk_(setup.folder.empty() ? nullptr : std::make_unique<DiskThread>(setup.folder)),
-      shard_(setup.shard, clock_, mesh_, pool, disk_ == nullptr ? nullptr : disk_->setup()),
+      shard_(setup.shard, clock_, *this, pool, disk_ == nullptr ? nullptr : disk_->setup()),
       clients_(loop_, std::move(setup.client_listener), shard_),
       map_log_({setup.shard.server.id, setup.shard.index}),
       thread_(&ShardThread::Run, this, setup.shard.index, setup.cpu) {}
@@ -59,7 +60,8 @@ void ShardThread::CloseDisk() {
 
 // Requests first, then one slice of background work: a request waits for at most one slice.
 void ShardThread::Turn() {
-  const bool busy = shard_.HasWork() || mesh_.HasBulk() || mesh_.HasOwn() || clients_.CanResume();
+  const bool busy =
+      shard_.HasWork() || bulk_.HasMessage() || mesh_.HasOwn() || clients_.CanResume();
   loop_.Poll(busy ? Instant{} : shard_.NextDeadline());
   mesh_.DeliverOwn();
   clients_.Resume();
@@ -72,8 +74,8 @@ void ShardThread::Turn() {
 
 bool ShardThread::WorkInBackground() {
   const bool has_work = shard_.HasWork();
-  if (mesh_.HasBulk() && (bulk_goes_next_ || !has_work)) {
-    mesh_.ReceiveBulk();
+  if (bulk_.HasMessage() && (bulk_goes_next_ || !has_work)) {
+    bulk_.DeliverOne(*this);
     bulk_goes_next_ = false;
     return true;
   }
@@ -85,9 +87,15 @@ bool ShardThread::WorkInBackground() {
 // Peers go before clients, since a write still has their round trip ahead of it.
 void ShardThread::SendAll() {
   shard_.EndTurn();
-  mesh_.Flush(Lane::kUrgent);
+  mesh_.Flush();
   clients_.Flush();
-  mesh_.Flush(Lane::kBulk);
+}
+
+void ShardThread::Send(NodeId to, const Message& message) {
+  if (LaneOf(message) == Lane::kUrgent) return mesh_.Send(to, message);
+  if (const ServerInfo* server = shard_.map().FindServer(to.server)) {
+    bulk_.Send(to, {server->host, server->BulkPort()}, message);
+  }
 }
 
 void ShardThread::FollowMap() {

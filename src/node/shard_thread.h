@@ -8,6 +8,7 @@
 
 #include "io/mesh.h"
 #include "io/resolver.h"
+#include "node/bulk_port.h"
 #include "node/client_port.h"
 #include "node/disk_thread.h"
 #include "node/map_log.h"
@@ -16,7 +17,7 @@
 namespace gimbal {
 
 // One shard, with its thread and its sockets. Runs from construction until destruction.
-class ShardThread final : private Mesh::Node {
+class ShardThread final : private Mesh::Node, private Outbox {
  public:
   struct Setup {
     ShardOptions shard;
@@ -30,7 +31,7 @@ class ShardThread final : private Mesh::Node {
   };
 
   // Returns when the folder is loaded.
-  ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver);
+  ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay);
   ~ShardThread() override;
 
   // It saves its state, and ends; the destructor waits for that.
@@ -44,6 +45,7 @@ class ShardThread final : private Mesh::Node {
   void SendAll();
   void FollowMap();
 
+  void Send(NodeId to, const Message& message) override;
   void OnMessage(NodeId from, const Message& message) override { shard_.OnMessage(from, message); }
   std::optional<Address> Locate(NodeId peer) override;
 
@@ -52,6 +54,7 @@ class ShardThread final : private Mesh::Node {
   SystemClock clock_;
   EventLoop loop_;
   Mesh mesh_;
+  BulkPort bulk_;
   const Instant began_ = clock_.Now();
   std::unique_ptr<DiskThread> disk_;
   Shard shard_;

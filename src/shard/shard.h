@@ -27,7 +27,7 @@ struct ShardOptions {
   // Reports go to NodeId::Coordinator(0) and up.
   uint16_t coordinators = 1;
   // Of records in a bulk chunk: small enough to make or merge in one slice.
-  size_t chunk_bytes = 32 * 1024;
+  size_t chunk_bytes = 8 * 1024;
 };
 
 // Everything that one thread of a server does, without the I/O. A turn of its loop is: any number

@@ -47,6 +47,7 @@ struct ServerInfo {
   uint16_t ClientPort(uint16_t shard) const { return port + shard; }
   uint16_t PeerPort(uint16_t shard) const { return port + shards + shard; }
   uint16_t HttpPort() const { return port + 2 * shards; }
+  uint16_t BulkPort() const { return port + 2 * shards + 1; }
 };
 
 // Who held some slots in an earlier epoch.

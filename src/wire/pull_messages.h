@@ -100,6 +100,15 @@ struct SlotChunk {
   GIMBAL_FIELDS(id, index, last, parts)
 };
 
+// Between two servers' bulk connections: some messages from one shard to another, each encoded
+// as a string.
+struct Relayed {
+  uint16_t from_shard = 0;
+  uint16_t to_shard = 0;
+  std::string_view messages;
+  GIMBAL_FIELDS(from_shard, to_shard, messages)
+};
+
 // Measures the round trip on the urgent connection while bulk data flows.
 struct Probe {
   Instant sent_at;
