@@ -10,6 +10,7 @@ namespace {
 
 // The floor, so that a fill always ends: some megabytes a second over a 1 ms round trip.
 constexpr double kWindowMin = 4 * 1024;
+constexpr double kWindowTrickle = 4 * kWindowMin;
 // Fills 2 GB/s over a 2 ms round trip.
 constexpr double kWindowMax = 4 * 1024 * 1024;
 
@@ -57,16 +58,15 @@ bool Pacer::TakeProbe(Instant now, size_t bytes_in_flight) {
 void Pacer::OnEcho(Instant sent_at, Instant now) {
   if (sent_at != probe_sent_at_) return;
   probe_sent_at_.reset();
-  if (probe_is_quiet_) {
-    OnQuietSample(now - sent_at);
-  } else if (quiet_samples_taken_ > 0) {
-    OnSample(now - sent_at);
-  }
-  next_probe_at_ = quiet_probes_due_ > 0 ? now : sent_at + kProbeSpacing;
+  // Delay that is still there when the stream is down to a trickle has some other cause.
+  if (probe_is_quiet_ || window_ < kWindowTrickle) OnQuietSample(now - sent_at);
+  if (!probe_is_quiet_ && quiet_samples_taken_ > 0) OnSample(now - sent_at);
+  if (probe_is_quiet_ && quiet_probes_due_ > 0) --quiet_probes_due_;
+  // Quiet probes too: back to back they would find the donor awake, and set the target too low.
+  next_probe_at_ = sent_at + kProbeSpacing;
 }
 
 void Pacer::OnQuietSample(Duration round_trip) {
-  if (quiet_probes_due_ > 0) --quiet_probes_due_;
   quiet_samples_[quiet_samples_taken_++ % quiet_samples_.size()] = round_trip;
   auto sorted = quiet_samples_;
   const size_t count = std::min(quiet_samples_taken_, sorted.size());
