@@ -136,9 +136,8 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
   ++pull.chunks_received;
 
   if (sound && !chunk.last) return;
-  slots_per_pull_ = pull.tasks.empty()
-                        ? std::min(slots_per_pull_ * 2, kSlotsPerPullMax)
-                        : std::max<size_t>(slots_per_pull_ - pull.tasks.size() / 2, 1);
+  slots_per_pull_ = pull.tasks.empty() ? std::min(slots_per_pull_ * 2, kSlotsPerPullMax)
+                                       : (slots_per_pull_ + 1) / 2;
   End(found, true);
 }
 
