@@ -124,6 +124,10 @@ class AimedRun {
                                 .cold_keys_max = 100}}) {}
 
   Tally Run(const Step& step, const std::vector<Role>& victims) {
+    // Some workloads hardly write, and some overwrite all that they wrote before it is pulled.
+    for (const Slot slot : kMoving.Each()) {
+      scenario_.console.Send({"SET", KeyIn(slot, "ballast"), std::string(100, 'b')});
+    }
     scenario_.traffic.Start();
     scenario_.traffic.Burst(400, 40ms);
     scenario_.RunFor(50ms);
