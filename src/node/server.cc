@@ -24,6 +24,14 @@ absl::Status CheckCpus(const ServerOptions& options) {
   return absl::OkStatus();
 }
 
+// Threads inherit this, and the shards then move to their own CPUs.
+void LeaveCpusToShards(const std::vector<int>& shard_cpus) {
+  cpu_set_t rest{};
+  sched_getaffinity(0, sizeof rest, &rest);
+  for (const int cpu : shard_cpus) CPU_CLR(cpu, &rest);
+  if (CPU_COUNT(&rest) > 0) sched_setaffinity(0, sizeof rest, &rest);
+}
+
 absl::StatusOr<ShardThread::Setup> PrepareShard(const ServerOptions& options,
                                                 const ServerInfo& info, uint16_t index) {
   auto clients = Socket::Listen(options.identity.Bound(info.ClientPort(index)));
@@ -60,6 +68,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   absl::Status valid = options.identity.Check(ServerPortCount(options.threads));
   valid.Update(CheckCpus(options));
   if (!valid.ok()) return valid;
+  LeaveCpusToShards(options.cpus);
   const size_t descriptors = RaiseDescriptorLimit();
 
   const ServerInfo info{.id = ServerId{DrawIncarnation()},
