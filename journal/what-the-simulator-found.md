@@ -1,7 +1,7 @@
 # What the simulator found
 
 The first 300 seeds passed, which proves nothing until the checks are seen to fail. So the planted bugs came next, and
-then more seeds. No seed has yet shown a wrong answer. Each bug below is a move or a tablet that stops making progress, or a crash.
+then more seeds. Six of the bugs below stop a move or a tablet, or crash a coordinator. The seventh loses data.
 Seeds are those of the time; each bug is kept as a story in `sim/stories`.
 
 ## Bugs
@@ -31,6 +31,11 @@ Seeds are those of the time; each bug is kept as a story in `sim/stories`.
    coordinator.** Nine of the first 300 seeds with disks. Taking the restarted server back ended the move, but kept the
    members that were copying; nothing ever removed them, and the drain's planner indexed past the end of its list. They
    now become donors, as in a repair. Story: `a-restart-leaves-no-fourth-member`.
+7. **A bulk pull that arrived twice could put records in the wrong slot, and mark a slot complete without them.** Seed
+   54103, after 54,000 had passed. The donor swept twice under one id, and a write in between made the two sweeps cut
+   their chunks differently. Chunks were matched to slots by counting, so the filler took chunk 0 of one and chunk 1 of
+   the other. No client saw it in that run: only the comparison of the copies did, one move later. Each part of a chunk
+   now names its slot and the cursor that it starts from. Story: `two-sweeps-of-one-pull-are-not-mixed`.
 
 ## Where the simulator was wrong
 

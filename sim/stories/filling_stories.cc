@@ -193,6 +193,31 @@ void AnOwnerThatReachesNoDonorIsReplaced(Story& s) {
   s.Saw("coordinator.owner_cut_off_from_the_past");
 }
 
+// Each pull arrives twice, and the two sweeps are out of step, as they can be after a write.
+void TwoSweepsOfOnePullAreNotMixed(Story& s) {
+  const auto key = [](Slot slot, int number) { return KeyIn(slot, std::to_string(number)); };
+  for (const Slot slot : Story::kSlots.Each()) {
+    for (int i = 0; i < 8; ++i) s.Ask({"SET", key(slot, i), std::string(50, 'x')});
+  }
+  std::set<uint64_t> repeated;
+  const auto repeat = s.Lose<SlotPull>([&](const Envelope& envelope) {
+    SlotPull again = *envelope.As<SlotPull>();
+    if (!repeated.insert(again.id).second) return false;
+    // Begins one slot further on, so that its chunks are ahead of the first sweep's.
+    if (again.asks.size() > 1) again.asks.erase(again.asks.begin());
+    s.world.scheduler.After(0ns, [&s, from = envelope.from, to = envelope.to, again] {
+      s.world.network.Send(from, to, again);
+    });
+    return false;
+  });
+  s.MoveTo(s.Outsider());
+  s.AwaitSettled();
+  s.Saw("fill.chunk_of_another_sweep");
+  for (const Slot slot : Story::kSlots.Each()) {
+    for (int i = 0; i < 8; ++i) s.See(s.console.Send({"GET", key(slot, i)}), "$50");
+  }
+}
+
 }  // namespace
 
 std::vector<Script> FillingStories() {
@@ -208,6 +233,7 @@ std::vector<Script> FillingStories() {
           {"priority-pulls-are-batched", PriorityPullsAreBatched},
           {"a-capped-move-outruns-its-writers", ACappedMoveOutrunsItsWriters},
           {"an-owner-that-reaches-no-donor-is-replaced", AnOwnerThatReachesNoDonorIsReplaced},
+          {"two-sweeps-of-one-pull-are-not-mixed", TwoSweepsOfOnePullAreNotMixed},
           {"a-silent-donor-is-passed-over", ASilentDonorIsPassedOver}};
 }
 

@@ -88,7 +88,10 @@ struct SlotPart {
   // How many records the donor's copy has, to size the filler's index.
   uint32_t record_count = 0;
   std::string_view records;
-  GIMBAL_FIELDS(status, next, version, record_count, records)
+  // Where it begins. A pull that arrives twice is swept twice, and not always in the same steps.
+  Slot slot = 0;
+  PullCursor from;
+  GIMBAL_FIELDS(status, next, version, record_count, records, slot, from)
 };
 
 struct SlotChunk {

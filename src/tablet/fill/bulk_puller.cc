@@ -143,6 +143,10 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
 
 bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
   SlotTask& task = pull.tasks.front();
+  if ((part.slot != task.slot || part.from != task.cursor) && !Planted("fill.mixes_two_sweeps")) {
+    Mark("fill.chunk_of_another_sweep");
+    return false;
+  }
   Copy& copy = *slots_[task.slot].copy;
   if (part.status == SlotPart::Status::kRefused) {
     SlotTask again{.slot = task.slot, .refused = std::move(task.refused)};

@@ -90,10 +90,14 @@ void Donor::OnSlotPull(NodeId from, const SlotPull& pull) {
 }
 
 SlotPart Donor::NextPart(SlotAsk& ask, size_t bytes) {
+  const PullCursor from = ask.cursor;
   const Copy* copy = BestCopy(ask.slot, ask.since);
   if (copy == nullptr) {
     Mark("donor.refused");
-    return {.status = SlotPart::Status::kRefused, .version = FurthestBefore(ask.slot, ask.since)};
+    return {.status = SlotPart::Status::kRefused,
+            .version = FurthestBefore(ask.slot, ask.since),
+            .slot = ask.slot,
+            .from = from};
   }
   if (ask.cursor.copy != copy->id) ask.cursor = {.copy = copy->id};
   // The filler has later writes from the log. Sent again, they could keep a capped sweep from ever
@@ -104,7 +108,9 @@ SlotPart Donor::NextPart(SlotAsk& ask, size_t bytes) {
   return {.status = ended ? SlotPart::Status::kEnd : SlotPart::Status::kMore,
           .next = ask.cursor,
           .version = copy->since,
-          .record_count = static_cast<uint32_t>(copy->records->RecordCount())};
+          .record_count = static_cast<uint32_t>(copy->records->RecordCount()),
+          .slot = ask.slot,
+          .from = from};
 }
 
 void Donor::Work() {
