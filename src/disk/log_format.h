@@ -78,6 +78,8 @@ struct Applied {
   Version version{};
   std::string_view records;
   GIMBAL_FIELDS(copy, version, records)
+
+  bool Valid() const { return IsValidRun(records); }
 };
 
 struct Advanced {

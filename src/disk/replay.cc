@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/marks.h"
 #include "wire/codec.h"
 
@@ -11,6 +12,9 @@ namespace {
 
 // A count is only a hint, and must not be able to claim much memory.
 constexpr uint32_t kRecordsExpectedMax = 1 << 20;
+
+// With every slot in one shard, the batches take 64 MiB while it loads.
+constexpr size_t kBatchBytes = 4096;
 
 bool Is(const Copy* copy, const CopyName& name) {
   return copy != nullptr && CopyName{copy->slot, copy->id} == name;
@@ -35,6 +39,7 @@ bool Replay::Take(std::string_view items, StreamPosition position) {
 
 void Replay::Gap() {
   if (Planted("disk.replays_across_a_gap")) return;
+  MergeBatches();
   ++run_;
   sweep_.reset();
   closed_.reset();
@@ -63,6 +68,7 @@ void Replay::Finish(std::unique_ptr<Copy> copy) {
 }
 
 bool Replay::On(const item::Image& image) {
+  MergeBatch(image.copy.slot);
   auto copy = std::make_unique<Copy>();
   copy->slot = image.copy.slot;
   copy->id = image.copy.id;
@@ -83,21 +89,48 @@ bool Replay::On(const item::Image& image) {
 
 bool Replay::On(const item::Swept& swept) {
   if (sweep_ == nullptr) return true;
+  MergeBatch(sweep_->slot);
   if (!sweep_->records->MergeRun(swept.records)) return false;
   if (swept.last) Finish(std::move(sweep_));
   return true;
 }
 
 bool Replay::On(const item::Applied& applied) {
-  for (Copy* copy : {Following(applied.copy), BeingSwept(applied.copy)}) {
-    if (copy == nullptr) continue;
-    if (!copy->records->MergeRun(applied.records)) return false;
-    copy->through = std::max(copy->through, applied.version);
+  Batch& batch = batches_[applied.copy.slot];
+  if (batch.copy != applied.copy.id ||
+      batch.records.size() + applied.records.size() > kBatchBytes) {
+    MergeBatch(applied.copy.slot);
+  }
+  batch.copy = applied.copy.id;
+  batch.through = std::max(batch.through, applied.version);
+  batch.records.reserve(kBatchBytes);
+  batch.records += applied.records;
+  if (batch.records.size() > kBatchBytes) {
+    MergeBatch(applied.copy.slot);
+    batch.records.shrink_to_fit();
   }
   return true;
 }
 
+void Replay::MergeBatch(Slot slot) {
+  Batch& batch = batches_[slot];
+  if (batch.copy == 0) return;
+  const CopyName name{slot, std::exchange(batch.copy, 0)};
+  for (Copy* copy : {Following(name), BeingSwept(name)}) {
+    if (copy == nullptr) continue;
+    CHECK(copy->records->MergeRun(batch.records));
+    copy->through = std::max(copy->through, batch.through);
+  }
+  batch.through = {};
+  batch.records.clear();
+}
+
+void Replay::MergeBatches() {
+  for (const Slot slot : kAllSlots.Each()) MergeBatch(slot);
+}
+
 bool Replay::On(const item::Advanced& advanced) {
+  MergeBatch(advanced.copy.slot);
   for (Copy* copy : {Following(advanced.copy), BeingSwept(advanced.copy)}) {
     if (copy == nullptr) continue;
     copy->installed = advanced.installed;
@@ -107,6 +140,7 @@ bool Replay::On(const item::Advanced& advanced) {
 }
 
 bool Replay::On(const item::Dropped& dropped) {
+  MergeBatch(dropped.copy.slot);
   if (BeingSwept(dropped.copy) != nullptr) sweep_.reset();
   Remove(dropped.copy);
   return true;
@@ -138,6 +172,7 @@ void Replay::RestoreTails() {
 }
 
 std::vector<std::unique_ptr<Copy>> Replay::TakeCopies() {
+  MergeBatches();
   if (closed_) RestoreTails();
   std::vector<std::unique_ptr<Copy>> all;
   for (Copies& copies : slots_) std::ranges::move(copies, std::back_inserter(all));
