@@ -180,6 +180,24 @@ def test_after_a_full_kill_under_load_slots_wait_for_recover(cluster):
                "the loaded copies to be freed")
 
 
+@pytest.mark.parametrize("crashing", [["s1"], ["s1", "s2", "s3", "s4"]])
+def test_a_restart_needs_no_room_for_a_second_copy_of_everything(new_cluster, crashing):
+    cluster = new_cluster(servers=4, threads=2, memory="64M")
+    keys, value = range(50_000), "most-of-the-memory" + "." * 1000
+    write(cluster, value, keys)
+    wait_on_disk(cluster, value, len(keys))
+    assert all(s["memory_used"] > 0.55 * s["memory_budget"] for s in cluster.status()["servers"])
+    crash([cluster[name] for name in crashing])
+    start(cluster[name] for name in crashing)
+    if len(crashing) > 2:
+        wait_unavailable(cluster)
+        recover(cluster)
+    cluster.wait_for(lambda status: all(s["disk"]["records_loaded"] for s in status["servers"]
+                                        if s["name"] in crashing), "the restart")
+    cluster.assert_copies_identical()
+    assert values(cluster, keys) == {value}
+
+
 def test_recover_takes_the_newest_of_an_old_an_older_and_an_empty_disk(new_cluster):
     cluster = new_cluster(servers=3)
     for name, value in (("s1", "older-value"), ("s2", "newer-value")):
