@@ -113,6 +113,11 @@ void BulkPuller::GiveUp(Fill& fill, const Tablet& lineage, SlotTask task) {
   if (lineage.accept_loss && lineage.Owner() == context_.self) {
     Mark("fill.accepted_a_gap");
     fills_.Extend(fill, task.slot, task.best_offer);
+    // A slot serves, by priority pulls, as soon as its gap is skipped; so do that for all first.
+    if (task.best_offer != Version{}) {
+      fill.ready.push_back(std::move(fill.ready.front()));
+      fill.ready.pop_front();
+    }
     return;
   }
   Mark("fill.found_no_donor");

@@ -1,0 +1,49 @@
+# One stream on disk, and heirs
+
+## The problem
+
+A shard holds thousands of copies that come and go with moves, some of them incomplete. They have to reach a disk with no fork and
+no stall, and come back so that stale data never passes for current.
+
+## Snapshot and log in one
+
+We did not build the usual pair of a snapshot file and a log. A snapshot of a whole shard is a burst, a move would force a new one,
+and the two need a rule for where they meet. `SlotStore::Export` already sweeps a copy while it changes, for moves, so images go
+into the log itself, oldest first. Damage, a missing file and a disk that fell behind then turned out to be one case, a gap.
+
+## A stamp in etcd, or heirs
+
+The first plan was for `gimbal shutdown` to record a stamp in etcd, and for a restart to recover by itself if the disks showed it.
+That needs the coordinator alive at the end, and copies everything again. Instead a stream that was closed cleanly *is* a sealed
+member, like one that was paused, and the handover already knows what to do with those. The map supplies the proof of freshness:
+the incarnation that closed the stream is still named in it. A plain SIGTERM gets this too, even with etcd gone.
+
+## What the simulator found
+
+`swarm-of-restarts` found both of these in its first 40 seeds, after the tests on real processes had all passed.
+
+- **`accept_loss` outlived the loss.** It was carried from epoch to epoch until one settled. So a second power cut during a recovery
+  was accepted with nobody asking, together with the writes acknowledged in between. It now lapses when a member or donor goes down (99d4309).
+- **`gimbal recover` refused good disks.** It wanted a copy from the settled epoch, but a split settles in 4 ms and a disk is 200 ms
+  behind. Waiting for a disk before every settling would lengthen every move, so a crashed disk may be four epochs behind.
+
+## Figures
+
+All from a machine of 32 CPUs at a load average of 50 to 85, nothing pinned; three servers of one shard, each with 2 M records of
+22 + 200 bytes in 16,384 slots.
+
+| loading one shard | seconds | of them CPU | records a second |
+|---|---|---|---|
+| from entries, merged one at a time (99d4309) | 4.0 | 2.9 | 0.5 M |
+| from entries, in batches of 4 KiB for each slot | 2.3 to 3.2 | 1.9 to 2.7 | 0.6 to 0.9 M |
+| from images | 1.1 | 0.6 | 1.8 M |
+
+The aim of 3 M a second **is missed**. Entries come in no order of slots, and each missed the cache in the copy, its index and its
+log; batches cut the user time from 2.6 s to 1.2 s. The largest item left is the kernel clearing pages.
+
+`./dev bench disk --threads 1 --no-pin` at 99d4309 gave 0.85 and 0.83 of the diskless throughput, for one write in nine and for half
+writes, and 1.17 and 1.92 times its p99. Those are single runs with a p99 of 5 ms even without a disk, so they neither show nor
+refute the aims of 0.9 and 1.2. A profile at half writes, with no sweep due, had 1.6% of the server's CPU in logging entries and
+2.7% in the disk's thread.
+
+`gimbal recover` took 8 s to bring those servers back to three copies. It pulls every slot again, even from the shard's own disk copy.
