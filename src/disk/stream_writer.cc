@@ -66,6 +66,8 @@ bool StreamWriter::Poll(Instant now) {
 
   const bool lost = std::exchange(failed_run_, progress.failed_run) != progress.failed_run;
   if (lost) {
+    // Positions never go back, since images are ordered by them.
+    next_.position = position();
     payload_.clear();
     run_ = 0;
     next_run_at_ = now + kRetryAfterFailure;
