@@ -55,6 +55,11 @@ because a mark went missing. So the stories must now pass unplanted first, and a
 stories were needed before every bug did visible harm; the hardest needed an install to arrive between its successor's
 seal and install.
 
+## Campaigns
+
+At 09dd2fb a campaign was stopped after 65,000 seeds, of which one failed: bug 7. At 4549336, with that fixed, 12,000 seeds
+and all 1,220 scripted runs passed, and reached every mark: 19.6 million operations, 37,146 moves and 50,907 faults.
+
 ## Cost
 
 The aim was 50 ms a seed. It takes about 100 ms (3,000 seeds and 1,205 scripted runs in 29 s on 12 jobs, on a machine
