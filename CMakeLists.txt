@@ -10,6 +10,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 include(cmake/Options.cmake)
 include(cmake/Layers.cmake)
 include(cmake/Fuzzers.cmake)
+include(cmake/EmbedWeb.cmake)
 
 find_package(Threads REQUIRED)
 find_package(absl REQUIRED)

@@ -42,6 +42,9 @@ struct NodeFacts {
   // In the slots that this shard owns.
   size_t keys = 0;
   uint64_t commands = 0;
+  // Background slices that overran, and the longest of all.
+  uint64_t stalls = 0;
+  Duration longest_slice{};
   Duration uptime{};
 };
 

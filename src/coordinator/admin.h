@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "base/latency_counts.h"
 #include "base/slot.h"
 #include "base/time.h"
 #include "wire/cluster_map.h"
@@ -71,6 +72,10 @@ struct TabletStatus {
   std::vector<std::string> donors;
   TabletState state = TabletState::kOk;
   bool started = false;
+  // How far it is from three complete copies on live servers. A move's donors make up for fillers.
+  uint32_t copies_missing = 0;
+  // The share of its slots that the slowest member has complete.
+  double progress = 1;
   Traffic traffic;
   uint64_t records = 0;
   uint64_t key_value_bytes = 0;
@@ -138,6 +143,14 @@ struct Event {
   // "election", "server", "init", "repair", "move", "drain", "balancer" or "loss".
   std::string kind;
   std::string text;
+};
+
+// The requests that all shards reported within one second, and whether data moved in it.
+struct LatencySecond {
+  WallMs at = 0;
+  LatencyCounts latency;
+  bool moving = false;
+  bool repairing = false;
 };
 
 // The words that operators see.

@@ -60,6 +60,7 @@ class Coordinator::Parts {
     senses.links.Review();
     heard = senses.reports.CountHeard();
     if (term) term->Decide();
+    if (term) senses.pulse.NoteActivity(map());
     last_round = senses.real_clock.Now();
     next_round = last_round + kCoordinatorTick;
   }
@@ -104,6 +105,8 @@ void Coordinator::OnMessage(NodeId from, const Message& message) {
     parts_->OnReport(from, *report);
   } else if (const auto* load = std::get_if<LoadReport>(&message)) {
     if (!parts_->IsStray(from.server)) parts_->senses.load.Take(from, *load, map());
+  } else if (const auto* latency = std::get_if<LatencyReport>(&message)) {
+    if (!parts_->IsStray(from.server)) parts_->senses.pulse.Take(latency->requests);
   }
 }
 
@@ -141,6 +144,10 @@ absl::StatusOr<Admin*> Coordinator::admin() {
 }
 
 const ClusterMap& Coordinator::map() const { return parts_->map(); }
+
+std::vector<LatencySecond> Coordinator::RecentLatency() const {
+  return parts_->senses.pulse.Seconds();
+}
 
 std::vector<Event> Coordinator::EventsAfter(uint64_t sequence) const {
   return parts_->senses.events.After(sequence);

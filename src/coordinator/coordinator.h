@@ -55,6 +55,8 @@ class Coordinator {
   const ClusterMap& map() const;
   // The recent events after that sequence number, oldest first.
   std::vector<Event> EventsAfter(uint64_t sequence) const;
+  // The last few minutes, oldest first.
+  std::vector<LatencySecond> RecentLatency() const;
 
  private:
   class Parts;

@@ -11,10 +11,13 @@ namespace {
 // A handover that takes longer is not going well.
 constexpr Duration kHandoverMax = 500ms;
 
+bool IsPresent(const Context& context, const Roster& roster, NodeId member) {
+  return context.IsRunning(member.server) && !roster.IsMissing(member.server);
+}
+
 TabletState StateOf(const Context& context, const Roster& roster, const Tablet& tablet) {
-  const size_t missing = std::ranges::count_if(tablet.members, [&](NodeId member) {
-    return !context.IsRunning(member.server) || roster.IsMissing(member.server);
-  });
+  const size_t missing = std::ranges::count_if(
+      tablet.members, [&](NodeId member) { return !IsPresent(context, roster, member); });
   if (missing == tablet.members.size() || context.IsUnavailable(tablet)) {
     return TabletState::kUnavailable;
   }
@@ -30,6 +33,27 @@ bool HasThreeCopies(const Context& context, const Tablet& tablet, TabletState st
   if (state != TabletState::kMoving) return state == TabletState::kOk;
   const bool serving = tablet.started || context.draft.Age(tablet) < kHandoverMax;
   return serving && tablet.members.size() - tablet.filling.size() >= kCopies;
+}
+
+uint32_t CopiesMissing(const Context& context, const Roster& roster, const Tablet& tablet) {
+  size_t complete = std::ranges::count_if(tablet.members, [&](NodeId member) {
+    return IsPresent(context, roster, member) && !Includes(tablet.filling, member);
+  });
+  if (tablet.move != MoveId{}) {
+    complete += std::ranges::count_if(
+        tablet.donors, [&](NodeId donor) { return IsPresent(context, roster, donor); });
+  }
+  return kCopies - std::min(complete, kCopies);
+}
+
+double Progress(const Context& context, const Tablet& tablet) {
+  double slots_left = 0;
+  for (const NodeId member : tablet.filling) {
+    const ReplicaStatus* status = context.reports.StatusOf(member, tablet);
+    if (status == nullptr) return 0;
+    slots_left = std::max<double>(slots_left, status->slots_incomplete);
+  }
+  return 1 - slots_left / static_cast<double>(tablet.slots.Size());
 }
 
 ServerDisk DescribeDisk(const ServerInfo& info, const Reports::Server& server) {
@@ -73,6 +97,8 @@ TabletStatus DescribeTablet(const Context& context, const Roster& roster, const 
       .donors = context.Names(tablet.donors),
       .state = StateOf(context, roster, tablet),
       .started = tablet.started,
+      .copies_missing = CopiesMissing(context, roster, tablet),
+      .progress = Progress(context, tablet),
       .traffic = usage.traffic,
       .records = usage.records,
       .key_value_bytes = usage.key_value_bytes};

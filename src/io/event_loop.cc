@@ -62,7 +62,8 @@ void EventLoop::Forget(int fd) {
 }
 
 void EventLoop::Poll(Instant deadline) {
-  if (Behind()) {
+  const bool behind = Behind();
+  if (behind) {
     ServeUrgentOutOfTurn();
   } else {
     AskForPreciseWakeUps();
@@ -72,7 +73,9 @@ void EventLoop::Poll(Instant deadline) {
     poller_.Wait(std::clamp(deadline, now, now + kWaitMax) - now, events_);
     for (const Poller::Event& event : events_) Dispatch(event, Priority::kUrgent);
   }
-  const Instant turn_end = Now() + kTurnMax;
+  const Instant turn_start = Now();
+  if (!behind) woke_at_ = turn_start;
+  const Instant turn_end = turn_start + kTurnMax;
   while (Behind()) {
     Dispatch(events_[next_event_++], Priority::kOrdinary);
     if (Behind() && Now() >= turn_end) break;

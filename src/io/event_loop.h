@@ -49,6 +49,8 @@ class EventLoop final : private Watcher {
   // For any watcher to read into. Its contents last until that watcher returns.
   std::span<char> Scratch() { return scratch_; }
 
+  // When the last wait ended.
+  Instant woke_at() const { return woke_at_; }
   Instant Now() const { return clock_.Now(); }
 
  private:
@@ -71,6 +73,7 @@ class EventLoop final : private Watcher {
   std::vector<int> urgent_;
   std::vector<Poller::Event> events_;
   size_t next_event_ = 0;
+  Instant woke_at_;
   std::vector<char> scratch_;
 
   Descriptor doorbell_;

@@ -61,6 +61,8 @@ void to_json(Json& json, const TabletStatus& tablet) {
           {"donors", tablet.donors},
           {"state", NameOf(tablet.state)},
           {"started", tablet.started},
+          {"copies_missing", tablet.copies_missing},
+          {"progress", tablet.progress},
           {"disks", tablet.disks},
           {"records", tablet.records},
           {"bytes", tablet.key_value_bytes},
@@ -111,6 +113,14 @@ void to_json(Json& json, const PlannedMove& move) {
           {"to", move.to},
           {"bytes", move.bytes},
           {"reason", move.reason}};
+}
+
+void to_json(Json& json, const LatencySecond& second) {
+  const auto quantile = [&](double fraction) { return second.latency.Quantile(fraction) / 1.0us; };
+  json = {{"at_ms", second.at},           {"requests", second.latency.Count()},
+          {"p50_us", quantile(0.5)},      {"p99_us", quantile(0.99)},
+          {"p999_us", quantile(0.999)},   {"moving", second.moving},
+          {"repairing", second.repairing}};
 }
 
 void to_json(Json& json, const Event& event) {

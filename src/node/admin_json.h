@@ -19,6 +19,7 @@ void to_json(Json& json, const MoveRequest& request);
 void to_json(Json& json, const MoveStatus& move);
 void to_json(Json& json, const PlannedMove& move);
 void to_json(Json& json, const Event& event);
+void to_json(Json& json, const LatencySecond& second);
 
 // These throw std::exception on malformed input, as the library does.
 void from_json(const Json& json, SlotRange& slots);

@@ -1,5 +1,7 @@
 #include "node/admin_routes.h"
 
+#include "io/address.h"
+
 namespace gimbal {
 namespace {
 
@@ -27,6 +29,21 @@ void GetStatus(const Call& call) { call.reply(Json(call.admin.Status())); }
 
 void GetEvents(const Call& call) {
   call.reply(Json::object({{"events", call.coordinator.EventsAfter(0)}}));
+}
+
+void GetLatency(const Call& call) {
+  call.reply(Json::object({{"seconds", call.coordinator.RecentLatency()}}));
+}
+
+// In the form of Prometheus's HTTP service discovery.
+void GetTargets(const Call& call) {
+  Json groups = Json::array();
+  for (const ServerStatus& server : call.admin.Status().servers) {
+    const ServerInfo& info = server.info;
+    groups.push_back({{"targets", Json::array({Endpoint{info.host, info.HttpPort()}.ToString()})},
+                      {"labels", {{"server", info.name}, {"zone", info.zone}}}});
+  }
+  call.reply(groups);
 }
 
 void GetMoves(const Call& call) { call.reply(Json::object({{"moves", call.admin.Moves()}})); }
@@ -80,6 +97,8 @@ constexpr AdminRoute kRoutes[] = {
     {kGet, "/v1/active", GetActive},
     {kGet, "/v1/status", GetStatus},
     {kGet, "/v1/events", GetEvents},
+    {kGet, "/v1/latency", GetLatency},
+    {kGet, "/v1/targets", GetTargets},
     {kGet, "/v1/moves", GetMoves},
     {kGet, R"(/v1/moves/(\d{1,20}))", GetMove},
     {kPost, "/v1/init", Init},

@@ -8,14 +8,13 @@
 #include "node/admin_routes.h"
 #include "node/coordinator_thread.h"
 #include "node/http_status.h"
+#include "node/monitor/coordinator_checkup.h"
+#include "node/monitor/dashboard.h"
 
 namespace gimbal {
 namespace {
 
-// Each connection occupies a thread, so none may linger.
 constexpr size_t kHttpThreads = 16;
-constexpr Duration kHttpSilenceMax = 2s;
-constexpr size_t kBodyBytesMax = size_t{64} * 1024;
 
 // Longer than a coordinator that cannot record a change stays active.
 constexpr Duration kAnswerWaitMax = 5s;
@@ -85,32 +84,6 @@ void Respond(const Answer& answer, const httplib::Request& request, httplib::Res
                        "application/json");
 }
 
-absl::StatusOr<std::unique_ptr<httplib::Server>> ListenForHttp(const Endpoint& endpoint) {
-  // The library says only that binding failed; this says why.
-  if (const auto probe = Socket::Listen(endpoint); !probe.ok()) return probe.status();
-
-  auto http = std::make_unique<httplib::Server>();
-  auto listener = std::make_shared<int>(-1);
-  // In place of the library's SO_REUSEPORT, which would let two coordinators share a port.
-  http->set_socket_options([listener](int fd) {
-    const int on = 1;
-    setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-    *listener = fd;
-  });
-  http->new_task_queue = [] { return new httplib::ThreadPool(kHttpThreads); };
-  http->set_address_family(Address::Resolve(endpoint).value_or(Address{}).storage.ss_family)
-      .set_tcp_nodelay(true)
-      .set_keep_alive_max_count(1)
-      .set_keep_alive_timeout(kHttpSilenceMax / 1s)
-      .set_read_timeout(kHttpSilenceMax)
-      .set_payload_max_length(kBodyBytesMax);
-  if (!http->bind_to_port(endpoint.host, endpoint.port)) {
-    return absl::UnavailableError("cannot listen on " + endpoint.ToString());
-  }
-  listen(*listener, SOMAXCONN);  // The library's backlog is 5.
-  return http;
-}
-
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<CoordinatorService>> CoordinatorService::Start(
@@ -120,14 +93,14 @@ absl::StatusOr<std::unique_ptr<CoordinatorService>> CoordinatorService::Start(
   RaiseDescriptorLimit();
   auto peers = Socket::Listen(identity.Bound(CoordinatorPeerPort(identity.port)));
   if (!peers.ok()) return peers.status();
-  auto http = ListenForHttp(identity.Bound(identity.port));
+  auto http = HttpServer::Listen(identity.Bound(identity.port), kHttpThreads);
   if (!http.ok()) return http.status();
   spdlog::info("coordinator listening at {}:{}", identity.host, identity.port);
   return std::make_unique<CoordinatorService>(options, *std::move(peers), *std::move(http));
 }
 
 CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket peer_listener,
-                                       std::unique_ptr<httplib::Server> http)
+                                       std::unique_ptr<HttpServer> http)
     : http_(std::move(http)) {
   const Identity& identity = options.identity;
   const CoordinatorConfig config{.name = identity.name,
@@ -140,20 +113,15 @@ CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket
                                         httplib::Response& response) {
       Respond(Ask(*coordinator_, route, request), request, response);
     };
-    route.method == AdminRoute::Method::kGet ? http_->Get(route.path_pattern, handler)
-                                             : http_->Post(route.path_pattern, handler);
+    route.method == AdminRoute::Method::kGet ? http_->routes().Get(route.path_pattern, handler)
+                                             : http_->routes().Post(route.path_pattern, handler);
   }
-  http_thread_ = std::thread([this] {
-    pthread_setname_np(pthread_self(), "http");
-    http_->listen_after_bind();
-  });
-  // A stop() that came before this would be lost.
-  while (!http_->is_running()) std::this_thread::sleep_for(1ms);
+  AddMonitorRoutes(
+      *http_, [this, name = identity.name] { return CheckUpCoordinator(name, *coordinator_); });
+  AddDashboardRoutes(*http_);
+  http_->Start();
 }
 
-CoordinatorService::~CoordinatorService() {
-  http_->stop();
-  http_thread_.join();
-}
+CoordinatorService::~CoordinatorService() = default;
 
 }  // namespace gimbal

@@ -3,18 +3,14 @@
 #include <absl/status/statusor.h>
 
 #include <memory>
-#include <thread>
 #include <vector>
 
 #include "node/identity.h"
 
-namespace httplib {
-class Server;
-}
-
 namespace gimbal {
 
 class CoordinatorThread;
+class HttpServer;
 
 struct CoordinatorOptions {
   Identity identity{.port = 7400};
@@ -30,13 +26,12 @@ class CoordinatorService {
       const CoordinatorOptions& options);
 
   CoordinatorService(const CoordinatorOptions& options, Socket peer_listener,
-                     std::unique_ptr<httplib::Server> http);
+                     std::unique_ptr<HttpServer> http);
   ~CoordinatorService();
 
  private:
   std::unique_ptr<CoordinatorThread> coordinator_;
-  std::unique_ptr<httplib::Server> http_;
-  std::thread http_thread_;
+  std::unique_ptr<HttpServer> http_;
 };
 
 }  // namespace gimbal

@@ -5,10 +5,14 @@
 
 #include <future>
 
+#include "node/monitor/server_checkup.h"
 #include "node/shard_thread.h"
 
 namespace gimbal {
 namespace {
+
+// For a scrape and a probe at once, beside a few connections that say nothing.
+constexpr size_t kHttpThreads = 4;
 
 absl::Status CheckCpus(const ServerOptions& options) {
   if (!options.cpus.empty() && options.cpus.size() != options.threads) {
@@ -86,6 +90,8 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
     if (!setup.ok()) return setup.status();
     setups.push_back(*std::move(setup));
   }
+  auto http = HttpServer::Listen(options.identity.Bound(info.HttpPort()), kHttpThreads);
+  if (!http.ok()) return http.status();
 
   auto bulk = Socket::Listen(options.identity.Bound(info.BulkPort()));
   if (!bulk.ok()) return bulk.status();
@@ -101,6 +107,9 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
     for (size_t i = 0; i < setups.size(); ++i)
       setups[i].folder = server->data_dir_.shard_folders[i];
   }
+  server->http_ = *std::move(http);
+  AddMonitorRoutes(*server->http_, std::bind_front(&Server::CheckUp, server.get(), info.name));
+  server->http_->Start();
   // The shards load their folders side by side.
   std::vector<std::future<std::unique_ptr<ShardThread>>> starting;
   for (ShardThread::Setup& setup : setups) {
@@ -110,6 +119,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
     }));
   }
   for (auto& shard : starting) server->shards_.push_back(shard.get());
+  server->loaded_ = true;
   return server;
 }
 
@@ -117,7 +127,22 @@ Server::Server(const ServerInfo& info, Socket bulk_listener)
     : pool_(info.memory_budget, MemoryPool::Backing::kMapped),
       relay_(info, std::move(bulk_listener), resolver_) {}
 
+absl::StatusOr<Checkup> Server::CheckUp(const std::string& name) const {
+  if (!loaded_) return CheckUpServer(name, pool_, {});
+  const auto deadline = std::chrono::steady_clock::now() + kCheckupWaitMax;
+  std::vector<Vitals> vitals;
+  for (const auto& shard : shards_) {
+    std::future<Vitals> answer = shard->AskForVitals();
+    if (answer.wait_until(deadline) != std::future_status::ready) {
+      return absl::UnavailableError(fmt::format("shard {} does not answer", vitals.size()));
+    }
+    vitals.push_back(answer.get());
+  }
+  return CheckUpServer(name, pool_, vitals);
+}
+
 Server::~Server() {
+  http_.reset();
   for (const auto& shard : shards_) shard->Stop();
 }
 

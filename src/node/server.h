@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -13,7 +14,9 @@
 
 namespace gimbal {
 
+class HttpServer;
 class ShardThread;
+struct Checkup;
 
 struct ServerOptions {
   Identity identity{.port = 7000};
@@ -42,11 +45,16 @@ class Server {
   ~Server();
 
  private:
+  absl::StatusOr<Checkup> CheckUp(const std::string& name) const;
+
   DataDir data_dir_;
   MemoryPool pool_;
   Resolver resolver_;
   BulkRelay relay_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
+  // From then on the HTTP threads may look at `shards_`.
+  std::atomic<bool> loaded_ = false;
+  std::unique_ptr<HttpServer> http_;
 };
 
 }  // namespace gimbal

@@ -33,6 +33,13 @@ void ShardThread::Stop() {
   loop_.Post([this] { stopping_ = true; });
 }
 
+std::future<Vitals> ShardThread::AskForVitals() {
+  auto answer = std::make_shared<std::promise<Vitals>>();
+  std::future<Vitals> future = answer->get_future();
+  loop_.Post([this, answer] { answer->set_value(shard_.TakeVitals()); });
+  return future;
+}
+
 void ShardThread::Run(uint16_t index, std::optional<int> cpu) {
   pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
   if (cpu) {
@@ -66,7 +73,12 @@ void ShardThread::Turn() {
   mesh_.DeliverOwn();
   clients_.Resume();
   SendAll();
-  if (WorkInBackground()) SendAll();
+  const Instant sent_at = clock_.Now();
+  shard_.meters().NoteTurn(sent_at - loop_.woke_at());
+  if (WorkInBackground()) {
+    shard_.meters().NoteSlice(clock_.Now() - sent_at);
+    SendAll();
+  }
   mesh_.Tidy();
   if (shard_.map().version() != map_version_) FollowMap();
   if (map_version_ == 0) map_log_.NoteNoMap(loop_.Now());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <memory>
 #include <optional>
 #include <thread>
@@ -36,6 +37,9 @@ class ShardThread final : private Mesh::Node, private Outbox {
 
   // It saves its state, and ends; the destructor waits for that.
   void Stop();
+
+  // Has the shard copy its figures between two requests. Thread-safe.
+  std::future<Vitals> AskForVitals();
 
  private:
   void Run(uint16_t index, std::optional<int> cpu);

@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kStripes = 32;
 constexpr size_t kSlotsPerStripe = kSlotCount / kStripes;
+constexpr size_t kStripesPerLatencyReport = 8;
 
 // News often comes in bursts, such as the tablets of one failover starting.
 constexpr Duration kNewsSpacing = 2ms;
@@ -18,10 +19,11 @@ constexpr Duration kFreeingCheckInterval = 5ms;
 
 }  // namespace
 
-Reporter::Reporter(Context& context, Tablets& tablets, ShardDisk* disk, const ServerInfo& server,
-                   uint16_t coordinators)
+Reporter::Reporter(Context& context, Tablets& tablets, const Meters& meters, ShardDisk* disk,
+                   const ServerInfo& server, uint16_t coordinators)
     : context_(context),
       tablets_(tablets),
+      meters_(meters),
       disk_(disk),
       server_(server),
       coordinators_(coordinators),
@@ -91,6 +93,13 @@ void Reporter::SendLoad(Instant now) {
     }
   }
   if (!load.slots.empty()) Broadcast(std::move(load));
+  if (stripe % kStripesPerLatencyReport == 0) SendLatency();
+}
+
+void Reporter::SendLatency() {
+  const LatencyCounts earlier = std::exchange(latency_reported_, meters_.AllRequests());
+  LatencyReport report{latency_reported_.Since(earlier)};
+  if (report.requests.Count() > 0) Broadcast(std::move(report));
 }
 
 void Reporter::Broadcast(const Message& message) {

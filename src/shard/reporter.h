@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "disk/shard_disk.h"
+#include "shard/meters.h"
 #include "tablet/tablets.h"
 #include "wire/report_messages.h"
 
@@ -11,8 +12,8 @@ namespace gimbal {
 // Tells the coordinators how the shard is, and how busy its slots are.
 class Reporter {
  public:
-  Reporter(Context& context, Tablets& tablets, ShardDisk* disk, const ServerInfo& server,
-           uint16_t coordinators);
+  Reporter(Context& context, Tablets& tablets, const Meters& meters, ShardDisk* disk,
+           const ServerInfo& server, uint16_t coordinators);
 
   void OnNews() { has_news_ = true; }
   void Advance(Instant now);
@@ -22,10 +23,12 @@ class Reporter {
   bool IsFreeing() const;
   void SendReport(Instant now);
   void SendLoad(Instant now);
+  void SendLatency();
   void Broadcast(const Message& message);
 
   Context& context_;
   Tablets& tablets_;
+  const Meters& meters_;
   // Null without one.
   ShardDisk* disk_;
   const ServerInfo& server_;
@@ -41,6 +44,7 @@ class Reporter {
   std::vector<Instant> stripe_counted_since_;
   size_t next_stripe_ = 0;
   Instant next_load_at_;
+  LatencyCounts latency_reported_;
 };
 
 }  // namespace gimbal

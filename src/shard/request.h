@@ -51,6 +51,8 @@ struct Request {
   Wait wait;
   // It has an entry in the log, so it can no longer be refused.
   bool ordered = false;
+  // It could not run when it arrived.
+  bool was_held = false;
   // While held.
   std::vector<std::string> args;
   std::string reply;

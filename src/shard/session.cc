@@ -113,6 +113,7 @@ void Session::RunStep(Slot slot) {
 }
 
 void Session::QueueAnswered() {
+  ++services_.meters.answered_this_turn;
   if (queue_.empty()) return;
   Request& request = queue_.emplace_back();
   request.state = State::kAnswered;
@@ -126,7 +127,8 @@ void Session::QueueWaiting(const Call& call, Args args, const Executor::Result& 
   request.session = this;
   request.call = call;
   request.reply = std::move(reply);
-  if (result.wait.what != Wait::For::kCommit) request.args.assign(args.begin(), args.end());
+  request.was_held = result.wait.what != Wait::For::kCommit;
+  if (request.was_held) request.args.assign(args.begin(), args.end());
   ++held_;
   services_.waitlist.Enter(request, services_.clock.Now());
   Advance(request, result);
@@ -147,14 +149,16 @@ void Session::SetState(Request& request, State state) {
     ++awaiting_commit_;
   } else {
     services_.waitlist.Leave(request);
-    NoteIfSlow(request);
+    NoteAnswered(request);
   }
 }
 
-void Session::NoteIfSlow(const Request& request) {
+void Session::NoteAnswered(const Request& request) {
   const Duration waited = services_.clock.Now() - (request.deadline - kHoldMax);
   const Route& route = request.call.route;
-  if (waited < SlowLog::kThreshold || route.command == nullptr) return;
+  if (route.command == nullptr) return;
+  (request.was_held ? services_.meters.held : services_.meters.replicated).Record(waited);
+  if (waited < SlowLog::kThreshold) return;
   services_.commands.slow_log().Add(
       {services_.clock.WallNow(), waited, NameOf(*route.command), *route.slot, client_.name});
 }

@@ -7,6 +7,7 @@
 
 #include "command/command.h"
 #include "shard/executor.h"
+#include "shard/meters.h"
 #include "shard/request.h"
 #include "shard/stuck_slots.h"
 #include "shard/waitlist.h"
@@ -32,6 +33,7 @@ struct SessionServices {
   Commands& commands;
   Executor& executor;
   Waitlist& waitlist;
+  Meters& meters;
   size_t sessions = 0;
   uint64_t sessions_opened = 0;
   uint64_t requests = 0;
@@ -88,7 +90,7 @@ class Session {
   bool MustFollowHeld(const Call& call, const Request* self) const;
   void Advance(Request& request, const Executor::Result& result);
   void SetState(Request& request, Request::State state);
-  void NoteIfSlow(const Request& request);
+  void NoteAnswered(const Request& request);
   void Recount(Request& request);
 
   SessionServices& services_;

@@ -17,11 +17,11 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       disk_(disk == nullptr
                 ? nullptr
                 : std::make_unique<ShardDisk>(context_, tablets_, options.server.name, *disk)),
-      reporter_(context_, tablets_, disk_.get(), options_.server, options.coordinators),
+      reporter_(context_, tablets_, meters_, disk_.get(), options_.server, options.coordinators),
       expirer_(context_, tablets_),
       commands_(*this),
       executor_(context_, tablets_, waitlist_),
-      services_{clock, commands_, executor_, waitlist_} {}
+      services_{clock, commands_, executor_, waitlist_, meters_} {}
 
 std::unique_ptr<Session> Shard::Connect(ClientLink& link) {
   return std::make_unique<Session>(services_, link);
@@ -99,10 +99,24 @@ void Shard::Work() {
   }
 }
 
+Vitals Shard::TakeVitals() const {
+  return {.meters = meters_,
+          .map_version = map().version(),
+          .admitted = !stopped_ && map().IsLive(context_.self.server),
+          .clients = services_.sessions,
+          .requests = services_.requests,
+          .requests_waiting = waitlist_.size(),
+          .records = store_.RecordCount(),
+          .filled = tablets_.fills().Totals(),
+          .slots_incomplete = tablets_.fills().SlotsIncomplete()};
+}
+
 NodeFacts Shard::Facts() const {
   NodeFacts facts{.clients = services_.sessions,
                   .memory_used = context_.pool.Used(),
                   .commands = services_.requests,
+                  .stalls = meters_.stalls,
+                  .longest_slice = meters_.longest_slice,
                   .uptime = context_.clock.Now() - started_at_};
   for (const Replica& replica : tablets_.replicas().All()) {
     if (!replica.IsOwner()) continue;

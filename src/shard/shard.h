@@ -13,6 +13,7 @@
 #include "shard/map_follower.h"
 #include "shard/reporter.h"
 #include "shard/session.h"
+#include "shard/vitals.h"
 #include "shard/waitlist.h"
 #include "store/memory_pool.h"
 #include "tablet/tablets.h"
@@ -58,6 +59,10 @@ class Shard : private TabletEvents, private NodeView {
   // Null without one.
   ShardDisk* disk() { return disk_.get(); }
 
+  // Whoever runs the turns times them and the slices.
+  Meters& meters() { return meters_; }
+  Vitals TakeVitals() const;
+
   const ClusterMap& map() const { return map_follower_.map(); }
   const Tablets& tablets() const { return tablets_; }
 
@@ -90,6 +95,7 @@ class Shard : private TabletEvents, private NodeView {
   Waitlist waitlist_;
   Tablets tablets_;
   std::unique_ptr<ShardDisk> disk_;
+  Meters meters_;
   Reporter reporter_;
   Expirer expirer_;
   Commands commands_;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "base/latency_counts.h"
 #include "wire/cluster_map.h"
 #include "wire/disk_status.h"
 #include "wire/log_messages.h"
@@ -19,6 +20,13 @@ struct FillCounts {
   uint64_t priority_pulls = 0;
   uint64_t priority_keys = 0;
   GIMBAL_FIELDS(bytes, records, priority_pulls, priority_keys)
+
+  void Add(const FillCounts& other) {
+    bytes += other.bytes;
+    records += other.records;
+    priority_pulls += other.priority_pulls;
+    priority_keys += other.priority_keys;
+  }
 };
 
 // From a member that is installed and unsealed.
@@ -82,6 +90,12 @@ struct LoadReport {
   Duration period{};
   std::vector<SlotLoad> slots;
   GIMBAL_FIELDS(period, slots)
+};
+
+// Shard to every coordinator, a few times a second while it has requests: those since the last one.
+struct LatencyReport {
+  LatencyCounts requests;
+  GIMBAL_FIELDS(requests)
 };
 
 // To a peer whose map is newer, from a shard that the coordinator has not reached.

@@ -30,7 +30,9 @@ Settings InfoSections(const NodeView& node) {
       {"Memory", fmt::format("used_memory:{}\r\nmaxmemory:{}\r\nmaxmemory_policy:noeviction\r\n",
                              facts.memory_used, server.memory_budget)},
       {"Persistence", "loading:0\r\n"},
-      {"Stats", fmt::format("total_commands_processed:{}\r\nevicted_keys:0\r\n", facts.commands)},
+      {"Stats", fmt::format("total_commands_processed:{}\r\nevicted_keys:0\r\n"
+                            "gimbal_stalls:{}\r\ngimbal_longest_slice_usec:{}\r\n",
+                            facts.commands, facts.stalls, facts.longest_slice / 1us)},
       {"Replication", "role:master\r\nconnected_slaves:0\r\nmaster_repl_offset:0\r\n"},
       {"Cluster", "cluster_enabled:1\r\n"},
       {"Keyspace",

@@ -263,10 +263,7 @@ void Moves::AddCounts(const Tablet& tablet, MoveStatus& status) const {
   for (const NodeId member : tablet.members) {
     const ReplicaStatus* replica = context_.reports.StatusOf(member, tablet);
     if (replica == nullptr) continue;
-    status.filled.bytes += replica->filled.bytes;
-    status.filled.records += replica->filled.records;
-    status.filled.priority_pulls += replica->filled.priority_pulls;
-    status.filled.priority_keys += replica->filled.priority_keys;
+    status.filled.Add(replica->filled);
     status.handover = std::max(status.handover, replica->handover);
   }
 }

@@ -4,6 +4,7 @@
 #include "coordinator/event_log.h"
 #include "coordinator/watch/links.h"
 #include "coordinator/watch/load.h"
+#include "coordinator/watch/pulse.h"
 #include "coordinator/watch/reports.h"
 
 namespace gimbal::coordination {
@@ -17,6 +18,7 @@ struct Senses {
   Reports reports{clock};
   Links links{clock, reports};
   Load load;
+  Pulse pulse{clock};
   EventLog events{clock};
 };
 

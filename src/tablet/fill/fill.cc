@@ -15,7 +15,11 @@ constexpr ptrdiff_t kHotSlots = 16;
 }  // namespace
 
 void Fills::Refresh() {
-  std::erase_if(fills_, [&](const auto& at) { return replicas_.Find(at.first) == nullptr; });
+  std::erase_if(fills_, [&](const auto& at) {
+    if (replicas_.Find(at.first) != nullptr) return false;
+    ended_.Add(at.second.counts);
+    return true;
+  });
   for (const Replica& replica : replicas_.All()) {
     if (!fills_.contains(replica.ref())) Add(replica.ref());
   }
@@ -42,6 +46,18 @@ const Fill* Fills::Find(const TabletRef& tablet) const {
 
 Fill* Fills::Find(const TabletRef& tablet) {
   return const_cast<Fill*>(std::as_const(*this).Find(tablet));
+}
+
+uint64_t Fills::SlotsIncomplete() const {
+  uint64_t slots = 0;
+  for (const auto& [tablet, fill] : fills_) slots += fill.slots_incomplete;
+  return slots;
+}
+
+FillCounts Fills::Totals() const {
+  FillCounts totals = ended_;
+  for (const auto& [tablet, fill] : fills_) totals.Add(fill.counts);
+  return totals;
 }
 
 const Tablet* Fills::Lineage(const Fill& fill) const {

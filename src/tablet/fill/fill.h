@@ -62,6 +62,9 @@ class Fills {
   const Fill* Find(const TabletRef& tablet) const;
   std::map<TabletRef, Fill>& all() { return fills_; }
   bool AnyIncomplete() const { return incomplete_fills_ > 0; }
+  uint64_t SlotsIncomplete() const;
+  // Of every fill that the shard has had.
+  FillCounts Totals() const;
 
   // Where the map's donors for this fill are; null while the map is behind.
   const Tablet* Lineage(const Fill& fill) const;
@@ -81,6 +84,7 @@ class Fills {
   Replicas& replicas_;
   std::map<TabletRef, Fill> fills_;
   size_t incomplete_fills_ = 0;
+  FillCounts ended_;
 };
 
 }  // namespace gimbal

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "shard/meters.h"
+#include "wire/cluster_map.h"
+#include "wire/report_messages.h"
+
+namespace gimbal {
+
+// A copy of a shard's figures, for another thread. Its cost does not grow with slots or records.
+struct Vitals {
+  Meters meters;
+  MapVersion map_version = 0;
+  // The map has this incarnation as live.
+  bool admitted = false;
+  size_t clients = 0;
+  uint64_t requests = 0;
+  size_t requests_waiting = 0;
+  uint64_t records = 0;
+
+  FillCounts filled;
+  uint64_t slots_incomplete = 0;
+  size_t pacer_window_bytes = 0;
+  Duration pacer_target{};
+};
+
+}  // namespace gimbal

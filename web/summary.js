@@ -1,0 +1,38 @@
+// The verdict in the header, and the row of figures.
+
+import {$, bytes, count, element, micros, sum, update} from './show.js';
+
+function verdict({healthy, tablets}) {
+  const inState = (state) => tablets.filter((tablet) => tablet.state === state).length;
+  if (tablets.length === 0) return ['repairing', 'Waiting for gimbal init'];
+  if (inState('unavailable') > 0) return ['unavailable', `${inState('unavailable')} of ${tablets.length} tablets unavailable`];
+  return healthy ? ['ok', 'Healthy'] : ['repairing', 'Repairing'];
+}
+
+export function showVerdict(state, words) {
+  Object.assign($('#health'), {className: `pill ${state}`, textContent: words});
+  document.title = `${words} · Gimbal`;
+}
+
+export function showSummary(status, seconds) {
+  showVerdict(...verdict(status));
+  $('#about').textContent =
+      `coordinator ${status.coordinator} · map ${status.map_version} · balancer ${status.balancer ? 'on' : 'off'}`;
+
+  const {servers, tablets} = status;
+  const live = servers.filter((server) => server.state !== 'down');
+  const missing = sum(tablets, (tablet) => tablet.copies_missing);
+  const latest = seconds.at(-1);
+  const figure = (label, value, state = '') =>
+    element(`div.card.${state}`, element('small', label), element('b', value));
+  update($('#figures'), [
+    figure('Servers up', `${live.length} of ${servers.length}`, live.length < servers.length ? 'down' : ''),
+    figure('Reads a second', count(sum(live, (server) => server.reads_per_second))),
+    figure('Writes a second', count(sum(live, (server) => server.writes_per_second))),
+    figure('p99', latest?.requests ? micros(latest.p99_us) : '–'),
+    figure('Records', count(sum(tablets, (tablet) => tablet.records))),
+    figure(`Memory, of ${bytes(sum(live, (server) => server.memory_budget))}`,
+           bytes(sum(live, (server) => server.memory_used))),
+    figure('Copies missing', String(missing), missing > 0 ? 'repairing' : ''),
+  ]);
+}
