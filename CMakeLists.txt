@@ -27,3 +27,5 @@ endforeach()
 if(EXISTS ${PROJECT_SOURCE_DIR}/sim/CMakeLists.txt)
   add_subdirectory(sim)
 endif()
+
+include(cmake/Packaging.cmake)

@@ -26,8 +26,9 @@ Action Define(CLI::App& app) {
       "Run three: one is active and the others stand by. Admin commands and the HTTP API use\n"
       "--port, and servers --port + 1. For quick failover, start etcd with\n"
       "--heartbeat-interval 30 --election-timeout 300.\n\n"
-      "Example:\n"
-      "  gimbal coordinator --name c1 --port 7400 --etcd http://127.0.0.1:2379");
+      "Examples:\n"
+      "  gimbal coordinator --name c1 --port 7400 --etcd http://127.0.0.1:2379\n"
+"  gimbal coordinator --config /etc/gimbal/coordinator.conf");
   return [flags] { return Run(*flags); };
 }
 

@@ -9,6 +9,8 @@
 #include <csignal>
 #include <locale>
 
+#include "cli/config_file.h"
+
 namespace gimbal {
 namespace {
 
@@ -39,6 +41,7 @@ std::string CheckName(const std::string& name) {
 }  // namespace
 
 void AddIdentityFlags(CLI::App& app, Identity& identity) {
+  AddConfigFlag(app);
   app.add_option("--name", identity.name, "Unique in the cluster, and kept across restarts")
       ->required()
       ->check(CheckName);

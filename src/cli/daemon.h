@@ -11,6 +11,7 @@
 
 namespace gimbal {
 
+// With --config, and so before any other flag.
 void AddIdentityFlags(CLI::App& app, Identity& identity);
 
 // Sets up logging and signals. Call it before any thread starts.

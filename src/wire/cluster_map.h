@@ -97,6 +97,7 @@ struct Tablet {
   bool Valid() const { return members.size() >= kCopies; }
   NodeId Owner() const { return members.front(); }
   bool IsSettled() const { return settled == epoch; }
+  bool IsUnderRepair() const { return move == MoveId{} && !donors.empty(); }
 };
 
 // Counts the changes to the map, from 0 for an empty one, across coordinators.

@@ -14,7 +14,7 @@ class Cluster:
     def __init__(self, folder, threads=1, memory="256M", disks=True):
         self.folder, self.threads, self.memory, self.disks = folder, threads, memory, disks
         self.ports = PortBlock()
-        self.etcd, self.coordinators, self.servers = [], [], []
+        self.etcd, self.coordinators, self.servers, self.watchers = [], [], [], []
         self._to_close = []
 
     def start(self, servers=5, coordinators=1, etcd=1, init=True):
@@ -59,13 +59,21 @@ class Cluster:
             *(["--data-dir", self.folder / name] if self.disks else []), *flags,
         ])
 
+    def add_watcher(self, program, *flags):
+        """Prometheus, or one of its exporters."""
+        port = self.ports.take(1)
+        return self._add(self.watchers, program, port, [program, f"--web.listen-address=127.0.0.1:{port}", *flags])
+
+    def http_port(self, server):
+        return self[server].port + 2 * self.threads
+
     def _add(self, group, name, port, command):
         group.append(Process(name, port, command, self.folder).start())
         return group[-1]
 
     @property
     def processes(self):
-        return self.servers + self.coordinators + self.etcd
+        return self.servers + self.coordinators + self.etcd + self.watchers
 
     def __getitem__(self, name):
         return next(process for process in self.processes if process.name == name)

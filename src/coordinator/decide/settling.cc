@@ -47,6 +47,33 @@ Tablet Settled(const Tablet& tablet) {
   return next;
 }
 
+// Tablets that are under repair, and those of them that do not serve yet.
+struct Repairs {
+  explicit Repairs(const ClusterMap& map) {
+    for (const Tablet& tablet : map.tablets()) {
+      if (!tablet.IsUnderRepair()) continue;
+      ++unsettled;
+      unstarted += tablet.started ? 0 : 1;
+    }
+  }
+
+  size_t unsettled = 0;
+  size_t unstarted = 0;
+};
+
+// A line for each stage of a failover, however many tablets it touched.
+void Record(const Context& context, std::vector<Tablet> changed) {
+  const Repairs before(context.map());
+  context.draft.PutTablets(std::move(changed));
+  const Repairs after(context.map());
+  if (before.unstarted > 0 && after.unstarted == 0) {
+    context.events.Add("repair", "every tablet under repair serves again; {} are filling", after.unsettled);
+  }
+  if (before.unsettled > 0 && after.unsettled == 0) {
+    context.events.Add("repair", "every repaired tablet has three complete copies again");
+  }
+}
+
 }  // namespace
 
 void RecordProgress(const Context& context, Moves& moves) {
@@ -70,7 +97,7 @@ void RecordProgress(const Context& context, Moves& moves) {
     }
     if (!tablet.started || next.filling != tablet.filling) changed.push_back(std::move(next));
   }
-  if (!changed.empty()) context.draft.PutTablets(std::move(changed));
+  if (!changed.empty()) Record(context, std::move(changed));
 }
 
 }  // namespace gimbal::coordination

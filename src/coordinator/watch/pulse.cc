@@ -11,12 +11,8 @@ constexpr size_t kSecondsKept = 300;
 void Pulse::NoteActivity(const ClusterMap& map) {
   LatencySecond& second = Current();
   for (const Tablet& tablet : map.tablets()) {
-    if (tablet.IsSettled()) continue;
-    if (tablet.move != MoveId{}) {
-      second.moving = true;
-    } else if (!tablet.donors.empty()) {
-      second.repairing = true;
-    }
+    second.moving |= tablet.move != MoveId{};
+    second.repairing |= tablet.IsUnderRepair();
   }
 }
 

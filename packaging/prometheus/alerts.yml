@@ -1,0 +1,90 @@
+# What to do about each is in docs/operations.md, under the alert's name.
+groups:
+  - name: gimbal
+    rules:
+      - alert: GimbalTabletsUnavailable
+        expr: gimbal_tablets{state="unavailable"} > 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} tablets have lost every copy, and answer CLUSTERDOWN"
+
+      - alert: GimbalLastCopy
+        expr: gimbal_copies_missing_max == 2
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A tablet is down to one complete copy
+
+      - alert: GimbalCopiesMissing
+        expr: gimbal_copies_missing > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} copies are still missing"
+
+      - alert: GimbalNoActiveCoordinator
+        expr: absent(gimbal_coordinator_active == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No coordinator is active, so a failed server would not be replaced
+
+      - alert: GimbalNoStandbyCoordinator
+        expr: count(gimbal_coordinator_active) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Only one coordinator is running
+
+      - alert: GimbalServerDown
+        expr: max by (server) (gimbal_server_up) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} is down"
+
+      - alert: GimbalMemoryHigh
+        expr: gimbal_memory_used_bytes / gimbal_memory_budget_bytes > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory"
+
+      - alert: GimbalMemoryFull
+        expr: min_over_time(gimbal_memory_room_bytes[1m]) == 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is full, so writes to its tablets are refused"
+
+      - alert: GimbalDiskTrouble
+        expr: max by (server) (gimbal_server_disk_alarms) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} has trouble with its disk"
+
+      - alert: GimbalFillStuck
+        expr: gimbal_slots_incomplete > 0 and changes(gimbal_slots_incomplete[5m]) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has completed no slot in five minutes"
+
+      - alert: GimbalSlowRequests
+        expr: >
+          histogram_quantile(0.99,
+            sum by (instance, le) (rate(gimbal_request_duration_seconds_bucket[2m]))) > 0.003
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "p99 inside {{ $labels.instance }} is over 3 ms"
+
+      - alert: GimbalStalls
+        expr: >
+          rate(gimbal_background_slice_duration_seconds_count[2m])
+            - ignoring (le) rate(gimbal_background_slice_duration_seconds_bucket{le="0.001"}[2m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Background work holds {{ $labels.instance }} for over 1 ms, every second"

@@ -1,0 +1,76 @@
+"""Installing, the Debian package, configuration files and --help."""
+
+import re
+import subprocess
+
+import pytest
+
+from harness import GIMBAL, Process, run_gimbal
+
+
+def run(*command, **options):
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, **options).stdout
+
+
+def test_an_install_stays_under_its_prefix_and_runs(tmp_path):
+    installed = re.findall(r"Installing: (.*)", run("cmake", "--install", GIMBAL.parent, "--prefix", tmp_path))
+    assert all(path.startswith(str(tmp_path)) for path in installed)
+    assert (tmp_path / "share/gimbal/prometheus/alerts.yml").exists()
+    assert run(tmp_path / "bin/gimbal", "--version").startswith("gimbal ")
+
+
+def test_the_package_has_units_and_settings_that_start_a_cluster(tmp_path, new_cluster):
+    run("cpack", "--config", GIMBAL.parent / "CPackConfig.cmake", "-B", tmp_path)
+    [package], root = tmp_path.glob("gimbal_*.deb"), tmp_path / "root"
+    run("dpkg-deb", "--raw-extract", package, root)
+    assert "libc6" in run("dpkg-deb", "--field", package, "Depends")
+    assert {str(root) + name for name in (root / "DEBIAN/conffiles").read_text().split()} == \
+        set(map(str, root.glob("etc/gimbal/*")))
+
+    cluster = new_cluster(servers=0, coordinators=0, init=False)
+
+    def start_unit(role, name, group, *overrides):
+        unit = (root / f"usr/lib/systemd/system/gimbal-{role}.service").read_text()
+        program, *words = re.search("ExecStart=(.*)", unit)[1].replace("/etc", f"{root}/etc").split()
+        port = cluster.ports.take(4)
+        command = [root / "usr/bin" / program, *words, "--port", port, *overrides]
+        group.append(Process(name, port, command, cluster.folder).start())
+
+    start_unit("coordinator", "c1", cluster.coordinators, "--etcd", f"http://{cluster['etcd1'].address}")
+    start_unit("server", "s1", cluster.servers,
+               "--coordinators", cluster.at, "--threads", 1, "--data-dir", tmp_path / "data")
+    [server] = cluster.wait_for(lambda status: status["servers"], "the server")["servers"]
+    assert (server["name"], server["memory_budget"]) == ("s1", 4 << 30)
+
+
+@pytest.mark.parametrize("line, complaint", [
+    ("memroy = 1G", "no setting named 'memroy'"),
+    ("memory = lots", "'lots' is not a size"),
+    ("memory = 1M", "at least 16M"),
+    ("threads = 3\ncpus = 0, 1", "one CPU for each of the 3"),
+    ("insecure = false\nhost = 192.0.2.1", "refusing to listen"),
+])
+def test_a_mistake_in_a_configuration_file_is_bad_usage(tmp_path, line, complaint):
+    config = tmp_path / "server.conf"
+    config.write_text(f"# A comment.\nname = s1\ncoordinators = 127.0.0.1:1,127.0.0.1:3\n{line}\n")
+    result = run_gimbal("server", "--config", config)
+    assert result.returncode == 2 and complaint in result.stderr
+
+
+def helps(*command):
+    text = run_gimbal(*command, "--help").stdout
+    yield command, text
+    listed = re.search(r"^Subcommands:\n((?:  .*\n)+)", text, re.M)
+    for name in re.findall(r"^  (\S+)", listed[1], re.M) if listed else []:
+        yield from helps(*command, name)
+
+
+def test_every_command_has_an_example_made_of_real_flags():
+    pages = dict(helps())
+    assert ("local", "up") in pages
+    for command, text in pages.items():
+        examples = re.findall(rf"^  (gimbal {' '.join(command)}.*)", text, re.M)
+        assert examples, f"{command} has no example"
+        flags = {flag for example in examples for flag in re.findall(r"--[\w-]+", re.sub("'.*'", "", example))}
+        known = "".join(page.partition("Example")[0] for key, page in pages.items() if key[:1] == command[:1])
+        assert not command or all(flag in known for flag in flags), command

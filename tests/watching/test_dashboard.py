@@ -1,0 +1,66 @@
+"""The dashboard, used as an operator would, on a real cluster."""
+
+import pytest
+
+from harness import load, wait_until
+
+from .browser import Browser
+
+
+@pytest.fixture
+def browser():
+    browser = Browser()
+    yield browser
+    complaints = browser.complaints()
+    browser.driver.quit()
+    assert not complaints
+
+
+def test_moving_and_draining_wait_for_a_confirmation(cluster, browser):
+    tablet = cluster.tablet(0)
+    target = cluster.outsiders(tablet)[0]
+    browser.open(cluster["c1"])
+    browser.await_text("#health", "Healthy")
+
+    browser.find("#strip div").click()
+    browser.find("[name=to]").send_keys(target)
+    browser.await_text("#move-dialog .effect", f"from {tablet['owner']} to {target}")
+    browser.find("[name=new_backups]").click()
+    browser.find("#move-dialog [type=submit]").click()
+    browser.await_text("#move-dialog .error", "servers")  # Five are too few.
+    assert cluster.http("/v1/moves")["moves"] == []
+    browser.find("[name=new_backups]").click()
+    browser.find("#move-dialog [type=submit]").click()
+    browser.await_text("#strip div", target)
+
+    for answer, state in (("button", "up"), ("submit", "draining")):
+        browser.find("[data-server=s2]").click()
+        browser.find(f"#drain-dialog [type={answer}]").click()
+        wait_until(lambda: not browser.find("#drain-dialog").is_displayed())
+        assert cluster.server_status("s2")["state"] == state
+    browser.await_text("#events", "s2 is draining")
+
+
+def test_it_shows_a_move_and_then_trouble(new_cluster, browser):
+    cluster = new_cluster(servers=4, coordinators=2)
+    active = cluster[cluster.status()["coordinator"]]
+    browser.open(next(c for c in cluster.coordinators if c is not active))
+    browser.await_text("#notice a", active.address)
+    browser.find("#notice a").click()
+
+    tablet = cluster.tablet(0)
+    target = cluster.outsiders(tablet)[0]
+    load(cluster.client(), (0, 99), 5000)
+    cluster.admin("move", "0-99", "--to", target, "--max-rate", "1K", "--no-wait")
+    browser.await_text("#flights", f"on {target} (filling), {', '.join(tablet['backups'])} ← left by {tablet['owner']}")
+    wait_until(lambda: browser.run("Chart.getChart('latency').data.datasets[1].data.some((point) => point.y > 0)"))
+
+    for name in tablet["backups"]:
+        cluster[name].kill()
+    browser.await_text("#health", "Repairing")
+    browser.await_text("#figures", "2 of 4")
+    browser.await_text("#servers .down", "down")
+
+    active.kill()
+    browser.await_text("#notice", "does not answer")
+    browser.await_text("#health", "Unknown")
