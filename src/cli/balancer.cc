@@ -18,8 +18,9 @@ Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   app.add_option("setting", flags->setting)->required()->check(CLI::IsMember({"on", "off"}));
   flags->AddTo(app);
-  app.footer("It is on after `gimbal init`. Repairs and drains go on while it is off.\n\n"
-"Example:\n  gimbal balancer off");
+  app.footer(
+      "It is on after `gimbal init`. Repairs and drains go on while it is off.\n\n"
+      "Example:\n  gimbal balancer off");
   return [flags] { return Run(*flags); };
 }
 

@@ -115,10 +115,16 @@ Action Define(CLI::App& app) {
   DefineOutput(*merge, *flags);
   CLI::App* floor = app.add_subcommand("floor", "Serve with no store, to measure against");
   DefineFloor(*floor, *flags);
+  merge->footer("Example:\n  gimbal bench merge first.run second.run --svg timeline.svg");
+  floor->footer("Example:\n  gimbal bench floor --port 7100 --threads 2");
 
   app.add_flag("--load", flags->load, "First write every key; with --duration 0, do only that");
   DefineOutput(app, *flags);
   flags->plan.Define(app);
+  app.footer(
+      "Examples:\n"
+      "  gimbal bench --load --keys 100000 --rate 20000 --auction 40\n"
+      "  gimbal bench --keys 100000 --rate 20000 --event 'gimbal move 0-4095 --to s5'");
   return [flags, merge, floor] {
     RaiseDescriptorLimit();
     if (merge->parsed()) return Merge(*flags);
@@ -126,7 +132,7 @@ Action Define(CLI::App& app) {
   };
 }
 
-const Subcommand kBench("bench", "Measures any Redis Cluster's latency, and checks its answers",
+const Subcommand kBench("bench", "Measure any Redis Cluster's latency, and check its answers",
                         Define);
 
 }  // namespace

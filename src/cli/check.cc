@@ -187,6 +187,7 @@ Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   DefineRecording(app, *flags);
   DefineJudging(app, *flags);
+  app.footer("Example:\n  gimbal check --cluster 127.0.0.1:7000 --seconds 30");
   return [flags] { return Run(*flags); };
 }
 

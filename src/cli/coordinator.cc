@@ -28,7 +28,7 @@ Action Define(CLI::App& app) {
       "--heartbeat-interval 30 --election-timeout 300.\n\n"
       "Examples:\n"
       "  gimbal coordinator --name c1 --port 7400 --etcd http://127.0.0.1:2379\n"
-"  gimbal coordinator --config /etc/gimbal/coordinator.conf");
+      "  gimbal coordinator --config /etc/gimbal/coordinator.conf");
   return [flags] { return Run(*flags); };
 }
 

@@ -214,6 +214,8 @@ Action Define(CLI::App& app) {
     verb->add_flag("--json", flags->json, "Print the result as JSON");
   }
   AddUpFlags(*up, flags->options);
+  up->footer("Example:\n  gimbal local up --dir /tmp/gimbal --servers 6 --memory 512M");
+  down->footer("Example:\n  gimbal local down --dir /tmp/gimbal");
   app.footer(
       "Example:\n  gimbal local up --dir /tmp/gimbal\n  gimbal local down --dir /tmp/gimbal");
   return [flags, up] { return up->parsed() ? Up(*flags, *up) : Down(*flags); };

@@ -58,8 +58,9 @@ Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   app.add_flag("--dry-run", flags->dry_run, "Only show the first round of moves");
   flags->AddTo(app);
-  app.footer("Makes the balancer's moves now, even if it is off, and returns when they are done.\n\n"
-"Examples:\n  gimbal rebalance --dry-run\n  gimbal rebalance");
+  app.footer(
+      "Makes the balancer's moves now, even if it is off, and returns when they are done.\n\n"
+      "Examples:\n  gimbal rebalance --dry-run\n  gimbal rebalance");
   return [flags] { return flags->Print(Rebalance(*flags), Describe); };
 }
 

@@ -44,7 +44,8 @@ Action Define(CLI::App& app) {
   app.footer(
       "After a power cut, start every server and look at `gimbal status` first. The writes of\n"
       "about the last second before the cut may be gone, which is why this is never automatic.\n"
-      "It also makes a new map from the disks if etcd has lost its own.");
+      "It also makes a new map from the disks if etcd has lost its own.\n\n"
+      "Example:\n  gimbal recover --at 127.0.0.1:7400");
   return [flags] {
     AdminClient client(flags->at);
     return flags->Print(Recover(client), Describe);

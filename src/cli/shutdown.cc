@@ -25,7 +25,7 @@ Action Define(CLI::App& app) {
   app.footer(
       "Every server writes its exact state to its --data-dir, and exits. Start them again with\n"
       "the same command lines, and the cluster goes on by itself with nothing lost.\n\n"
-"Example:\n  gimbal shutdown --at 127.0.0.1:7400");
+      "Example:\n  gimbal shutdown --at 127.0.0.1:7400");
   return [flags] {
     AdminClient client(flags->at);
     return flags->Print(ShutDownServers(client, flags->force, kAdminPatience), Describe);

@@ -85,8 +85,9 @@ std::string Describe(const Json& status) {
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<AdminFlags>();
   flags->AddTo(app);
-  app.footer("Healthy means that every tablet has three complete copies on live servers.\n\n"
-"Examples:\n  gimbal status --at 127.0.0.1:7400\n  gimbal status --json | jq .healthy");
+  app.footer(
+      "Healthy means that every tablet has three complete copies on live servers.\n\n"
+      "Examples:\n  gimbal status --at 127.0.0.1:7400\n  gimbal status --json | jq .healthy");
   return [flags] {
     return flags->Print(AdminClient(flags->at).Get("/v1/status", kPatience), Describe);
   };

@@ -67,7 +67,8 @@ void Record(const Context& context, std::vector<Tablet> changed) {
   context.draft.PutTablets(std::move(changed));
   const Repairs after(context.map());
   if (before.unstarted > 0 && after.unstarted == 0) {
-    context.events.Add("repair", "every tablet under repair serves again; {} are filling", after.unsettled);
+    context.events.Add("repair", "every tablet under repair serves again; {} are filling",
+                       after.unsettled);
   }
   if (before.unsettled > 0 && after.unsettled == 0) {
     context.events.Add("repair", "every repaired tablet has three complete copies again");
