@@ -5,10 +5,10 @@ import {$, bar, bytes, count, element, range, update} from './show.js';
 // Worst first.
 const STATES = ['unavailable', 'repairing', 'moving'];
 
-function lineage(tablet) {
-  const members = [tablet.owner, ...tablet.backups]
-      .map((name) => tablet.filling.includes(name) ? `${name} (filling)` : name).join(', ');
-  return `on ${members}${tablet.donors.length > 0 ? ` ← left by ${tablet.donors.join(', ')}` : ''}`;
+function lineage({owner, backups, filling, donors}, down) {
+  const noted = (name) => down.has(name) ? `${name} (down)` : filling.includes(name) ? `${name} (filling)` : name;
+  const list = (names) => names.map(noted).join(', ');
+  return `on ${list([owner, ...backups])}${donors.length > 0 ? ` ← left by ${list(donors)}` : ''}`;
 }
 
 function flight(state, title, amount, fraction, note) {
@@ -24,15 +24,17 @@ function moveFlight(move) {
                 `${count(move.priority_keys)} keys fetched early`);
 }
 
-function tabletFlight(tablet) {
-  const progress = tablet.state === 'unavailable' ? 0 : tablet.progress;
+function tabletFlight(tablet, down) {
+  const progress = tablet.state === 'unavailable' || tablet.copies_missing > tablet.filling.length ? 0 : tablet.progress;
   return flight(tablet.state, [tablet.state, range(tablet)],
-                `epoch ${tablet.epoch} · ${Math.floor(100 * progress)}%`, progress, lineage(tablet));
+                `epoch ${tablet.epoch} · ${Math.floor(100 * progress)}%`, progress, lineage(tablet, down));
 }
 
-export function showFlights({tablets}, moves) {
+export function showFlights({servers, tablets}, moves) {
+  const down = new Set(servers.filter(({state}) => state === 'down').map(({name}) => name));
   const unsettled = STATES.flatMap((state) => tablets.filter((tablet) => tablet.state === state));
-  const rows = [...moves.filter((move) => move.state === 'running').map(moveFlight), ...unsettled.map(tabletFlight)];
+  const rows = [...moves.filter((move) => move.state === 'running').map(moveFlight),
+                ...unsettled.map((tablet) => tabletFlight(tablet, down))];
   $('#flight-count').textContent = unsettled.length > 0 ? `${unsettled.length} of ${tablets.length} tablets` : '';
   update($('#flights'), rows.length > 0 ? rows : [element('li.quiet', 'Nothing is moving or being repaired.')]);
 }

@@ -7,10 +7,8 @@ const NEARLY_FULL = 0.8;
 
 const byName = (a, b) => a.name.localeCompare(b.name, 'en', {numeric: true});
 
-function gauge(kind, label, value, fraction) {
-  return element(`div.gauge.${kind}`,
-                 element('div.row', element('small', label), element('small', value)), bar(fraction));
-}
+const row = (label, value) => element('div.row.detail', element('small', label), element('small', value));
+const gauge = (kind, label, value, fraction) => element(`div.gauge.${kind}`, row(label, value), bar(fraction));
 
 function drainButton({name, state}) {
   if (state !== 'up' && state !== 'draining') return element('small.state', state);
@@ -21,14 +19,15 @@ function drainButton({name, state}) {
 
 function card(server, busiest) {
   const used = server.memory_used / server.memory_budget;
-  const rate = `${count(load(server))}/s`;
+  // The figure for one that is down is the last that it gave.
+  const requests = server.state === 'down' ? 0 : load(server);
   const memory = `${bytes(server.memory_used)} · ${Math.round(100 * used)}%`;
-  const holds = `${server.slots_owned} slots · ${count(server.records)} records`;
   const made = element(`article.${server.state}`,
       element('div.row', element('b', server.name), drainButton(server)),
-      gauge('load', 'load', rate, load(server) / busiest),
+      gauge('load', 'load', `${count(requests)}/s`, requests / busiest),
       gauge(used > NEARLY_FULL ? 'full' : 'memory', 'memory', memory, used),
-      element('small.detail', holds),
+      row('slots owned', String(server.slots_owned)),
+      row('records', count(server.records)),
       ...server.disk.alarms.map((alarm) => element('small.alarm', alarm)));
   made.title = [server.address, server.zone].filter(Boolean).join(', zone ');
   return made;

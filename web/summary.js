@@ -2,11 +2,16 @@
 
 import {$, bytes, count, element, micros, sum, update} from './show.js';
 
-function verdict({healthy, tablets}) {
+const COPIES = 3;
+
+function verdict({healthy, servers, tablets}) {
   const inState = (state) => tablets.filter((tablet) => tablet.state === state).length;
   if (tablets.length === 0) return ['repairing', 'Waiting for gimbal init'];
   if (inState('unavailable') > 0) return ['unavailable', `${inState('unavailable')} of ${tablets.length} tablets unavailable`];
-  return healthy ? ['ok', 'Healthy'] : ['repairing', 'Repairing'];
+  if (servers.filter(({state}) => state !== 'down').length < COPIES) return ['unavailable', 'Too few servers to serve'];
+  if (inState('repairing') > 0) return ['repairing', 'Repairing'];
+  if (inState('moving') > 0) return ['moving', 'Moving'];
+  return healthy ? ['ok', 'Healthy'] : ['repairing', 'Waiting to hear from the servers'];
 }
 
 export function showVerdict(state, words) {

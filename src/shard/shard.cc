@@ -108,7 +108,9 @@ Vitals Shard::TakeVitals() const {
           .requests_waiting = waitlist_.size(),
           .records = store_.RecordCount(),
           .filled = tablets_.fills().Totals(),
-          .slots_incomplete = tablets_.fills().SlotsIncomplete()};
+          .slots_incomplete = tablets_.fills().SlotsIncomplete(),
+          .pacer_window_bytes = tablets_.pacer().window_bytes(),
+          .pacer_target = tablets_.pacer().target()};
 }
 
 NodeFacts Shard::Facts() const {

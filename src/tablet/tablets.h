@@ -59,6 +59,7 @@ class Tablets {
   const Replicas& replicas() const { return replicas_; }
   const Peers& peers() const { return peers_; }
   const Fills& fills() const { return fills_; }
+  const Pacer& pacer() const { return bulk_puller_.pacer(); }
   KeyPuller& key_puller() { return key_puller_; }
 
  private:

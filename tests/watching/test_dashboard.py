@@ -31,7 +31,8 @@ def test_moving_and_draining_wait_for_a_confirmation(cluster, browser):
     assert cluster.http("/v1/moves")["moves"] == []
     browser.find("[name=new_backups]").click()
     browser.find("#move-dialog [type=submit]").click()
-    browser.await_text("#strip div", target)
+    browser.await_text("#events", f"to {target} is done")
+    assert {moved["owner"] for moved in cluster.tablets(*tablet["slots"])} == {target}
 
     for answer, state in (("button", "up"), ("submit", "draining")):
         browser.find("[data-server=s2]").click()

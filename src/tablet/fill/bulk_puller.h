@@ -25,6 +25,7 @@ class BulkPuller {
   void Advance();
   void Tick(Instant now);
   Instant NextDeadline() const { return wake_at_; }
+  const Pacer& pacer() const { return pacer_; }
 
  private:
   struct Pull {
