@@ -112,6 +112,12 @@ TabletStatus DescribeTablet(const Context& context, const Roster& roster, const 
 
 }  // namespace
 
+size_t CountUnavailable(const Context& context, const Roster& roster) {
+  return std::ranges::count_if(context.map().tablets(), [&](const Tablet& tablet) {
+    return StateOf(context, roster, tablet) == TabletState::kUnavailable;
+  });
+}
+
 ClusterStatus DescribeCluster(const Context& context, const Roster& roster) {
   const ClusterMap& map = context.map();
   // One that has just started has only the map's word for it, which a power cut leaves as it was.

@@ -9,4 +9,6 @@ namespace gimbal::coordination {
 // All but the coordinator's name.
 ClusterStatus DescribeCluster(const Context& context, const Roster& roster);
 
+size_t CountUnavailable(const Context& context, const Roster& roster);
+
 }  // namespace gimbal::coordination

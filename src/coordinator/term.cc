@@ -76,6 +76,15 @@ void Term::Decide() {
   next_upkeep_ = context_.clock.Now() + kUpkeepInterval;
   RenewWornTablets(context_);
   MergeTablets(context_);
+  NoteUnavailable();
+}
+
+void Term::NoteUnavailable() {
+  const size_t count = CountUnavailable(context_, roster_);
+  if (std::exchange(unavailable_, count) == count) return;
+  if (count == 0) return context_.events.Add("repair", "no tablet is unavailable any more");
+  context_.events.Add("loss", "{} tablets are unavailable: none of their copies is in reach",
+                      count);
 }
 
 // A deposed coordinator can think so too, until its next beat is refused.

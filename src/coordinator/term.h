@@ -51,6 +51,7 @@ class Term : public Admin {
 
  private:
   std::string FindAmnesia() const;
+  void NoteUnavailable();
 
   void ConfirmWhenRecorded(const absl::Status& status, Done done);
   template <typename T>
@@ -67,6 +68,7 @@ class Term : public Admin {
   Balancer balancer_;
 
   std::string amnesia_;
+  size_t unavailable_ = 0;
   Instant next_upkeep_;
 };
 

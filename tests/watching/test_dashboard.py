@@ -54,11 +54,13 @@ def test_it_shows_a_move_and_then_trouble(new_cluster, browser):
     load(cluster.client(), (0, 99), 5000)
     cluster.admin("move", "0-99", "--to", target, "--max-rate", "1K", "--no-wait")
     browser.await_text("#flights", f"on {target} (filling), {', '.join(tablet['backups'])} ← left by {tablet['owner']}")
+    browser.await_text("#health", "Moving")
     wait_until(lambda: browser.run("Chart.getChart('latency').data.datasets[1].data.some((point) => point.y > 0)"))
 
     for name in tablet["backups"]:
         cluster[name].kill()
-    browser.await_text("#health", "Repairing")
+    browser.await_text("#health", "Too few servers")
+    browser.await_text("#flights", "(down)")
     browser.await_text("#figures", "2 of 4")
     browser.await_text("#servers .down", "down")
 

@@ -130,3 +130,8 @@ def test_the_logs_tell_the_story_of_a_failover(new_cluster):
     tells("c1", f"{slots} go from {lost}.* to .*: .+")
     tells(cluster.tablet(0)["owner"], f"{lost} at .* is down")
     tells(cluster.tablet(0)["owner"], rf"{slots} epoch \d+ proposed: .* donors {lost}", f"{slots} .* settled")
+
+    for server in cluster.servers:
+        server.kill()
+    cluster.add_server()
+    tells("c1", r"\d+ tablets are unavailable")
