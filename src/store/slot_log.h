@@ -119,8 +119,8 @@ class SlotLog {
   uint32_t TakeSegmentNumber();
   void Release(uint32_t number);
   Footprint UsageOf(const Segment& segment) const;
-  void ExportSegment(uint32_t number, size_t from, size_t to, VersionRange versions,
-                     std::string& out) const;
+  size_t ExportSegment(uint32_t number, size_t from, size_t to, VersionRange versions,
+                       std::string& out) const;
 
   PagedVector<Segment> segments_;
   Account& account_;

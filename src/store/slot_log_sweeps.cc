@@ -25,21 +25,24 @@ bool SlotLog::Export(uint64_t& position, size_t bytes_max, VersionRange versions
     // Better to stop between segments: in the middle, the next call must find its place again.
     if (size - from > bytes_left && bytes_left <= bytes_max / 2) return false;
     const size_t to = from + std::min(size - from, bytes_left);
-    ExportSegment(number, from, to, versions, out);
-    position = start + to;
+    const size_t resume_at = ExportSegment(number, from, to, versions, out);
+    position = start + resume_at;
     bytes_left -= to - from;
-    if (to < size) return false;
+    if (resume_at < size) return false;
   }
   return true;
 }
 
 // Exports the records that start in [from, to). So a cursor need not lie at the start of one.
-void SlotLog::ExportSegment(uint32_t number, size_t from, size_t to, VersionRange versions,
-                            std::string& out) const {
+// Returns where the next live one starts, or a sweep would cross a large record in empty steps.
+size_t SlotLog::ExportSegment(uint32_t number, size_t from, size_t to, VersionRange versions,
+                              std::string& out) const {
   const char* data = segments_[number].block.Data();
   size_t run_start = 0;
   size_t run_end = 0;
+  size_t resume_at = segments_[number].size;
   ForEachAlive(number, [&](const Record& record, Location at) {
+    if (at.offset >= to) resume_at = std::min<size_t>(resume_at, at.offset);
     if (at.offset < from || at.offset >= to) return;
     if (!versions.Contains(record.version) || IsVoid(record, at)) return;
     if (at.offset != run_end) {
@@ -49,6 +52,7 @@ void SlotLog::ExportSegment(uint32_t number, size_t from, size_t to, VersionRang
     run_end = at.offset + EncodedRecord::SizeOf(record);
   });
   out.append(data + run_start, run_end - run_start);
+  return resume_at;
 }
 
 void SlotLog::VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> visit) {
