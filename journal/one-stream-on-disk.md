@@ -27,6 +27,11 @@ the incarnation that closed the stream is still named in it. A plain SIGTERM get
 - **`gimbal recover` refused good disks.** It wanted a copy from the settled epoch, but a split settles in 4 ms and a disk is 200 ms
   behind. Waiting for a disk before every settling would lengthen every move, so a crashed disk may be four epochs behind.
 
+Later, 62 of 400 seeds left a move unfinished after 30 s. A sweep crossed a large record in steps of one chunk, sending nothing in
+each, and any two of those chunks out of order ended the pull. With `Export` resuming at the next live record, all 400 pass.
+
+Under ASan and UBSan for ten minutes each, the fuzzers found nothing: 0.5 M inputs to the log's loader, 18 M to the backup's reader.
+
 ## Figures
 
 All from a machine of 32 CPUs at a load average of 50 to 85, nothing pinned; three servers of one shard, each with 2 M records of
