@@ -52,7 +52,8 @@ Losing etcd's leader cost 7 s with its defaults, and 0.3-0.5 s with a 30 ms hear
 ## Hold requests; do not refuse them
 
 node-redis, Jedis and Lettuce hand `TRYAGAIN` to the application, and GLIDE waits 1.28 s before it retries. So a request that
-cannot run yet waits in the server, for at most 1.8 s, which is under Jedis's timeout.
+cannot run yet waits in the server, for at most 1.5 s, which is under Jedis's timeout of 2 s. (It was 1.8 s, until
+one answer took 2.06 s on a heavily loaded machine.)
 
 ## Pace by delay
 

@@ -51,7 +51,7 @@ key to be touched in a narrow window, which random load seldom does. Each got a 
 - The search gave up on a key with many unknown writes that expire: each has its own deadline, so they were not alike. They are
   once that deadline has passed. With that, and a look ahead before ordering an operation early, the history is judged in under a
   second. We made both changes at once, and do not know which mattered more.
-- Unavailability counted the whole wait of a failed request. A deposed owner holds one for 1.8 s while its successor serves, so
+- Unavailability counted the whole wait of a failed request. A deposed owner then held one for 1.8 s while its successor serves, so
   it reported outages of over 2 s that were not there. A failure now counts at the moment it was sent, and not at all from a client
   that is itself cut off.
 

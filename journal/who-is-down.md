@@ -25,7 +25,7 @@ Under the first form of that rule, copies were seen back on servers that were fu
 memory as the headroom that the next must leave, and pulls in flight can make that negative; we think that was the
 cause. It now asks only whether the copy fits under the point where pulls stop.
 
-**Still open.** Four servers of 32 MB written to until all refuse, then one replaced: the newcomer stops pulling just
+**Not the coordinator's to solve** (see [a hard memory budget](a-hard-memory-budget.md)). Four servers of 32 MB written to until all refuse, then one replaced: the newcomer stops pulling just
 short of what its predecessor held, because writes are admitted a little past the point where pulls stop (we saw
 32,335 KB held against a limit of 32,256). Letting pulls use half of the headroom was not enough, and a larger headroom
 broke overwrites at 85% live. Both were taken back. A server that restarts with its old copies from disk is full before

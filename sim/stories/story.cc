@@ -30,8 +30,9 @@ void Obstacle::Lift() {
   if (tap_) network_.RemoveTap(*std::exchange(tap_, std::nullopt));
 }
 
-Story::Story(World& world, bool disks)
-    : Scenario(world, {.servers = 10, .coordinators = 3, .disks = disks},
+Story::Story(World& world, bool disks, uint64_t memory_budget)
+    : Scenario(world,
+               {.servers = 10, .coordinators = 3, .memory_budget = memory_budget, .disks = disks},
                {.workload = {.seed = world.random.Next(),
                              .slots = {kSlot + 1, kSlots.last},
                              .cold_keys_max = 50}}) {
@@ -88,11 +89,11 @@ int64_t IntegerIn(std::string_view reply) {
 
 std::vector<Case> Stories() {
   std::vector<Case> cases;
-  for (const auto& scripts :
-       {FillingStories(), HandoverStories(), CoordinatorStories(), LossStories(), DiskStories()}) {
+  for (const auto& scripts : {FillingStories(), HandoverStories(), CoordinatorStories(),
+                              LossStories(), DiskStories(), MemoryStories()}) {
     for (const Script& script : scripts) {
       cases.push_back({fmt::format("story/{}", script.name), [script](World& world) {
-                         Story story(world, script.disks);
+                         Story story(world, script.disks, script.memory_budget);
                          script.tell(story);
                          return Conclude(story, story.losses);
                        }});

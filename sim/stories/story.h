@@ -37,7 +37,7 @@ class Story : public Scenario {
   static constexpr SlotRange kSlots{kSlot, kSlot + 15};
   static constexpr std::string_view kNil = "$-1\r\n";
 
-  Story(World& world, bool disks);
+  Story(World& world, bool disks, uint64_t memory_budget = Shape().memory_budget);
 
   const Tablet& tablet() const { return cluster.TabletOf(kSlot); }
   ServerNumber Outsider() { return Scenario::Outsider(kSlot); }
@@ -96,6 +96,7 @@ struct Script {
   std::string_view name;
   void (*tell)(Story&);
   bool disks = false;
+  uint64_t memory_budget = Shape().memory_budget;
 };
 
 std::vector<Script> FillingStories();
@@ -103,5 +104,6 @@ std::vector<Script> HandoverStories();
 std::vector<Script> CoordinatorStories();
 std::vector<Script> LossStories();
 std::vector<Script> DiskStories();
+std::vector<Script> MemoryStories();
 
 }  // namespace gimbal::sim

@@ -108,12 +108,15 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
     return RedirectTo(replica.members().front(), slot, reply);
   }
   auto& owner = static_cast<Owner&>(replica);
-  if (!transaction_.OnlyDeletes() && !owner.HasRoomFor(transaction_.WrittenBytes())) {
-    out.resize(begin);
-    reply.Error("OOM command not allowed: a server that holds this key is at its memory limit");
-    return {};
-  }
-  return Order(owner, slot);
+  if (!owner.CanOrder() || waitlist_.IsFull()) return Hold(slot);
+  tablets_.replicas().Touch(owner);
+  const auto verdict = transaction_.OnlyDeletes() ? Admission::Verdict::kNow
+                                                  : owner.Admit(transaction_.WrittenBytes());
+  if (verdict == Admission::Verdict::kNow) return Order(owner, slot);
+  if (verdict == Admission::Verdict::kLater) return Hold(slot);
+  out.resize(begin);
+  reply.Error("OOM command not allowed: a server that holds this key is at its memory limit");
+  return {};
 }
 
 Executor::Result Executor::PullMissedKeys(Slot slot) {
@@ -126,9 +129,7 @@ Executor::Result Executor::PullMissedKeys(Slot slot) {
 
 // A write needs no promise: it commits only in the epoch's order, with every member's consent.
 Executor::Result Executor::Order(Owner& owner, Slot slot) {
-  if (!owner.CanOrder() || waitlist_.IsFull()) return Hold(slot);
   owner.Order(transaction_.TakeEntry());
-  tablets_.replicas().Touch(owner);
   if (Planted("write.acknowledged_before_commit")) return {};
   return {ForCommit(slot, owner.last()), true};
 }

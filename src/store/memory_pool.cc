@@ -6,6 +6,8 @@ namespace gimbal {
 namespace {
 
 constexpr size_t kHeadroomShare = 64;
+constexpr size_t kCopiesHeadroomShare = 256;
+constexpr size_t kAllowancesShare = 16;
 
 // Below this, rounding each shard up to a huge page would overrun the headroom.
 constexpr size_t kHugePagesBudgetMin = 512 * kMiB;
@@ -19,7 +21,9 @@ constexpr size_t kSpareAddresses = 1024 * kMiB;
 }  // namespace
 
 MemoryPool::MemoryPool(size_t budget_bytes, Backing backing)
-    : budget_(budget_bytes), admitted_max_(budget_bytes - budget_bytes / kHeadroomShare) {
+    : budget_(budget_bytes),
+      admitted_max_(budget_bytes - budget_bytes / kHeadroomShare),
+      copied_max_(budget_bytes - budget_bytes / kCopiesHeadroomShare) {
   if (backing == Backing::kMapped) {
     const size_t helpers = budget_ >= kHugePagesBudgetMin ? kPagerHelpers : 0;
     pager_ = std::make_unique<Pager>(regions_, helpers,
@@ -28,6 +32,10 @@ MemoryPool::MemoryPool(size_t budget_bytes, Backing backing)
 }
 
 MemoryPool::~MemoryPool() = default;
+
+size_t MemoryPool::Allowance() const {
+  return Unreserved() / (kAllowancesShare * std::max<size_t>(reservations_, 1));
+}
 
 size_t MemoryPool::Returning() const {
   size_t bytes = 0;

@@ -26,9 +26,17 @@ class MemoryPool {
   // Segments and indexes, with the dead records and the gaps between them.
   size_t Used() const { return used_.load(std::memory_order_relaxed); }
 
-  // How many more bytes may be admitted. It reaches 0 short of the budget: the rest is for the
-  // cleaner, deletions, and writes that were admitted but are not stored yet.
+  // How many more bytes writes may take. It reaches 0 short of the budget: the rest is for copies,
+  // the cleaner and deletions.
   size_t Room() const { return admitted_max_ - std::min(admitted_max_, Used()); }
+  // The part of Room() that is in no Reservation.
+  size_t Unreserved() const { return admitted_max_ - std::min(admitted_max_, Used() + reserved_); }
+  // What the holder of a Reservation may admit without enlarging it. All of them together get so
+  // small a part of the room that the figure can be used when it is a little out of date.
+  size_t Allowance() const;
+  // For records from other servers. It goes further than writes do, so that what a full server held
+  // fits on another like it, though no two lay it out alike.
+  size_t RoomForCopies() const { return copied_max_ - std::min(copied_max_, Used() + reserved_); }
 
   // Freed, and on its way back to the kernel.
   size_t Returning() const;
@@ -40,6 +48,7 @@ class MemoryPool {
 
  private:
   friend class Arena;
+  friend class Reservation;
 
   Region& AddRegion();
   // Region::SetTop(), accounted for.
@@ -47,7 +56,10 @@ class MemoryPool {
 
   size_t budget_;
   size_t admitted_max_;
+  size_t copied_max_;
   std::atomic<size_t> used_ = 0;
+  std::atomic<size_t> reserved_ = 0;
+  std::atomic<size_t> reservations_ = 0;
   RegionList regions_;
   std::unique_ptr<Pager> pager_;
 };

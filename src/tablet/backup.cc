@@ -12,8 +12,9 @@ void Backup::OnAppend(const Append& append) {
     Add({entry.slot, entry.version, std::string(entry.records)});
   }
   // Only news of a commit, with nothing left to acknowledge, goes unanswered.
-  ack_due_ |= !append.entries.empty() || append.commit < append.previous;
+  ack_due_ |= !append.entries.empty() || append.commit < append.previous || append.wants_ack;
   CommitThrough(append.commit);
+  Reserve(append.claim);
 }
 
 void Backup::AskForCommit() {
@@ -25,12 +26,14 @@ void Backup::Flush() {
   if (!std::exchange(ack_due_, false)) return;
   context_.outbox.Send(members().front(), Ack{.tablet = ref(),
                                               .through = last(),
-                                              .room = context_.pool.Room(),
+                                              .room = context_.OwnRoom(),
+                                              .granted = granted(),
                                               .wants_commit = std::exchange(wants_commit_, false),
                                               .gap = std::exchange(gap_, false)});
 }
 
 void Backup::Tick(Instant /*now*/) {
+  Reserve(granted());
   // No later entry has come to carry the commit point.
   const bool quiet = std::exchange(last_at_tick_, last()) == last();
   if (quiet && !log().empty()) wants_commit_ = ack_due_ = true;

@@ -35,6 +35,8 @@ struct Context {
   Store& store;
   const ClusterMap& map;
   TabletEvents& events;
+
+  Room OwnRoom() const { return {pool.Unreserved(), pool.Allowance()}; }
 };
 
 }  // namespace gimbal

@@ -20,6 +20,7 @@ constexpr Duration kReminderInterval = 40ms;
 Owner::Owner(Context& context, SlotTable& slots, Install install, Nodes earlier,
              Instant sealing_began)
     : Replica(context, slots, install),
+      admission_(install.members.size()),
       install_(std::move(install)),
       earlier_(std::move(earlier)),
       sealing_began_(sealing_began) {
@@ -36,11 +37,17 @@ bool Owner::CanOrder() const {
   return log().bytes() < kPendingBytesMax && SequenceOf(last()) < kSequenceMax;
 }
 
-bool Owner::HasRoomFor(size_t bytes) const {
-  // Pending entries are in nobody's pool yet.
-  const size_t needed = bytes + log().bytes();
-  return needed <= context_.pool.Room() &&
-         std::ranges::all_of(followers_, [&](const Follower& f) { return needed <= f.room; });
+Admission::Verdict Owner::Admit(size_t bytes) {
+  admission_.OnRoom(0, context_.OwnRoom());
+  return admission_.Admit(bytes, log().bytes());
+}
+
+void Owner::OnGranted(size_t member, const RoomClaim& granted) {
+  if (admission_.OnGranted(member, granted)) context_.events.OnChanged(ref().slots);
+}
+
+bool Owner::IsUpToDate(const Follower& follower) const {
+  return follower.acked == last() && admission_.HasAnswered(NumberOf(follower));
 }
 
 Owner::Follower* Owner::Find(NodeId node) {
@@ -48,15 +55,16 @@ Owner::Follower* Owner::Find(NodeId node) {
   return found == followers_.end() ? nullptr : &*found;
 }
 
-void Owner::OnRoom(NodeId from, uint64_t room) {
-  if (Follower* follower = Find(from)) follower->room = room;
+void Owner::OnRoom(NodeId from, const Room& room) {
+  if (Follower* follower = Find(from)) admission_.OnRoom(NumberOf(*follower), room);
 }
 
 void Owner::OnAck(NodeId from, const Ack& ack) {
   Follower* follower = Find(from);
   if (follower == nullptr || ack.through > last() || EpochOf(ack.through) != ref().epoch) return;
   const Instant now = context_.clock.Now();
-  follower->room = ack.room;
+  admission_.OnRoom(NumberOf(*follower), ack.room);
+  OnGranted(NumberOf(*follower), ack.granted);
   if (ack.through > follower->acked) {
     follower->acked = ack.through;
     follower->sent = std::max(follower->sent, ack.through);
@@ -107,9 +115,12 @@ void Owner::AnnounceStart() {
 }
 
 void Owner::Flush() {
+  Reserve(admission_.claim());
+  OnGranted(0, granted());
   for (Follower& follower : followers_) {
     const bool commit_due = follower.wants_commit && follower.commit_sent < commit();
-    if (follower.sent < last() || commit_due) SendEntries(follower);
+    const bool claim_due = follower.claim_sent < admission_.claim().id;
+    if (follower.sent < last() || commit_due || claim_due) SendEntries(follower);
   }
 }
 
@@ -120,6 +131,8 @@ void Owner::SendEntries(Follower& follower) {
   append.tablet = ref();
   append.commit = commit();
   append.previous = follower.sent;
+  append.claim = admission_.claim();
+  append.wants_ack = !admission_.HasAnswered(NumberOf(follower));
   const auto unsent =
       std::min(SequenceOf(last()) - SequenceOf(follower.sent), log().entries().size());
   for (auto entry = log().entries().end() - static_cast<ptrdiff_t>(unsent);
@@ -129,12 +142,14 @@ void Owner::SendEntries(Follower& follower) {
   context_.outbox.Send(follower.node, message);
   follower.sent = last();
   follower.commit_sent = commit();
+  follower.claim_sent = append.claim.id;
   if (commit() >= follower.acked) follower.wants_commit = false;
 }
 
 void Owner::Tick(Instant now) {
+  admission_.Tick();
   for (Follower& follower : followers_) {
-    if (follower.acked == last() || now - follower.waiting_since < kReminderInterval) continue;
+    if (IsUpToDate(follower) || now - follower.waiting_since < kReminderInterval) continue;
     follower.waiting_since = now;
     if (follower.acked == Version{}) {
       context_.outbox.Send(follower.node, *install_);

@@ -4,9 +4,9 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <limits>
 #include <optional>
 
+#include "tablet/admission.h"
 #include "tablet/replica.h"
 
 namespace gimbal {
@@ -20,13 +20,13 @@ class Owner final : public Replica {
 
   // False while too much is uncommitted, or the epoch's sequence numbers are used up.
   bool CanOrder() const;
-  // Whether every member has memory for this much more.
-  bool HasRoomFor(size_t bytes) const;
+  // Whether every member has memory for an entry. After kLater, OnChanged() says when to ask again.
+  Admission::Verdict Admit(size_t bytes);
   // The entry's version must be Next(last()).
   void Order(Entry entry) { Add(std::move(entry)); }
 
   void OnAck(NodeId from, const Ack& ack);
-  void OnRoom(NodeId from, uint64_t room);
+  void OnRoom(NodeId from, const Room& room);
 
   void Flush() override;
   void Tick(Instant now) override;
@@ -41,18 +41,22 @@ class Owner final : public Replica {
     Version sent{};
     Version commit_sent{};
     bool wants_commit = false;
-    uint64_t room = std::numeric_limits<uint64_t>::max();
+    uint64_t claim_sent = 0;
     // When it last acknowledged something, had nothing to, or was reminded.
     Instant waiting_since;
     Instant rewound_at = Instant::min();
   };
 
   Follower* Find(NodeId node);
+  size_t NumberOf(const Follower& follower) const { return 1 + (&follower - followers_.data()); }
+  bool IsUpToDate(const Follower& follower) const;
+  void OnGranted(size_t member, const RoomClaim& granted);
   void SendEntries(Follower& follower);
   void Commit();
   void AnnounceStart();
 
   absl::InlinedVector<Follower, 3> followers_;
+  Admission admission_;
   // Kept until the epoch starts, to be repeated.
   std::optional<Install> install_;
   Nodes earlier_;

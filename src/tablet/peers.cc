@@ -59,7 +59,7 @@ void Peers::SendPing(NodeId to, Peer& peer, Instant now) {
 
 void Peers::OnPing(NodeId from, const Ping& ping) {
   const Instant now = context_.clock.Now();
-  Pong pong{ping.sent_at, context_.map.version(), context_.pool.Room()};
+  Pong pong{ping.sent_at, context_.map.version(), context_.OwnRoom()};
   for (const TabletRef& tablet : ping.tablets) {
     Replica* replica = replicas_.Find(tablet);
     if (replica == nullptr || !Includes(replica->members(), from)) {

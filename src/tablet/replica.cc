@@ -8,6 +8,12 @@
 #include "base/marks.h"
 
 namespace gimbal {
+namespace {
+
+// Less than this is not worth telling the other shards of.
+constexpr size_t kReservedBytesStep = 4096;
+
+}  // namespace
 
 Replica::Replica(Context& context, SlotTable& slots, const Install& install)
     : context_(context),
@@ -15,6 +21,7 @@ Replica::Replica(Context& context, SlotTable& slots, const Install& install)
       ref_(install.tablet),
       members_(install.members),
       promises_(install.members, context.self),
+      reservation_(context.pool),
       last_(StartOf(install.tablet.epoch)) {
   const Instant now = context.clock.Now();
   for (const LogTail& tail : install.tails) {
@@ -70,6 +77,17 @@ void Replica::Add(Entry entry) {
   CHECK(entry.version == Next(last_));
   last_ = entry.version;
   log_.Push(std::move(entry));
+}
+
+void Replica::Reserve(const RoomClaim& claim) {
+  const size_t pending = log_.bytes() - log_.bytes() % kReservedBytesStep;
+  if (claim.id > granted_.id) {
+    const size_t wanted = std::min<uint64_t>(claim.bytes, context_.pool.Budget());
+    granted_ = {claim.id, reservation_.Resize(pending, pending + wanted) - pending};
+    return;
+  }
+  if (claim.id == granted_.id) granted_.bytes = std::min(granted_.bytes, claim.bytes);
+  reservation_.Resize(pending + granted_.bytes, pending + granted_.bytes);
 }
 
 void Replica::CommitThrough(Version commit) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "store/reservation.h"
 #include "tablet/context.h"
 #include "tablet/pending_log.h"
 #include "tablet/promises.h"
@@ -47,6 +48,9 @@ class Replica {
   Replica(Context& context, SlotTable& slots, const Install& install);
 
   void Add(Entry entry);
+  // Keeps memory set aside for the pending entries, and for as much of the claim as it can grant.
+  void Reserve(const RoomClaim& claim);
+  const RoomClaim& granted() const { return granted_; }
 
   Context& context_;
 
@@ -58,6 +62,8 @@ class Replica {
   Nodes members_;
   PendingLog log_;
   Promises promises_;
+  Reservation reservation_;
+  RoomClaim granted_;
   Version commit_{};
   Version last_;
 };

@@ -115,8 +115,11 @@ void SlotTable::FreeSome() {
   }
   for (const Tablet& tablet : context_.map.Overlapping(slice)) {
     const bool early = Planted("donor.frees_before_lineage_ends") && tablet.started;
+    const bool in_the_way = AreLoadedCopiesInTheWay(tablet);
     for (const Slot slot : slice.Intersect(tablet.slots).Each()) {
       FreeOlderThan(early ? tablet.epoch : tablet.settled, slots_[slot]);
+      if (!in_the_way) continue;
+      FreeIf(slots_[slot].copy, [&](const Copy& copy) { return copy.loaded; });
     }
   }
 }
@@ -124,11 +127,24 @@ void SlotTable::FreeSome() {
 void SlotTable::FreeOlderThan(Epoch settled, SlotState& state) {
   CHECK(state.replica == nullptr || state.copy->installed >= settled);
   // After a loss of power even an old disk may be the best that is left.
-  const ServerInfo* server = context_.map.FindServer(context_.self.server);
-  const bool may_free_loaded = server != nullptr && server->may_free_loaded;
+  const bool may_free_loaded = MayFreeLoaded();
   FreeIf(state.copy, [&](const Copy& copy) {
     return copy.installed < settled && (!copy.loaded || may_free_loaded);
   });
+}
+
+bool SlotTable::MayFreeLoaded() const {
+  const ServerInfo* server = context_.map.FindServer(context_.self.server);
+  return server != nullptr && server->may_free_loaded;
+}
+
+bool SlotTable::AreLoadedCopiesInTheWay(const Tablet& tablet) const {
+  if (loaded_count_ == 0 || !MayFreeLoaded() || !tablet.started) return false;
+  const auto complete = std::ranges::count_if(tablet.members, [&](NodeId member) {
+    return context_.map.IsLive(member.server) && !Includes(tablet.filling, member);
+  });
+  return complete >= 2 && !Includes(tablet.donors, context_.self) &&
+         context_.pool.Room() < context_.pool.Budget() / 2;
 }
 
 void SlotTable::FreeLoadedBefore(Copy& copy) {

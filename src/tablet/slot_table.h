@@ -67,6 +67,10 @@ class SlotTable {
 
  private:
   void FreeOlderThan(Epoch settled, SlotState& state);
+  bool MayFreeLoaded() const;
+  // Old copies from the disk are normally kept until the tablet settles, but may hold the very
+  // memory that its repair needs. They go early if two live members have it all.
+  bool AreLoadedCopiesInTheWay(const Tablet& tablet) const;
   void FreeIf(std::unique_ptr<Copy>& first, absl::FunctionRef<bool(const Copy&)> unwanted);
 
   Context& context_;

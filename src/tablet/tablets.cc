@@ -52,7 +52,7 @@ void Tablets::On(NodeId from, const Append& append) {
   if (backup == nullptr || from != backup->members().front()) {
     if (Planted("seal.still_acknowledges") && !append.entries.empty()) {
       context_.outbox.Send(from,
-                           Ack{append.tablet, append.entries.back().version, context_.pool.Room()});
+                           Ack{append.tablet, append.entries.back().version, context_.OwnRoom()});
     }
     return;
   }

@@ -38,26 +38,44 @@ struct BasicEntry {
 using Entry = BasicEntry<std::string>;
 using EntryView = BasicEntry<std::string_view>;
 
+// A server's memory for writes: MemoryPool::Unreserved() and MemoryPool::Allowance().
+struct Room {
+  uint64_t bytes = 0;
+  uint64_t allowance = 0;
+  GIMBAL_FIELDS(bytes, allowance)
+};
+
+// Memory set aside for an owner's next entries. Only a claim with a higher id can be larger.
+struct RoomClaim {
+  uint64_t id = 0;
+  uint64_t bytes = 0;
+  GIMBAL_FIELDS(id, bytes)
+};
+
 // Owner to backup: the entries that follow `previous`, possibly none, and the commit point.
 struct Append {
   TabletRef tablet;
   Version commit{};
   Version previous{};
   absl::InlinedVector<EntryView, 4> entries;
-  GIMBAL_FIELDS(tablet, commit, previous, entries)
+  RoomClaim claim;
+  // The backup has not answered the claim yet.
+  bool wants_ack = false;
+  GIMBAL_FIELDS(tablet, commit, previous, entries, claim, wants_ack)
 };
 
 // Backup to owner: it is installed, and has every entry up to `through`.
 struct Ack {
   TabletRef tablet;
   Version through{};
-  // MemoryPool::Room() at the backup, so that the owner refuses writes that would not fit there.
-  uint64_t room = 0;
+  // So that the owner refuses writes that would not fit there.
+  Room room;
+  RoomClaim granted;
   // A read is waiting, so the commit point should not be left for the next Append to carry.
   bool wants_commit = false;
   // An Append did not follow on from `through`: send from there again.
   bool gap = false;
-  GIMBAL_FIELDS(tablet, through, room, wants_commit, gap)
+  GIMBAL_FIELDS(tablet, through, room, granted, wants_commit, gap)
 };
 
 // Tests a link, and asks for a promise for each of the tablets.
@@ -71,7 +89,7 @@ struct Ping {
 struct Pong {
   Instant ping_sent_at;
   MapVersion map_version = 0;
-  uint64_t room = 0;
+  Room room;
   std::vector<TabletRef> promised;
   GIMBAL_FIELDS(ping_sent_at, map_version, room, promised)
 };

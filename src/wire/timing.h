@@ -17,7 +17,8 @@ inline constexpr Duration kPromiseMargin = 20ms;
 inline constexpr Duration kReportInterval = 100ms;
 inline constexpr Duration kLoadInterval = 1s;
 
-// A request is answered within 2 s, the timeout of some stock clients.
-inline constexpr Duration kHoldMax = 1800ms;
+// A request is answered within 2 s, the timeout of some stock clients. The rest is for the tick
+// that notices, and for a busy machine.
+inline constexpr Duration kHoldMax = 1500ms;
 
 }  // namespace gimbal

@@ -11,8 +11,8 @@ constexpr double kBytesExpected = 32 * 1024 * 1024;
 constexpr double kWeightOfASlotMin = 16;
 // The rest of the budget is for the cleaner, and for writes during the move.
 constexpr double kFillMax = 0.9;
-// Here a server stops pulling: see MemoryPool::Room().
-constexpr double kFillAdmitted = 63.0 / 64;
+// Here a server stops pulling: see MemoryPool::RoomForCopies().
+constexpr double kFillAdmitted = 255.0 / 256;
 
 double WeightOfASlot(const Load& load) {
   const double to_come = kBytesExpected - static_cast<double>(load.Of(kAllSlots).memory_bytes);

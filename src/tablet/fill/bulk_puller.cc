@@ -28,7 +28,7 @@ void BulkPuller::Advance() {
   if (!fills_.AnyIncomplete()) return;
   const Instant now = context_.clock.Now();
   if (!pulls_.empty()) MaybeProbe(pulls_.begin()->second.donor, now);
-  while (pulls_.size() < kPullsInFlightMax && context_.pool.Room() > 0) {
+  while (pulls_.size() < kPullsInFlightMax && context_.pool.RoomForCopies() > room_lacked_) {
     Fill* fill = NextFill(now);
     if (fill == nullptr) return;
     const Tablet& lineage = *fills_.Lineage(*fill);
@@ -48,7 +48,7 @@ void BulkPuller::Advance() {
       wake_at_ = std::min(wake_at_, now + kColdPoolWait);
       return;
     }
-    StartPull(*fill, *donor, bytes, now);
+    StartPull(*fill, *donor, std::min(bytes, context_.pool.RoomForCopies()), now);
   }
 }
 
@@ -161,6 +161,10 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     pull.tasks.pop_front();
     return true;
   }
+  if (part.records.size() > context_.pool.RoomForCopies()) {
+    room_lacked_ = part.records.size();
+    return false;
+  }
   if (!task.donor) copy.records->Expect(part.record_count);
   if (!copy.records->MergeRun(part.records)) return false;
   if (part.status == SlotPart::Status::kEnd) {
@@ -209,6 +213,7 @@ void BulkPuller::Tick(Instant now) {
 
   if (now - stuck_retried_at_ < kStuckRetryInterval) return;
   stuck_retried_at_ = now;
+  room_lacked_ = 0;
   for (auto& [ref, fill] : fills_.all()) {
     std::ranges::move(std::exchange(fill.stuck, {}), std::back_inserter(fill.ready));
   }

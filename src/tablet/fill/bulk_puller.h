@@ -62,6 +62,8 @@ class BulkPuller {
   Duration patience_ = kPatienceMin;
   Instant wake_at_ = Instant::max();
   Instant stuck_retried_at_;
+  // The size of a part that was dropped for want of memory.
+  size_t room_lacked_ = 0;
 
   static constexpr Duration kPatienceMin = 300ms;
 };

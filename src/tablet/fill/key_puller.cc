@@ -137,7 +137,7 @@ void KeyPuller::Settle(Wanted wanted, NodeId donor, const KeyAnswer& answer) {
     Mark("key_pull.reply_came_too_late");
     return Finish(wanted);
   }
-  if (context_.pool.Used() >= context_.pool.Budget()) {
+  if (context_.pool.Used() + answer.record.size() >= context_.pool.Budget()) {
     return unanswerable_.push_back(std::move(wanted));
   }
   SlotStore& records = *slots_[wanted.slot].copy->records;
