@@ -29,6 +29,9 @@ class RequestParser {
   // kError: send error() and close the connection.
   Status Parse(std::string_view& input);
 
+  // Forgets an unfinished request, or an error.
+  void Restart() { scanned_ = 0; }
+
   // Last until the next call, and while the input does.
   Args args() const { return args_; }
   std::string_view error() const { return error_; }

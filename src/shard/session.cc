@@ -43,7 +43,12 @@ bool Session::Ready() const {
 
 size_t Session::Receive(std::string_view input) {
   const size_t offered = input.size();
+  size_t unforeseen = offered;
   while (!input.empty() && Ready()) {
+    if (input.size() <= unforeseen) {
+      unforeseen = input.size() - services_.lookahead.Note(input);
+      services_.lookahead.Fetch();
+    }
     const auto status = parser_.Parse(input);
     if (status == RequestParser::Status::kNeedMore) break;
     if (status == RequestParser::Status::kError) {

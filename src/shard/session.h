@@ -7,6 +7,7 @@
 
 #include "command/command.h"
 #include "shard/executor.h"
+#include "shard/lookahead.h"
 #include "shard/meters.h"
 #include "shard/request.h"
 #include "shard/stuck_slots.h"
@@ -34,6 +35,7 @@ struct SessionServices {
   Executor& executor;
   Waitlist& waitlist;
   Meters& meters;
+  Lookahead lookahead;
   size_t sessions = 0;
   uint64_t sessions_opened = 0;
   uint64_t requests = 0;

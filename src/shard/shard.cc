@@ -21,7 +21,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       expirer_(context_, tablets_),
       commands_(*this),
       executor_(context_, tablets_, waitlist_),
-      services_{clock, commands_, executor_, waitlist_, meters_} {}
+      services_{clock, commands_, executor_, waitlist_, meters_, Lookahead(tablets_.slots())} {}
 
 std::unique_ptr<Session> Shard::Connect(ClientLink& link) {
   return std::make_unique<Session>(services_, link);

@@ -18,4 +18,10 @@ inline void PrefetchLines(const void* from, size_t lines) {
   asm volatile("");
 }
 
+template <typename T>
+void PrefetchObject(const T& object) {
+  PrefetchLines(&object, (sizeof object + kCacheLineBytes - 1) / kCacheLineBytes);
+  PrefetchLines(reinterpret_cast<const char*>(&object + 1) - 1, 1);
+}
+
 }  // namespace gimbal

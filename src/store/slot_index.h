@@ -32,6 +32,10 @@ class SlotIndex {
     return nullptr;
   }
 
+  // First the table's descriptor, and later its entries.
+  void PrefetchTable(uint32_t hash) const {
+    if (tables_.Size() > 1) PrefetchObject(tables_[TableOf(hash)]);
+  }
   void Prefetch(uint32_t hash) const {
     if (tables_.Size() != 0) tables_[TableOf(hash)].Prefetch(hash);
   }

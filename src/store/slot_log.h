@@ -54,6 +54,17 @@ class SlotLog {
   const char* BytesAt(Location at) const { return segments_[at.segment].block.Data() + at.offset; }
   Record Read(Location at) const { return EncodedRecord(BytesAt(at)).Decode(); }
 
+  // What BytesAt() needs.
+  void PrefetchSegment(uint32_t segment) const { PrefetchObject(segments_[segment]); }
+  // What Append() needs: first the head's descriptor, and later the room at its end.
+  void PrefetchHead() const {
+    if (head_ != kNoSegment) PrefetchSegment(head_);
+  }
+  void PrefetchEnd() const {
+    if (head_ == kNoSegment) return;
+    PrefetchLines(BytesAt({head_, segments_[head_].size}), kLinesPerRecord + 1);
+  }
+
   Location Append(const Record& record, Outlook outlook);
 
   // Marks the record dead, and frees its segment if it was the last alive there.

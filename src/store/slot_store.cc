@@ -11,7 +11,11 @@ namespace {
 // About as many cache misses as a core keeps in flight.
 constexpr size_t kPrefetchBatch = 16;
 
-uint32_t IndexHashOf(const Key& key) { return static_cast<uint32_t>(HashOf(key) >> 32); }
+// Of a SlotStore: its index, and the start of its log.
+constexpr size_t kLinesToFind = 3;
+
+uint32_t IndexHashOf(uint64_t key_hash) { return static_cast<uint32_t>(key_hash >> 32); }
+uint32_t IndexHashOf(const Key& key) { return IndexHashOf(HashOf(key)); }
 
 bool IsUsers(const Record& record) {
   return record.key.space == KeySpace::kUser && !record.IsTombstone();
@@ -36,16 +40,35 @@ std::optional<Record> SlotStore::Find(const Key& key) const {
   return record;
 }
 
-void SlotStore::PrefetchIndex(const Key& key) const {
-  index_.Prefetch(IndexHashOf(key));
-  PrefetchLines(&log_, 1);
-}
-
-void SlotStore::PrefetchRecord(const Key& key) const {
-  index_.Find(IndexHashOf(key), [&](Location at) {
-    PrefetchLines(log_.BytesAt(at), kLinesPerRecord);
-    return true;
-  });
+// Each pass reads only what the one before it fetched.
+void SlotStore::Prefetch(std::span<const Probe> probes, Purpose purpose) {
+  const bool merging = purpose == Purpose::kMerge;
+  for (const auto [store, hash] : probes) {
+    if (merging) {
+      PrefetchObject(*store);
+    } else {
+      PrefetchLines(&store->index_, kLinesToFind);
+    }
+  }
+  for (const auto [store, hash] : probes) {
+    store->index_.PrefetchTable(IndexHashOf(hash));
+    if (merging) store->log_.PrefetchHead();
+  }
+  for (const auto [store, hash] : probes) {
+    store->index_.Prefetch(IndexHashOf(hash));
+    if (merging) store->log_.PrefetchEnd();
+  }
+  absl::InlinedVector<std::pair<const SlotLog*, Location>, 2 * kPrefetchBatch> found;
+  for (const auto [store, hash] : probes) {
+    const IndexEntry* entry = store->index_.Find(IndexHashOf(hash), [](Location) { return true; });
+    if (entry == nullptr) continue;
+    found.emplace_back(&store->log_, entry->Where());
+    store->log_.PrefetchSegment(entry->Where().segment);
+  }
+  // A merge reads no further than the old record's key. Records start anywhere in a line.
+  for (const auto& [log, at] : found) {
+    PrefetchLines(log->BytesAt(at), 1 + (merging ? 1 : kLinesPerRecord));
+  }
 }
 
 void SlotStore::Merge(const Record& record) { Merge(record, IndexHashOf(record.key), {}); }

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -31,9 +32,13 @@ class SlotStore {
   // Finds kept tombstones too.
   std::optional<Record> Find(const Key& key) const;
 
-  // Start fetching what Find(key) will touch: first the index, then (later) the record.
-  void PrefetchIndex(const Key& key) const;
-  void PrefetchRecord(const Key& key) const;
+  // Starts fetching what a Find() or a Merge() of each key will touch.
+  enum class Purpose : uint8_t { kFind, kMerge };
+  struct Probe {
+    const SlotStore* store;
+    uint64_t key_hash;
+  };
+  static void Prefetch(std::span<const Probe> probes, Purpose purpose);
 
   // Keeps whichever version is higher, so records may arrive twice or in any order. A winning
   // tombstone removes the key, and itself stays only while tombstones are kept. Copies the bytes.

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/marks.h"
+#include "tablet/prefetcher.h"
 
 namespace gimbal {
 namespace {
@@ -94,10 +95,25 @@ void Replica::CommitThrough(Version commit) {
   // Every member has every committed entry, so only a broken peer could name a later one.
   if (commit <= commit_ || commit > last_ || EpochOf(commit) != ref_.epoch) return;
   commit_ = commit;
-  while (!log_.empty() && log_.entries().front().version <= commit) {
-    const Entry entry = log_.PopFront();
-    slots_[entry.slot].copy->Apply(entry, context_.events);
+  while (const size_t count = PrefetchCommitted()) {
+    for (size_t i = 0; i < count; ++i) {
+      const Entry entry = log_.PopFront();
+      slots_[entry.slot].copy->Apply(entry, context_.events);
+    }
   }
+}
+
+size_t Replica::PrefetchCommitted() const {
+  Prefetcher prefetcher(slots_, SlotStore::Purpose::kMerge);
+  size_t count = 0;
+  for (const Entry& entry : log_.entries()) {
+    if (entry.version > commit_ || prefetcher.IsFull()) break;
+    ++count;
+    std::string_view run = entry.records;
+    if (const auto first = TakeRecord(run)) prefetcher.Add(entry.slot, first->key);
+  }
+  prefetcher.Fetch();
+  return count;
 }
 
 }  // namespace gimbal

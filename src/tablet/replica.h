@@ -56,6 +56,8 @@ class Replica {
 
  private:
   void Adopt(const LogTail& tail);
+  // For the first few entries that are committed and not applied yet. Returns how many.
+  size_t PrefetchCommitted() const;
 
   SlotTable& slots_;
   TabletRef ref_;

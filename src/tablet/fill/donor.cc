@@ -6,6 +6,7 @@
 
 #include "base/marks.h"
 #include "tablet/replica.h"
+#include "tablet/prefetcher.h"
 
 namespace gimbal {
 namespace {
@@ -61,11 +62,12 @@ Version Donor::FurthestBefore(Slot slot, Version since) const {
 }
 
 void Donor::OnKeyPull(NodeId from, const KeyPull& pull) {
+  Prefetcher prefetcher(slots_, SlotStore::Purpose::kFind);
   for (const KeyAsk& ask : pull.asks) {
-    if (const Copy* copy = slots_[ask.slot].copy.get()) {
-      copy->records->PrefetchIndex({ask.key, ask.space});
-    }
+    if (prefetcher.IsFull()) prefetcher.Fetch();
+    prefetcher.Add(ask.slot, {ask.key, ask.space});
   }
+  prefetcher.Fetch();
   Message message{KeyReply{.id = pull.id}};
   auto& answers = std::get<KeyReply>(message).answers;
   std::vector<size_t> ends;

@@ -1,0 +1,31 @@
+#include "tablet/prefetcher.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <span>
+#include <utility>
+
+#include "store/prefetch.h"
+
+namespace gimbal {
+
+void Prefetcher::Add(Slot slot, const Key& key) {
+  PrefetchObject(slots_[slot]);
+  wanted_[size_++] = {slot, HashOf(key)};
+}
+
+void Prefetcher::Fetch() {
+  const auto group = std::span(wanted_).first(std::exchange(size_, 0));
+  for (const Wanted& wanted : group) {
+    if (const Copy* copy = slots_[wanted.slot].copy.get()) PrefetchLines(copy, 2);
+  }
+  absl::InlinedVector<SlotStore::Probe, kKeysMax> probes;
+  for (const Wanted& wanted : group) {
+    if (const Copy* copy = slots_[wanted.slot].copy.get()) {
+      probes.push_back({copy->records.get(), wanted.hash});
+    }
+  }
+  SlotStore::Prefetch(probes, purpose_);
+}
+
+}  // namespace gimbal
