@@ -56,6 +56,9 @@ struct Request {
   // While held.
   std::vector<std::string> args;
   std::string reply;
+  // Of the requests that came next and were answered at once.
+  std::string later_replies;
+  size_t later_count = 0;
   // As counted against the limits.
   size_t bytes = 0;
 };

@@ -37,7 +37,7 @@ Session::~Session() {
 }
 
 bool Session::Ready() const {
-  return !client_.quit && !client_.procedure && queue_.size() < kQueuedRequestsMax &&
+  return !client_.quit && !client_.procedure && queued_requests_ < kQueuedRequestsMax &&
          queued_bytes_ + link_.Output().size() < kBufferedBytesMax;
 }
 
@@ -53,7 +53,7 @@ size_t Session::Receive(std::string_view input) {
     if (status == RequestParser::Status::kNeedMore) break;
     if (status == RequestParser::Status::kError) {
       Reply(NextReply(), client_.protocol).Error(parser_.error());
-      QueueAnswered();
+      CountNextReply();
       client_.quit = true;
       return offered;
     }
@@ -69,19 +69,19 @@ void Session::Dispatch(Args args) {
   Reply reply(out, client_.protocol);
   const Call call{services_.commands.Resolve(args, client_, reply), client_.protocol,
                   client_.read_only};
-  if (call.route.command == nullptr) return QueueAnswered();
+  if (call.route.command == nullptr) return CountNextReply();
   if (!call.route.slot) {
     services_.commands.RunOnNode(*call.route.command, args, client_, out);
-    return client_.procedure ? AdvanceProcedure() : QueueAnswered();
+    return client_.procedure ? AdvanceProcedure() : CountNextReply();
   }
   if (held_ > 0 && MustFollowHeld(call, nullptr)) {
     Mark("request.followed_a_held_one");
     if (!services_.waitlist.IsFull()) return QueueWaiting(call, args, {}, {});
     ReplyTryAgain(reply, "too many requests are waiting");
-    return QueueAnswered();
+    return CountNextReply();
   }
   const auto result = RunFirst(call, args, awaiting_commit_ > 0, out);
-  if (result.wait.what == Wait::For::kNothing) return QueueAnswered();
+  if (result.wait.what == Wait::For::kNothing) return CountNextReply();
   std::string withheld = out.substr(begin);
   out.resize(begin);
   QueueWaiting(call, args, result, std::move(withheld));
@@ -117,13 +117,12 @@ void Session::RunStep(Slot slot) {
   QueueWaiting(call, {}, result, {});
 }
 
-void Session::QueueAnswered() {
+void Session::CountNextReply() {
   ++services_.meters.answered_this_turn;
   if (queue_.empty()) return;
-  Request& request = queue_.emplace_back();
-  request.state = State::kAnswered;
-  request.reply = std::exchange(early_reply_, {});
-  Recount(request);
+  ++queued_requests_;
+  ++queue_.back().later_count;
+  Recount(queue_.back());
 }
 
 void Session::QueueWaiting(const Call& call, Args args, const Executor::Result& result,
@@ -135,6 +134,7 @@ void Session::QueueWaiting(const Call& call, Args args, const Executor::Result& 
   request.was_held = result.wait.what != Wait::For::kCommit;
   if (request.was_held) request.args.assign(args.begin(), args.end());
   ++held_;
+  ++queued_requests_;
   services_.waitlist.Enter(request, services_.clock.Now());
   Advance(request, result);
 }
@@ -169,7 +169,7 @@ void Session::NoteAnswered(const Request& request) {
 }
 
 void Session::Recount(Request& request) {
-  size_t bytes = request.reply.size();
+  size_t bytes = request.reply.size() + request.later_replies.size();
   for (const std::string& arg : request.args) bytes += sizeof arg + arg.size();
   const auto change = static_cast<ptrdiff_t>(bytes - std::exchange(request.bytes, bytes));
   queued_bytes_ += change;
@@ -229,8 +229,11 @@ void Session::Resume() {
     } else if (!request.reply.empty()) {
       round_.error = request.reply;
     }
+    link_.Output() += request.later_replies;
     request.reply.clear();
+    request.later_replies.clear();
     Recount(request);
+    queued_requests_ -= 1 + request.later_count;
     queue_.pop_front();
   }
   AdvanceProcedure();

@@ -84,8 +84,8 @@ class Session {
   void AdvanceProcedure();
   void RunStep(Slot slot);
   // Where the reply of a request that has just arrived should be written.
-  std::string& NextReply() { return queue_.empty() ? link_.Output() : early_reply_; }
-  void QueueAnswered();
+  std::string& NextReply() { return queue_.empty() ? link_.Output() : queue_.back().later_replies; }
+  void CountNextReply();
   void QueueWaiting(const Call& call, Args args, const Executor::Result& result, std::string reply);
   void RunHeldRequests();
   void RunAgain(Request& request);
@@ -99,13 +99,14 @@ class Session {
   ClientLink& link_;
   RequestParser parser_;
   ClientState client_;
-  // From the oldest request that is not in the output yet.
+  // The requests that had to wait, from the oldest that is not in the output yet.
   std::list<Request> queue_;
-  std::string early_reply_;
   Procedure::RoundOutcome round_;
   StuckSlots stuck_;
   size_t held_ = 0;
   size_t awaiting_commit_ = 0;
+  // With those that were answered at once.
+  size_t queued_requests_ = 0;
   size_t queued_bytes_ = 0;
   bool woken_ = false;
 };
