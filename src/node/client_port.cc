@@ -10,6 +10,11 @@ namespace {
 // A deep pipeline gets a few hundred requests a turn, so that it cannot hold up other clients.
 constexpr size_t kReadBytesMax = size_t{16} * 1024;
 
+// Input this short is a request or two. It waits for that of a few other connections in the same
+// turn, so that their records are fetched side by side as a pipeline's are.
+constexpr size_t kLoneRequestBytesMax = 256;
+constexpr size_t kGatheredMax = 16;
+
 // Some clients send a whole pipeline before they read any reply, and would wait for us while we
 // wait for them. Up to this much of it is set aside unparsed, which is cheaper than keeping its
 // replies.
@@ -35,10 +40,11 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   ~Connection() override { port_.buffered_bytes_ -= buffered_bytes_; }
 
   void Resume() {
+    const auto receive = [this](std::string_view input) { return Receive(input); };
     if (std::exchange(stalled_, false)) {
-      stream_.Reoffer([this](std::string_view input) { return Receive(input); });
+      stream_.Reoffer(receive);
     } else {
-      Read();
+      Read(receive);
     }
     Wake();
   }
@@ -68,22 +74,30 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
     broken_ |= ready.failed;
     writable_ |= ready.write;
     if (ready.read && !stalled_ && session_->Ready()) {
-      Read();
+      Read([this](std::string_view input) { return ReceiveOrGather(input); });
     } else if (ready.read && ShouldReadAhead()) {
       socket_ended_ = !stream_.ReadAhead();
     }
     Wake();
+    if (port_.resumable_.size() >= kGatheredMax) port_.Resume();
   }
 
-  void Read() {
+  void Read(Stream::Consumer consume) {
     // The rest of one large request may come in larger pieces.
     const size_t bytes_max = std::max(kReadBytesMax, stream_.Unconsumed().size());
-    input_ended_ =
-        !stream_.Read([this](std::string_view input) { return Receive(input); }, bytes_max);
+    input_ended_ = !stream_.Read(consume, bytes_max);
   }
 
   bool ShouldReadAhead() const {
     return stream_.Blocked() && !socket_ended_ && stream_.BytesAhead() < kReadAheadBytesMax;
+  }
+
+  size_t ReceiveOrGather(std::string_view input) {
+    if (input.size() > kLoneRequestBytesMax || stream_.BytesAhead() > 0) return Receive(input);
+    session_->Expect(input);
+    stalled_ = true;
+    port_.resumable_.push_back(this);
+    return 0;
   }
 
   size_t Receive(std::string_view input) {

@@ -10,14 +10,14 @@
 
 namespace gimbal {
 
-// A shard's client connections. Requests run inside EventLoop::Poll(), as they are read; replies
-// wait for Flush(), so that a batch of requests costs one read and one write.
+// A shard's client connections. Requests run inside EventLoop::Poll(), or in the Resume() after it;
+// replies wait for Flush(), so that a batch of requests costs one read and one write.
 class ClientPort {
  public:
   ClientPort(EventLoop& loop, Socket listener, Shard& shard);
   ~ClientPort();
 
-  // Runs requests that were read while their session could take no more.
+  // Runs requests that were read and have not run: gathered, or more than their session could take.
   void Resume();
   bool CanResume() const { return !resumable_.empty(); }
 

@@ -57,6 +57,9 @@ class Session {
   // took. The transport keeps the rest, and offers it again with what follows.
   size_t Receive(std::string_view input);
 
+  // A hint that this will soon be given to Receive().
+  void Expect(std::string_view input) { services_.lookahead.Note(input); }
+
   // False while too many replies are unanswered or unsent: stop reading the socket.
   bool Ready() const;
 
