@@ -35,7 +35,9 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   Connection(ClientPort& port, Socket socket)
       : port_(port),
         stream_(port.loop_, std::move(socket), *this),
-        session_(port.shard_.Connect(*this)) {}
+        session_(port.shard_.Connect(*this)) {
+    stream_.UseRing();
+  }
 
   ~Connection() override { port_.buffered_bytes_ -= buffered_bytes_; }
 
@@ -151,6 +153,7 @@ void ClientPort::Flush() {
     connections_.erase(woken_[i]);
   }
   woken_.clear();
+  if (Ring* ring = loop_.ring()) ring->Submit();
 }
 
 }  // namespace gimbal
