@@ -45,13 +45,7 @@ void EventLoop::Watch(int fd, Watcher& watcher, Readiness wanted, Priority prior
   poller_.Add(fd, TokenOf(fd), wanted);
 }
 
-Ring::Channel& EventLoop::MoveToRing(int fd) {
-  poller_.Remove(fd);
-  return *(watched_[fd].channel = &ring_->Add(fd, TokenOf(fd)));
-}
-
 void EventLoop::Want(int fd, Readiness wanted) {
-  if (watched_[fd].channel != nullptr) return ring_->Want(*watched_[fd].channel, wanted);
   if (std::exchange(watched_[fd].wanted, wanted) != wanted) poller_.Change(fd, TokenOf(fd), wanted);
 }
 
@@ -63,8 +57,8 @@ void EventLoop::SetPriority(int fd, Priority priority) {
 
 void EventLoop::Forget(int fd) {
   SetPriority(fd, Priority::kOrdinary);
-  watched_[fd].channel != nullptr ? ring_->Remove(*watched_[fd].channel) : poller_.Remove(fd);
   watched_[fd] = {.generation = watched_[fd].generation + 1};
+  poller_.Remove(fd);
 }
 
 void EventLoop::Poll(Instant deadline) {
@@ -76,8 +70,7 @@ void EventLoop::Poll(Instant deadline) {
     events_.clear();
     next_event_ = 0;
     const Instant now = Now();
-    const Duration timeout = std::clamp(deadline, now, now + kWaitMax) - now;
-    ring_ != nullptr ? ring_->Wait(timeout, events_) : poller_.Wait(timeout, events_);
+    poller_.Wait(std::clamp(deadline, now, now + kWaitMax) - now, events_);
     for (const Poller::Event& event : events_) Dispatch(event, Priority::kUrgent);
   }
   const Instant turn_start = Now();

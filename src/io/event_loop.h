@@ -9,7 +9,6 @@
 #include "base/time.h"
 #include "io/descriptor.h"
 #include "io/poller.h"
-#include "io/ring.h"
 #include "io/system_clock.h"
 
 namespace gimbal {
@@ -37,12 +36,6 @@ class EventLoop final : private Watcher {
   void SetPriority(int fd, Priority priority);
   void Forget(int fd);
 
-  // Lets descriptors be moved to io_uring. Returns false if this machine does not allow it.
-  bool OpenRing() { return (ring_ = Ring::Open(poller_)) != nullptr; }
-  Ring* ring() { return ring_.get(); }
-  // For a watched socket, whose input and output must then go through the ring.
-  Ring::Channel& MoveToRing(int fd);
-
   // Waits until something is ready or the deadline comes (to within microseconds; Instant{} does
   // not wait), and runs watchers for a bounded time. Those left over are first in the next call.
   void Poll(Instant deadline);
@@ -67,7 +60,6 @@ class EventLoop final : private Watcher {
     uint32_t generation = 0;
     Readiness wanted;
     Priority priority = Priority::kOrdinary;
-    Ring::Channel* channel = nullptr;
   };
 
   uint64_t TokenOf(int fd) const;
@@ -77,7 +69,6 @@ class EventLoop final : private Watcher {
 
   SystemClock clock_;
   Poller poller_;
-  std::unique_ptr<Ring> ring_;
   std::vector<Watched> watched_;  // By descriptor.
   std::vector<int> urgent_;
   std::vector<Poller::Event> events_;

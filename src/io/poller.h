@@ -35,9 +35,6 @@ class Poller {
   // Appends what is ready, waiting at most `timeout` for there to be something.
   void Wait(Duration timeout, std::vector<Event>& events);
 
-  // Readable when Wait() has something to report.
-  int fd() const { return epoll_.get(); }
-
  private:
   Descriptor epoll_;
   // Kernels before 5.11, and some containers, have no epoll_pwait2.

@@ -12,18 +12,6 @@ Stream::Stream(EventLoop& loop, Socket socket, Watcher& watcher, Priority priori
 
 Stream::~Stream() { loop_.Forget(socket_.fd()); }
 
-void Stream::UseRing() {
-  if (loop_.ring() != nullptr) channel_ = &loop_.MoveToRing(socket_.fd());
-}
-
-std::optional<size_t> Stream::TakeInput(std::span<char> into) {
-  return channel_ != nullptr ? loop_.ring()->Receive(*channel_, into) : socket_.Receive(into);
-}
-
-std::optional<size_t> Stream::Send(std::string_view bytes) {
-  return channel_ != nullptr ? loop_.ring()->Send(*channel_, bytes) : socket_.Send(bytes);
-}
-
 bool Stream::Read(Consumer consume, size_t bytes_max) {
   const std::span<char> scratch = loop_.Scratch();
   bytes_max = std::min(bytes_max, scratch.size());
@@ -47,7 +35,7 @@ bool Stream::Read(Consumer consume, size_t bytes_max) {
 
 bool Stream::ReadAhead() {
   const std::span<char> scratch = loop_.Scratch();
-  const auto count = TakeInput(scratch);
+  const auto count = socket_.Receive(scratch);
   if (count.value_or(0) == 0) return count.has_value();
   if (ahead_.empty() || ahead_.back().size() + *count > scratch.size()) ahead_.emplace_back();
   ahead_.back().append(scratch.data(), *count);
@@ -56,7 +44,7 @@ bool Stream::ReadAhead() {
 }
 
 std::optional<size_t> Stream::Receive(std::span<char> into) {
-  if (ahead_.empty()) return TakeInput(into);
+  if (ahead_.empty()) return socket_.Receive(into);
   const size_t count = ahead_.front().copy(into.data(), into.size());
   if (ahead_.front().erase(0, count).empty()) ahead_.pop_front();
   bytes_ahead_ -= count;
@@ -98,7 +86,7 @@ void Stream::SetReading(bool reading) {
 
 bool Stream::Flush() {
   if (Blocked()) {
-    const auto count = Send(std::string_view(sending_).substr(sent_));
+    const auto count = socket_.Send(std::string_view(sending_).substr(sent_));
     if (!count) return false;
     sent_ += *count;
     if (sent_ < sending_.size()) return true;
@@ -106,7 +94,7 @@ bool Stream::Flush() {
     Recycle(sending_);
   }
   if (!output_.empty()) {
-    const auto count = Send(output_);
+    const auto count = socket_.Send(output_);
     if (!count) return false;
     if (*count == output_.size()) {
       Recycle(output_);

@@ -55,22 +55,16 @@ class Stream {
   // The last Flush() left some unsent, so another is useless until the socket is writable.
   bool Blocked() const { return !sending_.empty(); }
 
-  // If the loop has one.
-  void UseRing();
-
   Socket& socket() { return socket_; }
 
  private:
   std::optional<size_t> Receive(std::span<char> into);
-  std::optional<size_t> TakeInput(std::span<char> into);
-  std::optional<size_t> Send(std::string_view bytes);
   std::span<char> MakeRoom(size_t bytes);
   void Recycle(std::string& buffer) const;
   void UpdateInterest();
 
   EventLoop& loop_;
   Socket socket_;
-  Ring::Channel* channel_ = nullptr;
   const size_t spare_bytes_;
   bool reading_ = true;
 

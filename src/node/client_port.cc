@@ -35,9 +35,7 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   Connection(ClientPort& port, Socket socket)
       : port_(port),
         stream_(port.loop_, std::move(socket), *this),
-        session_(port.shard_.Connect(*this)) {
-    stream_.UseRing();
-  }
+        session_(port.shard_.Connect(*this)) {}
 
   ~Connection() override { port_.buffered_bytes_ -= buffered_bytes_; }
 
@@ -153,7 +151,6 @@ void ClientPort::Flush() {
     connections_.erase(woken_[i]);
   }
   woken_.clear();
-  if (Ring* ring = loop_.ring()) ring->Submit();
 }
 
 }  // namespace gimbal

@@ -48,9 +48,6 @@ void ShardThread::Run(uint16_t index, std::optional<int> cpu) {
     sched_setaffinity(0, sizeof only, &only);
   }
   if (disk_ != nullptr) LogLoad(index, shard_.disk()->Status(), clock_.Now() - began_);
-  if (std::getenv("GIMBAL_IO_URING") != nullptr && !loop_.OpenRing()) {
-    spdlog::warn("io_uring is not available; using epoll");
-  }
   while (!stopping_ && !shard_.stopped()) Turn();
   if (!stopping_) {
     spdlog::info("the cluster is shutting down");
