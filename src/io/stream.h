@@ -26,7 +26,7 @@ class Stream {
   using Consumer = absl::FunctionRef<size_t(std::string_view)>;
 
   // A stream keeps buffers of up to this size for reuse, and frees larger ones once they are empty.
-  static constexpr size_t kSpareBytesDefault = 4096;
+  static constexpr size_t kSpareBytesDefault = 8192;
 
   Stream(EventLoop& loop, Socket socket, Watcher& watcher, Priority priority = Priority::kOrdinary,
          size_t spare_bytes = kSpareBytesDefault);

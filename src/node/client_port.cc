@@ -15,6 +15,12 @@ constexpr size_t kReadBytesMax = size_t{16} * 1024;
 constexpr size_t kLoneRequestBytesMax = 256;
 constexpr size_t kGatheredMax = 16;
 
+// A send costs as much as several requests, and a pipeline with writes in it would take one for
+// each commit. So a shard that has lately been behind holds replies back, briefly, for the rest.
+constexpr Duration kLately = 1ms;
+constexpr Duration kHoldBackMax = 2ms;
+constexpr size_t kHeldBackBytesMax = size_t{16} * 1024;
+
 // Some clients send a whole pipeline before they read any reply, and would wait for us while we
 // wait for them. Up to this much of it is set aside unparsed, which is cheaper than keeping its
 // replies.
@@ -47,6 +53,14 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
       Read(receive);
     }
     Wake();
+  }
+
+  bool HoldsBack(Instant now) {
+    const bool worthwhile = session_->AwaitsOnlyCommits() && !stream_.Output().empty() &&
+                            stream_.Unsent() < kHeldBackBytesMax && !stalled_ && !broken_;
+    if (worthwhile && !send_by_ && now < port_.behind_at_ + kLately) send_by_ = now + kHoldBackMax;
+    if (!worthwhile || now >= send_by_) send_by_.reset();
+    return send_by_.has_value();
   }
 
   // Returns false when the connection is over.
@@ -118,6 +132,7 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   ClientPort& port_;
   Stream stream_;
   size_t buffered_bytes_ = 0;
+  std::optional<Instant> send_by_;
   bool woken_ = false;
   bool writable_ = false;
   // Whole requests may be waiting in the stream.
@@ -144,13 +159,20 @@ void ClientPort::Resume() {
 }
 
 void ClientPort::Flush() {
+  const Instant now = loop_.Now();
+  if (loop_.Behind()) behind_at_ = now;
+  size_t held_back = 0;
   // By index, since closing one connection may wake another.
   for (size_t i = 0; i < woken_.size(); ++i) {
-    if (woken_[i]->Flush()) continue;
-    std::erase(resumable_, woken_[i]);
-    connections_.erase(woken_[i]);
+    Connection* connection = woken_[i];
+    if (connection->HoldsBack(now)) {
+      woken_[held_back++] = connection;
+    } else if (!connection->Flush()) {
+      std::erase(resumable_, connection);
+      connections_.erase(connection);
+    }
   }
-  woken_.clear();
+  woken_.resize(held_back);
 }
 
 }  // namespace gimbal

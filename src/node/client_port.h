@@ -19,7 +19,8 @@ class ClientPort {
 
   // Runs requests that were read and have not run: gathered, or more than their session could take.
   void Resume();
-  bool CanResume() const { return !resumable_.empty(); }
+  // Resume() or Flush() has more to do, whether or not a socket becomes ready.
+  bool CanResume() const { return !resumable_.empty() || !woken_.empty(); }
 
   // Sends replies, and closes the connections that are over.
   void Flush();
@@ -31,6 +32,7 @@ class ClientPort {
   Shard& shard_;
   std::vector<Connection*> woken_;
   std::vector<Connection*> resumable_;
+  Instant behind_at_ = Instant::min();
   size_t buffered_bytes_ = 0;
   absl::flat_hash_set<std::unique_ptr<Connection>> connections_;
   Acceptor acceptor_;

@@ -66,6 +66,9 @@ class Session {
   // Every request received has its reply in the output.
   bool Idle() const { return queue_.empty(); }
 
+  // More replies are due within a round trip to the backups.
+  bool AwaitsOnlyCommits() const { return awaiting_commit_ > 0 && held_ == 0 && Ready(); }
+
   // Close the connection once the output is sent.
   bool Finished() const { return client_.quit && Idle(); }
 
