@@ -8,3 +8,8 @@ add_executable(gimbal gimbal_main.cc)
 target_compile_definitions(gimbal PRIVATE GIMBAL_VERSION="${PROJECT_VERSION}")
 # Nothing refers to a subcommand's file, which registers itself, so the linker must be told to keep it.
 target_link_libraries(gimbal PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,gimbal_cli>")
+
+# See journal/the-request-path.md. Sanitizers bring their own allocator.
+if(NOT GIMBAL_SANITIZE)
+  target_link_libraries(gimbal PRIVATE jemalloc)
+endif()
