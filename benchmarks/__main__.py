@@ -10,12 +10,14 @@ from pathlib import Path
 
 from harness import GIMBAL
 
-from . import disk, day, failover, grow, handover, memory, move, priority_pulls, saturation
+from . import connections, day, disk, failover, grow, handover, memory, move, priority_pulls, saturation, share
 from .rig import table
 
 BENCHMARKS = {
     "move": move,
     "saturation": saturation,
+    "connections": connections,
+    "share": share,
     "handover": handover,
     "failover": failover,
     "day": day,

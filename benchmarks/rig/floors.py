@@ -35,14 +35,19 @@ def stream_speed(cores, folder):
     return json.loads(report.stdout)["end"]["sum_received"]["bits_per_second"] / 8
 
 
-def floor_reads(args, cores, folder, name, *flags):
-    """The reads' latency from a server with no store, spread evenly over the same CPUs."""
+def floor_server(args, cores, folder):
+    """A server with no store, spread evenly over the same CPUs."""
     shards = args.servers * args.threads
 
     def listen(port):
         return [GIMBAL, "bench", "floor", "--port", port, "--threads", shards, *cpus_flag(cores.shards)]
 
-    with _serving("floor", folder, shards, listen, cores.shards) as server:
+    return _serving("floor", folder, shards, listen, cores.shards)
+
+
+def floor_reads(args, cores, folder, name, *flags):
+    """The latency of its reads."""
+    with floor_server(args, cores, folder) as server:
         generator = Generator(args, cores, folder, server.address, connections=args.connections)
         summary = generator.run(f"{name}-floor", *flags, "--writes", 0, "--duration", 3, quiet=True)
     return summary["phases"]["before"]["reads"]
