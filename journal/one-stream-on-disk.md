@@ -47,8 +47,9 @@ The aim of 3 M a second **is missed**. Entries come in no order of slots, and ea
 log; batches cut the user time from 2.6 s to 1.2 s. The largest item left is the kernel clearing pages.
 
 `./dev bench disk --threads 1 --no-pin` at 99d4309 gave 0.85 and 0.83 of the diskless throughput, for one write in nine and for half
-writes, and 1.17 and 1.92 times its p99. Those are single runs with a p99 of 5 ms even without a disk, so they neither show nor
-refute the aims of 0.9 and 1.2. A profile at half writes, with no sweep due, had 1.6% of the server's CPU in logging entries and
+writes, and 1.17 and 1.92 times its p99. A second run, at 54f2829, gave 0.42 and 0.65, and 24 and 0.31 times, while the
+diskless figures themselves changed up to fourteenfold; in it the three servers, loading side by side, managed 0.4 to 0.5 M records a
+second each. So the aims of 0.9 and 1.2 are **not shown**, and need a quiet machine. A profile at half writes, with no sweep due, had 1.6% of the server's CPU in logging entries and
 2.7% in the disk's thread.
 
 `gimbal recover` took 8 s to bring those servers back to three copies. It pulls every slot again, even from the shard's own disk copy.
