@@ -1,7 +1,7 @@
 option(GIMBAL_FUZZ "Link the fuzzers with libFuzzer; needs Clang" OFF)
 
 # gimbal_fuzzer(NAME libraries...) makes the program NAME_fuzz from NAME_fuzz.cc, and a test that
-# replays the files in corpus/ beside it. Outside the "fuzz" preset, replaying is all that it can do.
+# replays the files in corpus/NAME beside it. Outside the "fuzz" preset, replaying is all that it can do.
 function(gimbal_fuzzer name)
   add_executable(${name}_fuzz EXCLUDE_FROM_ALL ${name}_fuzz.cc)
   target_link_libraries(${name}_fuzz PRIVATE ${ARGN})
@@ -10,7 +10,7 @@ function(gimbal_fuzzer name)
   else()
     target_sources(${name}_fuzz PRIVATE ${PROJECT_SOURCE_DIR}/src/base/fuzz_replay_main.cc)
   endif()
-  file(GLOB corpus CONFIGURE_DEPENDS corpus/*)
+  file(GLOB corpus CONFIGURE_DEPENDS corpus/${name}/*)
   add_test(NAME ${name}_corpus COMMAND ${name}_fuzz ${corpus})
   add_dependencies(unit_tests ${name}_fuzz)
 endfunction()

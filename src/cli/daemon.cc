@@ -73,4 +73,12 @@ void AwaitStop() {
   spdlog::info("stopping on SIG{}", sigabbrev_np(signal));
 }
 
+void AwaitDeparture(const std::function<bool()>& has_left) {
+  const sigset_t signals = StopSignals();
+  const timespec gap{.tv_nsec = Duration(5ms).count()};
+  while (!has_left()) {
+    if (sigtimedwait(&signals, nullptr, &gap) > 0) return spdlog::warn("stopping at once");
+  }
+}
+
 }  // namespace gimbal

@@ -1,5 +1,6 @@
 gimbal_layer(client gimbal_base)
 target_include_directories(gimbal_client PUBLIC ${CMAKE_CURRENT_SOURCE_DIR}/include)
+gimbal_fuzzer(reply gimbal_client)
 
 # What users install: the same code, with the one file that it needs from base, so that they need
 # none of Gimbal's dependencies.

@@ -45,7 +45,7 @@ class Coordinator::Parts {
     if (report.map_version <= map().version()) {
       term->publisher().CatchUp(from, report.map_version);
     }
-    const bool news = !report.replicas.empty() || !report.silent.empty() ||
+    const bool news = !report.replicas.empty() || !report.silent.empty() || report.leaving ||
                       !map().IsLive(from.server) || report.map_version > map().version();
     if (news) Hurry();
   }
@@ -88,6 +88,7 @@ class Coordinator::Parts {
   // From its last term.
   ClusterMap last_map;
   size_t heard = 0;
+  bool resigning = false;
   // On the real clock.
   Instant next_round;
   Instant last_round = next_round;
@@ -115,11 +116,19 @@ void Coordinator::EndTurn() {
   parts.senses.clock.Advance();
   if (parts.term && parts.term->ledger().ended()) parts.StepDown();
   if (parts.senses.real_clock.Now() >= parts.next_round) parts.Round();
+  if (parts.resigning) {
+    if (parts.term) parts.term->Resign();
+    return;
+  }
   if (!parts.term) parts.StandBy();
   if (parts.term) parts.term->Record(parts.heard);
 }
 
 Instant Coordinator::NextDeadline() const { return parts_->next_round; }
+
+void Coordinator::Resign() { parts_->resigning = true; }
+
+bool Coordinator::HasResigned() const { return parts_->resigning && !parts_->term; }
 
 Leader Coordinator::leader() const {
   if (!parts_->term) return parts_->election.rival();

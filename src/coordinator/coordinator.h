@@ -47,6 +47,10 @@ class Coordinator {
   void EndTurn();
   Instant NextDeadline() const;
 
+  // Gives up its term, if it has one, and seeks no other.
+  void Resign();
+  bool HasResigned() const;
+
   Leader leader() const;
   // kUnavailable on a standby; kFailedPrecondition if the store has lost what the servers have
   // seen. The pointer is good until the next call on this object or callback from the store.

@@ -69,6 +69,7 @@ void Term::Decide() {
   ReleaseLoadedCopies(context_);
   if (!roster_.IsRegrouping()) repair_.Review();
   repair_.ReplaceStragglers();
+  repair_.ReplaceLeavers();
   moves_.Review(ledger_.map().version());
   balancer_.Review();
 
@@ -120,6 +121,11 @@ void Term::Record(size_t heard) {
   // When most servers take nothing from this coordinator, a standby may do better.
   const size_t deaf = std::min(heard, publisher_.CountDeafServers());
   ledger_.Write(has_batch ? draft_.TakeBatch() : Batch{}, 2 * deaf > heard ? heard - deaf : heard);
+}
+
+void Term::Resign() {
+  ledger_.Advance();
+  if (ledger_.Idle()) ledger_.Resign();
 }
 
 void Term::Abandon() {

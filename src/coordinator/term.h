@@ -29,6 +29,8 @@ class Term : public Admin {
   void Decide();
   // `heard` is how many servers this coordinator hears.
   void Record(size_t heard);
+  // In place of Record(), until the ledger has ended.
+  void Resign();
   // Once the ledger has ended: answers those who are still waiting.
   void Abandon();
 

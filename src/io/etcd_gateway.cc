@@ -7,6 +7,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "io/etcd_replies.h"
 #include "io/system_clock.h"
 
 namespace gimbal {
@@ -68,11 +69,11 @@ absl::StatusOr<nlohmann::json> EtcdGateway::Post(const std::string& path, const 
   client.set_read_timeout(timeout);
   const httplib::Result result = client.Post(path, body, "application/json");
   if (!result) return absl::UnavailableError("no answer");
-  auto reply = nlohmann::json::parse(result->body, nullptr, /*allow_exceptions=*/false);
-  if (result->status != 200 || !reply.contains("header")) {
+  auto reply = ParseEtcdReply(result->body);
+  if (result->status != 200 || !reply) {
     return absl::UnavailableError(fmt::format("HTTP {}: {:.200}", result->status, result->body));
   }
-  return reply;
+  return *std::move(reply);
 }
 
 Duration EtcdGateway::Timeout(size_t request_bytes) const {

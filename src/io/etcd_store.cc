@@ -1,10 +1,11 @@
 #include "io/etcd_store.h"
 
 #include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
 #include <pthread.h>
 
 #include <nlohmann/json.hpp>
+
+#include "io/etcd_replies.h"
 
 namespace gimbal {
 namespace {
@@ -16,12 +17,6 @@ using Json = nlohmann::json;
 constexpr int64_t kRevisionsKept = 1000;
 
 std::string ToBase64(const std::string& bytes) { return absl::Base64Escape(bytes); }
-
-// The gateway leaves empty fields out, and writes numbers as strings.
-std::string TextAt(const Json& object, const char* name) {
-  const auto field = object.find(name);
-  return field != object.end() && field->is_string() ? field->get<std::string>() : "";
-}
 
 Json RangeOf(const KeyRange& range) {
   return {{"key", ToBase64(range.first)}, {"range_end", ToBase64(range.end)}};
@@ -68,16 +63,7 @@ void EtcdStore::Commit(const MetaTxn& txn, TxnDone done) {
 std::optional<std::vector<KeyValue>> EtcdStore::ReadNow(const std::string& prefix) {
   // Keys are printable, so none goes on with this byte.
   auto reply = gateway_.Call("/v3/kv/range", RangeOf({prefix, prefix + '\xff'}));
-  if (!reply.ok()) return std::nullopt;
-  std::vector<KeyValue> pairs;
-  for (const Json& found : (*reply)["kvs"]) {
-    KeyValue& pair = pairs.emplace_back();
-    if (!absl::Base64Unescape(TextAt(found, "key"), &pair.key) ||
-        !absl::Base64Unescape(TextAt(found, "value"), &pair.value)) {
-      return std::nullopt;
-    }
-  }
-  return pairs;
+  return reply.ok() ? PairsInEtcdReply(*reply) : std::nullopt;
 }
 
 TxnOutcome EtcdStore::CommitNow(const MetaTxn& txn) {
@@ -90,10 +76,7 @@ TxnOutcome EtcdStore::CommitNow(const MetaTxn& txn) {
   }
   auto reply = gateway_.Call("/v3/kv/txn", {{"compare", Json::array({ComparisonOf(txn.guard)})},
                                             {"success", std::move(operations)}});
-  if (!reply.ok() || !absl::SimpleAtoi(TextAt((*reply)["header"], "revision"), &revision_)) {
-    return TxnOutcome::kUnknown;
-  }
-  return (*reply)["succeeded"] == true ? TxnOutcome::kCommitted : TxnOutcome::kRefused;
+  return reply.ok() ? OutcomeInEtcdReply(*reply, revision_) : TxnOutcome::kUnknown;
 }
 
 // A failure needs no repeat: someone else has compacted further, or the next round will.

@@ -115,4 +115,15 @@ constexpr AdminRoute kRoutes[] = {
 
 std::span<const AdminRoute> AdminRoutes() { return kRoutes; }
 
+void AdminRoute::Run(const Call& call) const try {
+  handle(call);
+} catch (const std::exception& error) {
+  call.reply(absl::InvalidArgumentError(error.what()));
+}
+
+Json ParseArguments(const std::string& body) {
+  const auto shallow = [](int depth, Json::parse_event_t, Json&) { return depth < 8; };
+  return Json::parse(body, shallow, /*allow_exceptions=*/false);
+}
+
 }  // namespace gimbal

@@ -21,11 +21,17 @@ struct AdminRoute {
 
   enum class Method : uint8_t { kGet, kPost };
 
+  // Answers malformed arguments with a refusal.
+  void Run(const Call& call) const;
+
   Method method;
   const char* path_pattern;
   void (*handle)(const Call& call);
 };
 
 std::span<const AdminRoute> AdminRoutes();
+
+// Not an object if the body is malformed.
+Json ParseArguments(const std::string& body);
 
 }  // namespace gimbal

@@ -45,11 +45,7 @@ void Dispatch(Coordinator& coordinator, const AdminRoute& route, const Json& arg
     answer->set_value(body.ok() ? Answer{.body = *std::move(body)}
                                 : Answer::Refusal(body.status()));
   };
-  try {
-    route.handle({coordinator, **admin, arguments, reply});
-  } catch (const std::exception& error) {
-    reply(absl::InvalidArgumentError(error.what()));
-  }
+  route.Run({coordinator, **admin, arguments, reply});
 }
 
 Answer Ask(CoordinatorThread& thread, const AdminRoute& route, const httplib::Request& request) {
@@ -57,8 +53,7 @@ Answer Ask(CoordinatorThread& thread, const AdminRoute& route, const httplib::Re
   if (route.method == AdminRoute::Method::kPost) {
     // Insisting on the type keeps a web page from posting here through the operator's browser.
     const bool typed = request.get_header_value("Content-Type").starts_with("application/json");
-    const auto shallow = [](int depth, Json::parse_event_t, Json&) { return depth < 8; };
-    arguments = Json::parse(request.body, shallow, /*allow_exceptions=*/false);
+    arguments = ParseArguments(request.body);
     if (!typed || !arguments.is_object()) {
       return Answer::Refusal(absl::InvalidArgumentError("send a JSON object, as application/json"));
     }
@@ -121,6 +116,10 @@ CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket
   AddDashboardRoutes(*http_);
   http_->Start();
 }
+
+void CoordinatorService::Leave() { coordinator_->Post(&Coordinator::Resign); }
+
+bool CoordinatorService::HasLeft() const { return coordinator_->HasResigned(); }
 
 CoordinatorService::~CoordinatorService() = default;
 

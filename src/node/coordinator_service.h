@@ -29,6 +29,10 @@ class CoordinatorService {
                      std::unique_ptr<HttpServer> http);
   ~CoordinatorService();
 
+  // Lets a standby take over. HasLeft() is true within a bounded time.
+  void Leave();
+  bool HasLeft() const;
+
  private:
   std::unique_ptr<CoordinatorThread> coordinator_;
   std::unique_ptr<HttpServer> http_;

@@ -29,6 +29,7 @@ void CoordinatorThread::Run() {
     coordinator_.EndTurn();
     mesh_.Flush();
     mesh_.Tidy();
+    has_resigned_ = coordinator_.HasResigned();
     for (const Event& event : coordinator_.EventsAfter(logged)) {
       spdlog::info("{}: {}", event.kind, event.text);
       logged = event.sequence;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <thread>
 #include <vector>
@@ -20,6 +21,7 @@ class CoordinatorThread final : private Mesh::Node {
 
   // Runs the task on the coordinator's thread. Thread-safe.
   void Post(std::function<void(Coordinator&)> task);
+  bool HasResigned() const { return has_resigned_; }
 
  private:
   void Run();
@@ -34,6 +36,7 @@ class CoordinatorThread final : private Mesh::Node {
   Mesh mesh_;
   EtcdStore store_;
   Coordinator coordinator_;
+  std::atomic<bool> has_resigned_ = false;
   bool stopping_ = false;
   std::thread thread_;
 };

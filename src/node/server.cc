@@ -141,6 +141,12 @@ absl::StatusOr<Checkup> Server::CheckUp(const std::string& name) const {
   return CheckUpServer(name, pool_, vitals);
 }
 
+void Server::Leave() {
+  for (const auto& shard : shards_) shard->Leave();
+}
+
+bool Server::HasLeft() const { return std::ranges::all_of(shards_, &ShardThread::HasLeft); }
+
 Server::~Server() {
   http_.reset();
   for (const auto& shard : shards_) shard->Stop();

@@ -44,6 +44,10 @@ class Server {
   Server(const ServerInfo& info, Socket bulk_listener);
   ~Server();
 
+  // Hands its tablets over, as far as it can. HasLeft() is true within a bounded time.
+  void Leave();
+  bool HasLeft() const;
+
  private:
   absl::StatusOr<Checkup> CheckUp(const std::string& name) const;
 

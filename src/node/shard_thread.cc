@@ -29,6 +29,21 @@ ShardThread::~ShardThread() {
   thread_.join();
 }
 
+void ShardThread::Leave() {
+  loop_.Post([this] {
+    shard_.AskToLeave();
+    departure_.emplace(shard_.id().server, clock_.Now());
+  });
+}
+
+void ShardThread::FollowDeparture() {
+  const std::string_view outcome = departure_->Outcome(shard_.map(), clock_.Now());
+  if (outcome.empty()) return;
+  if (shard_.id().shard == 0) spdlog::info("leaving: {}", outcome);
+  departure_.reset();
+  has_left_ = true;
+}
+
 void ShardThread::Stop() {
   loop_.Post([this] { stopping_ = true; });
 }
@@ -48,7 +63,11 @@ void ShardThread::Run(uint16_t index, std::optional<int> cpu) {
     sched_setaffinity(0, sizeof only, &only);
   }
   if (disk_ != nullptr) LogLoad(index, shard_.disk()->Status(), clock_.Now() - began_);
-  while (!stopping_ && !shard_.stopped()) Turn();
+  while (!stopping_ && !shard_.stopped()) {
+    Turn();
+    if (departure_) FollowDeparture();
+  }
+  has_left_ = true;
   if (!stopping_) {
     spdlog::info("the cluster is shutting down");
     kill(getpid(), SIGTERM);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <future>
 #include <memory>
@@ -13,6 +14,7 @@
 #include "node/client_port.h"
 #include "node/disk_thread.h"
 #include "node/map_log.h"
+#include "shard/departure.h"
 #include "shard/shard.h"
 
 namespace gimbal {
@@ -35,6 +37,10 @@ class ShardThread final : private Mesh::Node, private Outbox {
   ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay);
   ~ShardThread() override;
 
+  // It goes on serving, while it asks to be taken out of its tablets. Both are thread-safe.
+  void Leave();
+  bool HasLeft() const { return has_left_; }
+
   // It saves its state, and ends; the destructor waits for that.
   void Stop();
 
@@ -44,6 +50,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
  private:
   void Run(uint16_t index, std::optional<int> cpu);
   void Turn();
+  void FollowDeparture();
   void CloseDisk();
   bool WorkInBackground();
   void SendAll();
@@ -66,6 +73,8 @@ class ShardThread final : private Mesh::Node, private Outbox {
   MapLog map_log_;
   MapVersion map_version_ = 0;
   bool bulk_goes_next_ = false;
+  std::optional<Departure> departure_;
+  std::atomic<bool> has_left_ = false;
   bool stopping_ = false;
   std::thread thread_;
 };

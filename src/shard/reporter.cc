@@ -64,7 +64,8 @@ void Reporter::SendReport(Instant now) {
                 .replicas = tablets_.UnsettledReplicas(),
                 .memory_used = context_.pool.Used(),
                 .records = context_.store.RecordCount(),
-                .freeing = said_freeing_};
+                .freeing = said_freeing_,
+                .leaving = leaving_};
   if (disk_ != nullptr) {
     report.disk = disk_->Status();
     for (ReplicaStatus& replica : report.replicas)

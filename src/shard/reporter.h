@@ -16,6 +16,7 @@ class Reporter {
            const ServerInfo& server, uint16_t coordinators);
 
   void OnNews() { has_news_ = true; }
+  void SayLeaving() { leaving_ = has_news_ = true; }
   void Advance(Instant now);
   Instant NextDeadline() const;
 
@@ -36,6 +37,7 @@ class Reporter {
 
   uint64_t sequence_ = 0;
   bool has_news_ = true;
+  bool leaving_ = false;
   bool said_freeing_ = false;
   Instant reported_at_;
   Instant next_freeing_check_;

@@ -52,6 +52,8 @@ class Shard : private TabletEvents, private NodeView {
   bool HasWork() const;
   void Work();
 
+  // Asks the coordinator to take the server out of its tablets; a Departure tells when it has.
+  void AskToLeave() { reporter_.SayLeaving(); }
   // Seals everything and falls silent to its peers, for good; it also does so when the map says.
   // Turns should go on until the disk, if there is one, is closed.
   void Stop();
@@ -63,6 +65,7 @@ class Shard : private TabletEvents, private NodeView {
   Meters& meters() { return meters_; }
   Vitals TakeVitals() const;
 
+  NodeId id() const { return context_.self; }
   const ClusterMap& map() const { return map_follower_.map(); }
   const Tablets& tablets() const { return tablets_; }
 

@@ -67,8 +67,10 @@ struct Report {
   // As of `map_version`, memory that it may free has not all gone back yet.
   bool freeing = false;
   DiskStatus disk;
+  // It has been told to stop, and asks to be taken out of its tablets first.
+  bool leaving = false;
   GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
-                freeing, disk)
+                freeing, disk, leaving)
 };
 
 struct SlotLoad {

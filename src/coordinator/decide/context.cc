@@ -43,6 +43,13 @@ bool Context::IsRunning(ServerId id) const {
          (reports.Hears(id) || !reports.HasHeardRival(Server(id)));
 }
 
+bool Context::IsLeaving(ServerId id) const {
+  const Reports::Server* server = reports.Find(id);
+  return server != nullptr && IsRunning(id) &&
+         std::ranges::any_of(server->shards,
+                             [](const Reports::Shard& shard) { return shard.report.leaving; });
+}
+
 bool Context::IsWilling(ServerId id) const {
   return Server(id).state == ServerState::kUp && reports.Hears(id);
 }

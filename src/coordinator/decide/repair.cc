@@ -46,9 +46,7 @@ void Repair::ReplaceStragglers() {
   const Census& census = placement.census();
   for (const auto& [tablet, member, cause] : stragglers) {
     if (!HasEpochsLeft(tablet) || context_.IsUnavailable(tablet)) continue;
-    Nodes kept = Without(tablet.members, member);
-    kept = OwnedBy(ChooseOwner(census, tablet, kept), kept);
-    kept.resize(std::min(kept.size(), kCopies));
+    const Nodes kept = KeptWithout(census, tablet, member);
     const std::optional<Nodes> members =
         placement.Complete(tablet, tablet.slots, kept, Placement::Need::kVital, tablet.members);
     if (!members) continue;
@@ -62,6 +60,37 @@ void Repair::ReplaceStragglers() {
             context_.Server(member.server).name +
                 (full ? " has run out of memory" : " cannot be heard to say that it is complete"));
   }
+}
+
+void Repair::ReplaceLeavers() {
+  std::vector<std::pair<Tablet, NodeId>> cases;
+  for (const auto& [id, server] : context_.map().servers()) {
+    if (server.state != ServerState::kDraining || !context_.IsLeaving(id)) continue;
+    for (const Tablet& tablet : context_.map().tablets()) {
+      const std::optional<NodeId> leaver = NodeOn(tablet.members, id);
+      if (leaver && HasEpochsLeft(tablet) && context_.IsSound(tablet)) {
+        cases.emplace_back(tablet, *leaver);
+      }
+    }
+    if (!cases.empty()) break;  // A tablet changes once in a round.
+  }
+  if (cases.empty()) return;
+  Placement placement(context_);
+  for (const auto& [tablet, leaver] : cases) {
+    const std::optional<Nodes> members =
+        placement.Complete(tablet, tablet.slots, KeptWithout(placement.census(), tablet, leaver),
+                           Placement::Need::kOptional, tablet.members);
+    if (!members) continue;
+    Replace(placement, tablet, Propose(tablet, tablet.slots, *members),
+            context_.Server(leaver.server).name + " is leaving");
+  }
+}
+
+Nodes Repair::KeptWithout(const Census& census, const Tablet& tablet, NodeId member) const {
+  Nodes kept = Without(tablet.members, member);
+  kept = OwnedBy(ChooseOwner(census, tablet, kept), kept);
+  kept.resize(std::min(kept.size(), kCopies));
+  return kept;
 }
 
 absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLoss(SlotRange slots) {

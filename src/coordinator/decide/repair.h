@@ -22,6 +22,8 @@ class Repair {
   void Review();
   // Only with a server that will do better, since their tablets serve as they are.
   void ReplaceStragglers();
+  // Does now what their stopping would force later, while they can still answer a seal.
+  void ReplaceLeavers();
   absl::StatusOr<std::vector<SlotRange>> AcceptLoss(SlotRange slots);
 
  private:
@@ -33,6 +35,8 @@ class Repair {
   size_t CountComplete(const Tablet& tablet, const Nodes& nodes) const;
 
   std::optional<Nodes> ChooseMembers(const Placement& placement, const Tablet& tablet) const;
+  // Those that go on without `member`, owner first.
+  Nodes KeptWithout(const Census& census, const Tablet& tablet, NodeId member) const;
   Nodes WhereItWas(const Tablet& tablet) const;
   std::vector<Nodes> SurvivorsByPreference(const Tablet& tablet) const;
   NodeId ChooseOwner(const Census& census, const Tablet& tablet, const Nodes& survivors) const;

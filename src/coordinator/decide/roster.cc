@@ -36,6 +36,7 @@ void Roster::Review() {
   AwaitTheStopped();
   EjectTheSilent();
   AdmitTheHeard();
+  DrainTheLeaving();
   RemoveTheForgotten();
 }
 
@@ -174,6 +175,14 @@ void Roster::Admit(const ServerInfo& server) {
   admitted.state = draining_.contains(server.id) ? ServerState::kDraining : ServerState::kUp;
   context_.draft.PutServer(admitted);
   context_.events.Add("server", "{} has {}", server.name, returns ? "returned" : "joined");
+}
+
+void Roster::DrainTheLeaving() {
+  for (const auto& [id, server] : context_.reports.servers()) {
+    if (draining_.contains(id) || !context_.IsLeaving(id)) continue;
+    SetDraining(id, true);
+    context_.events.Add("server", "{} is leaving: it has been told to stop", server.info.name);
+  }
 }
 
 void Roster::RemoveTheForgotten() {

@@ -32,6 +32,7 @@ class Roster {
   void Eject(ServerId id, std::string_view why);
   void AdmitTheHeard();
   void Admit(const ServerInfo& server);
+  void DrainTheLeaving();
   void RemoveTheForgotten();
 
   const Context& context_;

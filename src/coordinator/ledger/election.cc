@@ -54,7 +54,9 @@ std::optional<Recorded> Election::Advance(size_t reach) {
 }
 
 Leader Election::rival() const {
-  if (!read_at_ || head_.holder == config_.seed || unchanged_for_ >= kTakeOverAfter) return {};
+  if (!read_at_ || head_.resigned || head_.holder == config_.seed ||
+      unchanged_for_ >= kTakeOverAfter)
+    return {};
   return {head_.name, head_.address};
 }
 
@@ -67,6 +69,10 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
   if (obstacle_ == kUnreachable) obstacle_.clear();
 
   const std::string bytes = found->empty() ? "" : found->front().value;
+  if (const auto format = FromStored<uint32_t>(bytes); format && !WorksWithFormat(*format)) {
+    read_at_.reset();
+    return SetObstacle("refusing what etcd holds: " + WhyFormatIsRefused(*format));
+  }
   const std::optional<Head> head = bytes.empty() ? Head{} : FromStored<Head>(bytes);
   if (!head) return SetObstacle(std::string(kUnreadable));
 
@@ -74,6 +80,7 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
   const Instant now = clock_.Now();
   const Duration watched = std::min(now - read_at_.value_or(now), 3 * kReadInterval);
   read_at_ = now;
+  watched_for_ += watched;
   unchanged_for_ = bytes == head_bytes_ ? unchanged_for_ + watched : 0ms;
   const bool outreached = head->term == head_.term && ReachesFarther(reach_, head->reach);
   outreached_for_ = outreached ? outreached_for_ + watched : 0ms;
@@ -84,6 +91,8 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
     Load();
   } else if (head_.term > 0 && head_.holder == config_.seed) {
     Claim("nobody else has");
+  } else if (head_.resigned && watched_for_ >= kTakeOverAfter) {
+    Claim(head_.name + " has resigned");
   } else if (unchanged_for_ >= kTakeOverAfter) {
     Claim(head_.term == 0 ? "it is the first" : head_.name + " has stopped beating");
   } else if (outreached_for_ >= kTakeOverAfter) {

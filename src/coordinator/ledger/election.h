@@ -48,6 +48,7 @@ class Election {
   std::optional<Instant> read_at_;
   std::string head_bytes_;
   Head head_;
+  Duration watched_for_{};
   Duration unchanged_for_{};
   Duration outreached_for_{};
   uint64_t last_term_led_ = 0;

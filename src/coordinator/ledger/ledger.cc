@@ -51,12 +51,18 @@ void Ledger::Write(Batch batch, size_t reach) {
   }
   ++head_.beat;
   head_.reach = reach;
+  head_.resigned = resigning_;
   txn_.puts.push_back({keys_.HeadKey(), ToStored(head_)});
 
   batch_ = std::move(batch);
   in_doubt_ = refused_ = false;
   written_at_ = clock_.Now();
   Call();
+}
+
+void Ledger::Resign() {
+  resigning_ = true;
+  Write({}, 0);
 }
 
 void Ledger::AddUpdate(const MapUpdate& update) {
@@ -121,6 +127,7 @@ void Ledger::OnCommitted() {
     on_recorded_(*batch.update);
   }
   for (const Admin::Done& waiter : batch.waiters) waiter(absl::OkStatus());
+  if (resigning_) why_ended_ = "it has been told to stop";
 }
 
 void Ledger::OnFailed() {

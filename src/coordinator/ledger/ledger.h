@@ -36,6 +36,8 @@ class Ledger {
   bool BeatDue() const;
   // Must be idle. An empty batch is a beat.
   void Write(Batch batch, size_t reach);
+  // Must be idle. Ends the term with a write that invites a standby to claim the next.
+  void Resign();
   // Repeats a call that failed, when that is due.
   void Advance();
 
@@ -72,6 +74,7 @@ class Ledger {
   // An earlier attempt may have been applied, so a refusal proves nothing until the head is read.
   bool in_doubt_ = false;
   bool refused_ = false;
+  bool resigning_ = false;
   std::optional<Instant> retry_at_;
   Instant called_at_;
   Instant written_at_;

@@ -14,12 +14,15 @@
 #include "base/fields.h"
 #include "wire/cluster_map.h"
 #include "wire/codec.h"
+#include "wire/format.h"
 
 namespace gimbal::coordination {
 
 // Every transaction compares the head and replaces it by a value that it never had before. That
 // fences a deposed coordinator, and a transaction that arrives late.
 struct Head {
+  // Of the holder, and first in every format.
+  uint32_t format = OwnFormat();
   uint64_t term = 0;
   // Counts the term's transactions; 0 is the claim.
   uint64_t beat = 0;
@@ -30,7 +33,9 @@ struct Head {
   MapVersion map_version = 0;
   // How many servers the holder is in touch with.
   uint64_t reach = 0;
-  GIMBAL_FIELDS(term, beat, holder, name, address, map_version, reach)
+  // The holder will write no more, so nobody need wait to be sure of that.
+  bool resigned = false;
+  GIMBAL_FIELDS(format, term, beat, holder, name, address, map_version, reach, resigned)
 };
 
 // State that only coordinators need, by name.
@@ -65,10 +70,11 @@ std::string ToStored(const T& value) {
   return bytes;
 }
 
+// Bytes may be left over: the next format can add fields.
 template <typename T>
 std::optional<T> FromStored(std::string_view bytes) {
   T value{};
-  if (!Decode(bytes, value) || !bytes.empty()) return std::nullopt;
+  if (!Decode(bytes, value)) return std::nullopt;
   return value;
 }
 

@@ -1,0 +1,21 @@
+#pragma once
+
+// Reads the answers of etcd's JSON gateway. Safe on any bytes.
+
+#include <cstdint>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "coordinator/meta_store.h"
+
+namespace gimbal {
+
+// Nothing unless it is an object with a header.
+std::optional<nlohmann::json> ParseEtcdReply(std::string_view body);
+
+std::optional<std::vector<KeyValue>> PairsInEtcdReply(const nlohmann::json& reply);
+TxnOutcome OutcomeInEtcdReply(const nlohmann::json& reply, int64_t& revision);
+
+}  // namespace gimbal
