@@ -19,7 +19,7 @@ find_package(GTest REQUIRED)
 enable_testing()
 
 # Each layer may use only those listed before it.
-foreach(layer base store wire tablet disk command shard coordinator io client transfer check bench node cli)
+foreach(layer base crypto store wire tablet disk command shard coordinator io client transfer check bench node cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
     add_subdirectory(src/${layer})
   endif()

@@ -50,7 +50,7 @@ class FloorNode {
   class Connection final : Watcher {
    public:
     Connection(FloorNode& node, Socket socket)
-        : node_(node), stream_(node.loop_, std::move(socket), *this) {}
+        : node_(node), stream_(node.loop_, std::move(socket), nullptr, *this) {}
 
    private:
     void OnReady(Readiness /*ready*/) override {

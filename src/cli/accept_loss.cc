@@ -27,7 +27,7 @@ Action Define(CLI::App& app) {
       "Example:\n  gimbal accept-loss 0-16383");
   return [flags] {
     const Json request = Json::object({{"slots", flags->slots}});
-    return flags->Print(AdminClient(flags->at).Post("/v1/accept-loss", request), Describe);
+    return flags->Print(flags->Client().Post("/v1/accept-loss", request), Describe);
   };
 }
 

@@ -2,10 +2,10 @@
 
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
-#include <httplib.h>
 
 #include <thread>
 
+#include "io/http_client.h"
 #include "io/system_clock.h"
 #include "node/http_status.h"
 
@@ -49,19 +49,27 @@ absl::StatusOr<Json> AdminClient::Call(const std::string& path, const Json* body
   if (!last_refusal_.empty()) return absl::UnavailableError(last_refusal_);
   const auto name = [](std::string* out, const Endpoint& at) { *out += at.ToString(); };
   return absl::UnavailableError(
-      fmt::format("no coordinator answers at {}; name others with --at or GIMBAL_AT",
+      fmt::format("no coordinator answers at {}; name others with --at or GIMBAL_AT, and give "
+                  "--tls-ca if they use TLS",
                   absl::StrJoin(known_, ", ", name)));
 }
 
 absl::StatusOr<Json> AdminClient::Attempt(const std::string& path, const Json* body,
                                           Duration timeout) {
   const Endpoint at = known_[current_];
-  httplib::Client http(at.host, at.port);
-  http.set_tcp_nodelay(true);
+  const std::string& ca = login_.tls_ca_file;
+  const auto client = MakeHttpClient(at, ca.empty() ? std::nullopt : std::optional(TlsFiles{ca}));
+  httplib::Client& http = *client;
+  http.set_default_headers({{kNotABrowserHeader, "1"}});
+  if (!login_.token.empty()) http.set_bearer_token_auth(login_.token);
+  http.set_write_timeout(timeout);
   http.set_connection_timeout(std::min(timeout, kQueryTimeout));
   http.set_read_timeout(timeout);
   const httplib::Result result =
       body != nullptr ? http.Post(path, body->dump(), "application/json") : http.Get(path);
+  if (result.error() == httplib::Error::SSLServerVerification) {
+    last_refusal_ = fmt::format("{}: {}", at.ToString(), WhyNoAnswer(result.error()));
+  }
   Json reply = Json::parse(result ? result->body : "", nullptr, /*allow_exceptions=*/false);
 
   const int status = reply.is_object() ? result->status : kHttpUnavailable;

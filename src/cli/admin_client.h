@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "cli/credential_flags.h"
 #include "io/address.h"
 #include "node/admin_json.h"
 
@@ -19,7 +20,8 @@ inline constexpr Duration kAdminPatience = 10s;
 // for a repeat, the call is repeated for as long as `patience`, and then fails with kUnavailable.
 class AdminClient {
  public:
-  explicit AdminClient(std::vector<Endpoint> coordinators) : known_(std::move(coordinators)) {}
+  AdminClient(std::vector<Endpoint> coordinators, AdminLogin login)
+      : known_(std::move(coordinators)), login_(std::move(login)) {}
 
   absl::StatusOr<Json> Get(const std::string& path, Duration patience = kAdminPatience);
   absl::StatusOr<Json> Post(const std::string& path, const Json& body,
@@ -31,6 +33,7 @@ class AdminClient {
   void TurnTo(const std::string& address);
 
   std::vector<Endpoint> known_;
+  AdminLogin login_;
   size_t current_ = 0;
   // The current one answered the last call as the active coordinator.
   bool found_active_ = false;

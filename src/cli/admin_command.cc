@@ -29,6 +29,7 @@ void OnInterrupt(int /*signal*/) {
 
 void AdminFlags::AddTo(CLI::App& app) {
   AddAtFlag(app, at);
+  AddAdminLoginFlags(app, login);
   app.add_flag("--json", json, "Print the result as JSON; progress goes to standard error");
 }
 

@@ -14,10 +14,12 @@ namespace gimbal {
 
 struct AdminFlags {
   std::vector<Endpoint> at;
+  AdminLogin login;
   bool json = false;
 
-  // Adds --at and --json.
+  // Adds --at, --json and the flags for credentials.
   void AddTo(CLI::App& app);
+  AdminClient Client() const { return {at, login}; }
 
   // Prints a result as JSON or, by `describe`, for people. Passes a failure on.
   absl::Status Print(const absl::StatusOr<Json>& result,

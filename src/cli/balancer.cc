@@ -10,7 +10,7 @@ struct Flags : AdminFlags {
 
 absl::Status Run(const Flags& flags) {
   const Json request = Json::object({{"on", flags.setting == "on"}});
-  return flags.Print(AdminClient(flags.at).Post("/v1/balancer", request),
+  return flags.Print(flags.Client().Post("/v1/balancer", request),
                      [&](const Json&) { return "The balancer is " + flags.setting + "."; });
 }
 

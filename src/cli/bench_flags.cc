@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "cli/credential_flags.h"
 #include "cli/flags.h"
 
 namespace gimbal {
@@ -38,8 +39,7 @@ void BenchPlanFlags::Define(CLI::App& app) {
 
 void BenchPlanFlags::DefineClient(CLI::App& app) {
   AddEndpointsFlag(app, "--servers", seeds_, "Any servers of the cluster [127.0.0.1:7000]");
-  app.add_option("--password", plan_.client.password, "The servers' password")
-      ->envname("GIMBAL_PASSWORD");
+  AddLoginFlags(app, plan_.client.login);
   app.add_option("--client", client_, "Behave as stock Redis Cluster clients do, or as Gimbal's")
       ->check(CLI::IsMember({"stock", "gimbal"}));
   AddSeconds(app, "--timeout", plan_.client.timeout, "A request fails after this long", 0.001);

@@ -8,6 +8,7 @@
 #include "check/record/recorder.h"
 #include "check/record/recording.h"
 #include "check/record/routes.h"
+#include "cli/credential_flags.h"
 #include "cli/flags.h"
 #include "cli/subcommand.h"
 #include "io/socket.h"
@@ -134,7 +135,7 @@ void DefineRecording(CLI::App& app, Flags& flags) {
   workload.prefix = fmt::format("check-{:x}", workload.seed);
   app.option_defaults()->group("Recording");
   AddEndpointsFlag(app, "--cluster", recorder.cluster, "Servers of the cluster to load");
-  app.add_option("--password", recorder.password, "For AUTH")->envname("GIMBAL_PASSWORD");
+  AddLoginFlags(app, recorder.login);
   AddTimeFlag(app, "--seconds", 1s, recorder.length, "How long; 10, or until interrupted");
   app.add_option("--rate", recorder.rate, "Requests a second")->check(CLI::Range(1.0, 1e6));
   app.add_flag("--plain", workload.plain, "Use only commands that Redis has");

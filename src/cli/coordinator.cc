@@ -9,12 +9,13 @@ namespace {
 struct Flags {
   CoordinatorOptions options;
   std::string etcd;
+  TlsFiles etcd_tls;
 };
 
 absl::Status Run(Flags flags) {
-  const auto members = EtcdGateway::ParseUrls(flags.etcd);
-  if (!members.ok()) return members.status();
-  flags.options.etcd = *members;
+  const auto etcd = EtcdCluster::Parse(flags.etcd, flags.etcd_tls);
+  if (!etcd.ok()) return etcd.status();
+  flags.options.etcd = *etcd;
   return RunUntilStopped<CoordinatorService>(flags.options);
 }
 
@@ -22,6 +23,13 @@ Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   AddIdentityFlags(app, flags->options.identity);
   app.add_option("--etcd", flags->etcd, "Every member of etcd")->type_name("URL[,...]")->required();
+  app.add_option("--etcd-ca", flags->etcd_tls.ca, "For https: who signed etcd's certificate")
+      ->type_name("FILE");
+  CLI::Option* certificate =
+      app.add_option("--etcd-cert", flags->etcd_tls.certificate, "The certificate to show to etcd")
+          ->type_name("FILE");
+  certificate->needs(
+      app.add_option("--etcd-key", flags->etcd_tls.key, "Its key")->type_name("FILE"));
   app.footer(
       "Run three: one is active and the others stand by. Admin commands and the HTTP API use\n"
       "--port, and servers --port + 1. For quick failover, start etcd with\n"

@@ -10,6 +10,7 @@
 #include <locale>
 
 #include "cli/config_file.h"
+#include "cli/credential_flags.h"
 
 namespace gimbal {
 namespace {
@@ -51,6 +52,7 @@ void AddIdentityFlags(CLI::App& app, Identity& identity) {
   app.add_option("--port", identity.port, "The first of its ports")
       ->capture_default_str()
       ->check(CLI::Range(1, UINT16_MAX).description(""));
+  AddCredentialFlags(app, identity.credentials);
   app.add_flag("--insecure", identity.insecure, "Listen beyond loopback without credentials");
 }
 

@@ -39,7 +39,7 @@ absl::StatusOr<Json> AwaitEmpty(AdminClient& client, const std::string& name) {
 }
 
 absl::Status Run(const Flags& flags) {
-  AdminClient client(flags.at);
+  AdminClient client = flags.Client();
   auto result = client.Post("/v1/drain", {{"server", flags.server}, {"cancel", flags.cancel}});
   const char* outcome = flags.cancel ? "is no longer draining" : "is draining";
   if (result.ok() && !flags.cancel && !flags.no_wait) {

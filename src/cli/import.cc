@@ -1,3 +1,4 @@
+#include "cli/credential_flags.h"
 #include "cli/flags.h"
 #include "cli/subcommand.h"
 #include "cli/transfer_command.h"
@@ -7,7 +8,7 @@ namespace {
 
 struct Flags : TransferFlags {
   std::vector<Endpoint> redis;
-  std::string redis_password;
+  client::Login redis_login;
   std::string file;
 };
 
@@ -16,14 +17,13 @@ absl::StatusOr<transfer::Tally> Import(const Flags& flags, const transfer::Optio
     return absl::InvalidArgumentError("give either --file, or --redis with one address");
   }
   return flags.redis.empty() ? ImportCommands(options, flags.file)
-                             : ImportRedis(options, flags.redis.front(), flags.redis_password);
+                             : ImportRedis(options, flags.redis.front(), flags.redis_login);
 }
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   AddEndpointsFlag(app, "--redis", flags->redis, "A running Redis, or any node of a Redis Cluster");
-  app.add_option("--redis-password", flags->redis_password, "Its password")
-      ->envname("GIMBAL_REDIS_PASSWORD");
+  AddLoginFlags(app, flags->redis_login, "redis");
   flags->AddKeepExisting(app);
   app.add_option("--file", flags->file, "Commands, one a line or as for redis-cli --pipe")
       ->excludes("--keep-existing");

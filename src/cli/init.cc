@@ -32,7 +32,7 @@ Action Define(CLI::App& app) {
       "On a cluster that already has tablets it changes nothing.\n\n"
       "Example:\n  gimbal init --servers 5");
   return [flags] {
-    AdminClient client(flags->at);
+    AdminClient client = flags->Client();
     return flags->Print(InitCluster(client, flags->servers, flags->timeout_seconds * 1s), Describe);
   };
 }

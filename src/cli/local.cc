@@ -7,6 +7,7 @@
 #include "cli/init.h"
 #include "cli/local_plan.h"
 #include "cli/local_process.h"
+#include "cli/local_secrets.h"
 #include "cli/shutdown.h"
 #include "cli/subcommand.h"
 #include "io/socket.h"
@@ -16,7 +17,7 @@
 namespace gimbal {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalOptions, servers, coordinators, etcd_members, threads,
-                                   memory_bytes, port)
+                                   memory_bytes, port, secure)
 
 namespace {
 
@@ -72,6 +73,10 @@ absl::StatusOr<LocalOptions> ShapeToResume(const fs::path& dir, const CLI::App& 
     return absl::FailedPreconditionError(fmt::format(
         "the cluster there has {} {}; remove the folder to start a new one", flag, *shape.*field));
   }
+  if (given.secure && !shape->secure) {
+    return absl::FailedPreconditionError(
+        "the cluster there is not --secure; remove the folder to start a new one");
+  }
   if (up.count("--memory") > 0) shape->memory_bytes = given.memory_bytes;
   return *shape;
 }
@@ -105,15 +110,21 @@ bool NeedsRecovery(const absl::StatusOr<Json>& status) {
                              [](const Json& t) { return t["state"] == "unavailable"; });
 }
 
-absl::Status StartAndInit(const fs::path& dir, const LocalPlan& plan, int servers) {
+AdminLogin LoginFor(const fs::path& dir, const LocalOptions& options) {
+  return options.secure ? LocalSecrets(dir).Login() : AdminLogin{};
+}
+
+absl::Status StartAndInit(const fs::path& dir, const LocalPlan& plan, const LocalOptions& options) {
+  if (absl::Status made = options.secure ? LocalSecrets(dir).Make() : absl::OkStatus(); !made.ok())
+    return made;
   for (const LocalPlan::Process& process : plan.processes) {
     absl::Status started = LocalProcess(dir / process.name).Start(process.command);
     if (!started.ok()) return started;
   }
-  AdminClient client(plan.coordinators);
+  AdminClient client(plan.coordinators, LoginFor(dir, options));
   const Instant deadline = SystemClock().Now() + kStartPatience;
   while (true) {
-    absl::Status serving = InitCluster(client, servers, 1s).status();
+    absl::Status serving = InitCluster(client, options.servers, 1s).status();
     if (absl::Status alive = CheckAlive(dir); !alive.ok()) return alive;
     if (!serving.ok() && NeedsRecovery(client.Get("/v1/status", 1s))) {
       return absl::DataLossError(fmt::format(
@@ -125,6 +136,15 @@ absl::Status StartAndInit(const fs::path& dir, const LocalPlan& plan, int server
   }
 }
 
+std::string HowToLogIn(const LocalSecrets& secrets) {
+  return fmt::format(
+      "  export GIMBAL_TLS_CA={}\n  export GIMBAL_TOKEN_FILE={}\n  export GIMBAL_PASSWORD_FILE={}\n"
+      "  export REDISCLI_AUTH=$(cat $GIMBAL_PASSWORD_FILE)\n"
+      "  redis-cli --tls --cacert $GIMBAL_TLS_CA",
+      secrets.PathOf(LocalSecrets::kCertificate), secrets.PathOf(LocalSecrets::kToken),
+      secrets.PathOf(LocalSecrets::kPassword));
+}
+
 void PrintWelcome(const Flags& flags, const LocalPlan& plan) {
   if (flags.json) {
     const std::string server = fmt::format("{}:{}", kLocalHost, flags.options.port);
@@ -134,11 +154,12 @@ void PrintWelcome(const Flags& flags, const LocalPlan& plan) {
   fmt::print(
       "A cluster of {0} servers is serving. Each process has its log, its pid and a script that\n"
       "restarts it in {1}/NAME.\n\n"
-      "  redis-cli -c -p {2} set greeting hello\n"
+      "{4} -c -p {2} set greeting hello\n"
       "  export GIMBAL_AT={3}\n"
       "  gimbal status\n"
       "  gimbal local down --dir {1}\n",
-      flags.options.servers, flags.dir, flags.options.port, plan.coordinator_list);
+      flags.options.servers, flags.dir, flags.options.port, plan.coordinator_list,
+      flags.options.secure ? HowToLogIn(LocalSecrets(fs::absolute(flags.dir))) : "  redis-cli");
 }
 
 absl::Status Up(Flags flags, const CLI::App& up) {
@@ -157,7 +178,7 @@ absl::Status Up(Flags flags, const CLI::App& up) {
   if (!clear.ok()) return clear;
 
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
-  absl::Status serving = StartAndInit(dir, *plan, flags.options.servers);
+  absl::Status serving = StartAndInit(dir, *plan, flags.options);
   if (serving.ok()) {
     if (!flags.options.no_disk) std::ofstream(dir / kShapeFile) << nlohmann::json(flags.options);
     PrintWelcome(flags, *plan);
@@ -179,7 +200,7 @@ absl::Status Down(const Flags& flags) {
       processes, [](const LocalProcess& p) { return p.RunningPid().has_value(); });
   if (const auto shape = ReadShape(flags.dir); shape && CoordinatorRuns(flags.dir, *shape)) {
     // If this fails, the servers still save what they have when they are signalled.
-    AdminClient client(LocalPlan::For(*shape)->coordinators);
+    AdminClient client(LocalPlan::For(*shape)->coordinators, LoginFor(flags.dir, *shape));
     ShutDownServers(client, true, 1s).IgnoreError();
   }
   LocalProcess::Stop(processes);
@@ -200,6 +221,7 @@ void AddUpFlags(CLI::App& up, LocalOptions& options) {
             UINT16_MAX);
   add_count("--coordinators", options.coordinators, "Coordinators", 1, kLocalCoordinatorsMax);
   add_count("--etcd-members", options.etcd_members, "Members of etcd", 1, 7);
+  up.add_flag("--secure", options.secure, "With TLS and credentials, made in DIR/secrets");
   up.add_flag("--no-disk", options.no_disk, "Keep the data only in memory");
 }
 

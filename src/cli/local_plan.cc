@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "cli/local_secrets.h"
 #include "node/coordinator_service.h"
 #include "node/server.h"
 
@@ -15,7 +16,19 @@ constexpr int kCoordinatorOffset = 400;
 constexpr int kEtcdOffset = kCoordinatorOffset + kLocalCoordinatorsMax * kCoordinatorPortCount;
 constexpr int kEtcdPortCount = 2;
 
-std::string Url(int port) { return fmt::format("http://{}:{}", kLocalHost, port); }
+std::string Url(const LocalOptions& options, int port) {
+  return fmt::format("{}://{}:{}", options.secure ? "https" : "http", kLocalHost, port);
+}
+
+// Gives the latest process these flags, each with its file of secrets.
+void Secure(LocalPlan& plan, const LocalOptions& options,
+            std::initializer_list<std::pair<std::string, const char*>> flags) {
+  if (!options.secure) return;
+  const LocalSecrets secrets("..");  // Each runs in its own folder.
+  for (const auto& [flag, file] : flags) {
+    plan.processes.back().command.push_back(flag + "=" + secrets.PathOf(file));
+  }
+}
 
 // Returns their URLs for clients.
 std::string AddEtcd(const LocalOptions& options, LocalPlan& plan) {
@@ -23,12 +36,12 @@ std::string AddEtcd(const LocalOptions& options, LocalPlan& plan) {
   std::vector<std::string> clients;
   std::vector<std::string> peers;
   for (int i = 0; i < options.etcd_members; ++i) {
-    clients.push_back(Url(port_of(i)));
-    peers.push_back(fmt::format("etcd{}={}", i + 1, Url(port_of(i) + 1)));
+    clients.push_back(Url(options, port_of(i)));
+    peers.push_back(fmt::format("etcd{}={}", i + 1, Url(options, port_of(i) + 1)));
   }
   for (int i = 0; i < options.etcd_members; ++i) {
     const std::string name = fmt::format("etcd{}", i + 1);
-    const std::string peer = Url(port_of(i) + 1);
+    const std::string peer = Url(options, port_of(i) + 1);
     plan.processes.push_back(
         {name,
          port_of(i),
@@ -38,12 +51,19 @@ std::string AddEtcd(const LocalOptions& options, LocalPlan& plan) {
           "--initial-advertise-peer-urls=" + peer,
           fmt::format("--initial-cluster={}", fmt::join(peers, ",")), "--heartbeat-interval=30",
           "--election-timeout=300", "--logger=zap"}});
+    for (const std::string prefix : {"--", "--peer-"}) {
+      Secure(plan, options,
+             {{prefix + "cert-file", LocalSecrets::kCertificate},
+              {prefix + "key-file", LocalSecrets::kKey},
+              {prefix + "trusted-ca-file", LocalSecrets::kCertificate}});
+      if (options.secure) plan.processes.back().command.push_back(prefix + "client-cert-auth");
+    }
   }
   return fmt::to_string(fmt::join(clients, ","));
 }
 
-void AddGimbal(LocalPlan& plan, const char* role, int index, int port, int port_count,
-               const std::vector<std::string>& flags) {
+void AddGimbal(LocalPlan& plan, const LocalOptions& options, const char* role, int index, int port,
+               int port_count, const std::vector<std::string>& flags) {
   const std::string name = fmt::format("{}{}", role[0], index + 1);
   std::vector<std::string> command = {std::filesystem::read_symlink("/proc/self/exe"),
                                       role,
@@ -55,6 +75,12 @@ void AddGimbal(LocalPlan& plan, const char* role, int index, int port, int port_
                                       std::to_string(port)};
   command.insert(command.end(), flags.begin(), flags.end());
   plan.processes.push_back({name, port, port_count, command});
+  Secure(plan, options,
+         {{"--secret-file", LocalSecrets::kPeerSecret},
+          {"--token-file", LocalSecrets::kToken},
+          {"--tls-ca", LocalSecrets::kCertificate},
+          {"--tls-cert", LocalSecrets::kCertificate},
+          {"--tls-key", LocalSecrets::kKey}});
 }
 
 }  // namespace
@@ -74,14 +100,19 @@ absl::StatusOr<LocalPlan> LocalPlan::For(const LocalOptions& options) {
   const std::string etcd = AddEtcd(options, plan);
   for (int i = 0; i < options.coordinators; ++i) {
     const int port = options.port + kCoordinatorOffset + i * kCoordinatorPortCount;
-    AddGimbal(plan, "coordinator", i, port, kCoordinatorPortCount, {"--etcd", etcd});
+    AddGimbal(plan, options, "coordinator", i, port, kCoordinatorPortCount, {"--etcd", etcd});
+    Secure(plan, options,
+           {{"--etcd-ca", LocalSecrets::kCertificate},
+            {"--etcd-cert", LocalSecrets::kCertificate},
+            {"--etcd-key", LocalSecrets::kKey}});
     plan.coordinators.push_back({kLocalHost, static_cast<uint16_t>(port)});
     plan.coordinator_list += (i > 0 ? "," : "") + plan.coordinators.back().ToString();
   }
   for (int i = 0; i < options.servers; ++i) {
-    AddGimbal(plan, "server", i, options.port + i * server_ports, server_ports,
+    AddGimbal(plan, options, "server", i, options.port + i * server_ports, server_ports,
               {"--coordinators", plan.coordinator_list, "--threads",
                std::to_string(options.threads), "--memory", std::to_string(options.memory_bytes)});
+    Secure(plan, options, {{"--users-file", LocalSecrets::kUsers}});
     if (!options.no_disk) plan.processes.back().command.emplace_back("--data-dir=data");
   }
   return plan;

@@ -18,6 +18,7 @@ struct LocalOptions {
   uint64_t memory_bytes = uint64_t{1} << 30;
   int port = 7000;
   bool no_disk = false;
+  bool secure = false;
 };
 
 // The processes of a cluster on this machine: their names, ports and command lines.

@@ -54,7 +54,7 @@ absl::StatusOr<Json> Await(AdminClient& client, uint64_t id, const Flags& flags)
 }
 
 absl::Status Run(const Flags& flags) {
-  AdminClient client(flags.at);
+  AdminClient client = flags.Client();
   SayIfInterrupted("Interrupted. A move that has begun goes on; see `gimbal status`.");
   const auto started = client.Post("/v1/moves", flags.request);
   if (!started.ok()) return started.status();

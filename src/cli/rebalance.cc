@@ -37,7 +37,7 @@ absl::Status AwaitMoves(AdminClient& client, ProgressLine& line, size_t begun) {
 }
 
 absl::StatusOr<Json> Rebalance(const Flags& flags) {
-  AdminClient client(flags.at);
+  AdminClient client = flags.Client();
   const Json request = Json::object({{"dry_run", flags.dry_run}});
   if (flags.dry_run) return client.Post("/v1/rebalance", request);
 

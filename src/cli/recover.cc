@@ -47,7 +47,7 @@ Action Define(CLI::App& app) {
       "It also makes a new map from the disks if etcd has lost its own.\n\n"
       "Example:\n  gimbal recover --at 127.0.0.1:7400");
   return [flags] {
-    AdminClient client(flags->at);
+    AdminClient client = flags->Client();
     return flags->Print(Recover(client), Describe);
   };
 }

@@ -1,5 +1,6 @@
 #include "node/server.h"
 
+#include "cli/credential_flags.h"
 #include "cli/daemon.h"
 #include "cli/flags.h"
 #include "cli/subcommand.h"
@@ -26,6 +27,7 @@ absl::Status Run(ServerOptions options) {
 Action Define(CLI::App& app) {
   auto options = std::make_shared<ServerOptions>(ServerOptions{.threads = 0});
   AddIdentityFlags(app, options->identity);
+  AddUsersFlag(app, options->identity.credentials);
   AddEndpointsFlag(app, "--coordinators", options->coordinators, "Every coordinator")->required();
   app.add_option("--threads", options->threads, "Shards, one thread each [half the CPUs, up to 16]")
       ->check(CLI::Range(1, kThreadsMax));

@@ -27,7 +27,7 @@ Action Define(CLI::App& app) {
       "the same command lines, and the cluster goes on by itself with nothing lost.\n\n"
       "Example:\n  gimbal shutdown --at 127.0.0.1:7400");
   return [flags] {
-    AdminClient client(flags->at);
+    AdminClient client = flags->Client();
     return flags->Print(ShutDownServers(client, flags->force, kAdminPatience), Describe);
   };
 }

@@ -88,9 +88,7 @@ Action Define(CLI::App& app) {
   app.footer(
       "Healthy means that every tablet has three complete copies on live servers.\n\n"
       "Examples:\n  gimbal status --at 127.0.0.1:7400\n  gimbal status --json | jq .healthy");
-  return [flags] {
-    return flags->Print(AdminClient(flags->at).Get("/v1/status", kPatience), Describe);
-  };
+  return [flags] { return flags->Print(flags->Client().Get("/v1/status", kPatience), Describe); };
 }
 
 const Subcommand kStatus("status", "Show the servers and the tablets", Define);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/credential_flags.h"
 #include "cli/display.h"
 #include "cli/flags.h"
 #include "io/system_clock.h"
@@ -19,8 +20,7 @@ std::string Show(const transfer::Tally& tally) {
 void TransferFlags::AddTo(CLI::App& app) {
   transfer::CourierOptions& cluster = options.cluster;
   AddEndpointsFlag(app, "--servers", cluster.seeds, "Any servers of the cluster [127.0.0.1:7000]");
-  app.add_option("--password", cluster.password, "The servers' password")
-      ->envname("GIMBAL_PASSWORD");
+  AddLoginFlags(app, cluster.login);
   AddSizeFlag(app, "--max-rate", cluster.rate_max, "Bytes a second [as the cluster's load allows]");
   app.add_flag("--json", json, "Print the result as JSON; progress goes to standard error");
 }

@@ -44,6 +44,7 @@ void Pipeline::Flush() {
   if (!opened_) return;
   if (socket_ < 0) {
     socket_ = remote_.Connect();
+    tls_ = remote_.StartTls();
     if (socket_ < 0 || !reactor_.Watch(socket_, *this)) return Fail();
   }
   if (!Write()) Fail();
@@ -52,15 +53,18 @@ void Pipeline::Flush() {
 void Pipeline::OnReady(uint32_t epoll_events) {
   const bool closing = epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR);
   if ((closing || (epoll_events & EPOLLIN)) && !Read(closing)) return Fail();
-  if (!output_.empty()) FlushSoon();
+  if (!output_.empty() || (tls_ != nullptr && (!encrypted_.empty() || tls_->HasHandshakeOutput())))
+    FlushSoon();
 }
 
 bool Pipeline::Write() {
-  if (output_.empty()) return true;
-  const ssize_t size = send(socket_, output_.data(), output_.size(), MSG_NOSIGNAL);
+  if (tls_ != nullptr && !tls_->Encrypt(output_, encrypted_)) return false;
+  std::string& bytes = tls_ == nullptr ? output_ : encrypted_;
+  if (bytes.empty()) return true;
+  const ssize_t size = send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (size < 0) return errno == EAGAIN;
-  wrote_ = true;
-  output_.erase(0, static_cast<size_t>(size));
+  wrote_ |= tls_ == nullptr || tls_->Established();
+  bytes.erase(0, static_cast<size_t>(size));
   return true;
 }
 
@@ -69,18 +73,27 @@ bool Pipeline::Read(bool until_closed) {
   while (true) {
     const ssize_t size = recv(socket_, buffer.data(), buffer.size(), 0);
     if (size <= 0) return size < 0 && errno == EAGAIN;
-    std::string_view input(buffer.data(), static_cast<size_t>(size));
-    if (partial_reply_.empty()) {
-      if (!Deliver(input)) return false;
-      partial_reply_ = input;
-    } else {
-      input = partial_reply_.append(input);
-      if (!Deliver(input)) return false;
-      partial_reply_.erase(0, partial_reply_.size() - input.size());
-    }
+    if (!Take({buffer.data(), static_cast<size_t>(size)})) return false;
     // A short read emptied the socket, which saves the call that would only say so.
     if (static_cast<size_t>(size) < buffer.size() && !until_closed) return true;
   }
+}
+
+bool Pipeline::Take(std::string_view input) {
+  if (tls_ != nullptr) {
+    if (!tls_->Decrypt(input, [this](std::string_view plain) { partial_reply_ += plain; }))
+      return false;
+  } else if (partial_reply_.empty()) {
+    if (!Deliver(input)) return false;
+    partial_reply_ = input;
+    return true;
+  } else {
+    partial_reply_ += input;
+  }
+  input = partial_reply_;
+  if (!Deliver(input)) return false;
+  partial_reply_.erase(0, partial_reply_.size() - input.size());
+  return true;
 }
 
 bool Pipeline::Deliver(std::string_view& input) {
@@ -103,9 +116,11 @@ void Pipeline::Fail() {
   socket_ = -1;
   opened_ = false;
   output_.clear();
+  encrypted_.clear();
   partial_reply_.clear();
   const bool sent = std::exchange(wrote_, false);
-  remote_.NoteBroken();
+  remote_.NoteBroken(tls_ == nullptr ? "" : tls_->error());
+  tls_.reset();
   for (const Attempt& attempt : std::exchange(awaited_, {})) {
     if (attempt.request != nullptr)
       attempt.request->owner.OnBroken(*attempt.request, remote_, sent);

@@ -6,6 +6,7 @@
 
 #include "client/reactor.h"
 #include "client/request.h"
+#include "crypto/tls.h"
 
 namespace gimbal::client {
 
@@ -40,6 +41,7 @@ class Pipeline final : Reactor::Socket {
   void FlushSoon();
   bool Write();
   bool Read(bool until_closed);
+  bool Take(std::string_view input);
   bool Deliver(std::string_view& input);
   void Fail();
 
@@ -49,7 +51,9 @@ class Pipeline final : Reactor::Socket {
   bool opened_ = false;
   bool wrote_ = false;
   bool flush_due_ = false;
+  std::unique_ptr<TlsSession> tls_;
   std::string output_;
+  std::string encrypted_;
   std::string partial_reply_;
   RespValue reply_;
   std::deque<Attempt> awaited_;

@@ -116,7 +116,8 @@ void Remote::NoteHeard() {
   probed_ = false;
 }
 
-void Remote::NoteBroken() {
+void Remote::NoteBroken(std::string tls_error) {
+  tls_error_ = std::move(tls_error);
   NoteHeard();
   down_until_ = Reactor::Now() + kReconnectPause;
 }

@@ -14,6 +14,7 @@ namespace gimbal::client {
 
 struct RemoteSettings {
   std::vector<std::string> greeting;  // Commands that start every connection.
+  TlsContext tls;
   size_t connections = 1;
   // Replies come in order, and a write waits for its backups: no read should queue behind one.
   bool writes_apart = false;
@@ -41,7 +42,10 @@ class Remote {
   int Connect() const;
   const std::vector<std::string>& greeting() const { return settings_.greeting; }
   void NoteHeard();
-  void NoteBroken();
+  void NoteBroken(std::string tls_error);
+  std::unique_ptr<TlsSession> StartTls() const { return settings_.tls.Dial(host_); }
+  // Of the connection that broke last.
+  const std::string& tls_error() const { return tls_error_; }
 
  private:
   struct Lane {
@@ -60,6 +64,7 @@ class Remote {
   Instant asked_at_ = Instant::max();  // The first read since it was last heard.
   bool probed_ = false;
   Instant down_until_;
+  std::string tls_error_;
 };
 
 // Every shard that a client has heard of. They are never forgotten, so pointers to them last.

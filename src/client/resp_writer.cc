@@ -35,4 +35,9 @@ void AppendCommand(std::initializer_list<std::string_view> arguments, std::strin
   for (std::string_view argument : arguments) AppendArgument(argument, out);
 }
 
+void AppendWords(std::span<const std::string> words, std::string& out) {
+  AppendCommandHeader(words.size(), out);
+  for (const std::string& word : words) AppendArgument(word, out);
+}
+
 }  // namespace gimbal

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <initializer_list>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -14,5 +15,7 @@ void AppendArgument(std::string_view argument, std::string& out);
 void AppendArgument(uint64_t argument, std::string& out);
 
 void AppendCommand(std::initializer_list<std::string_view> arguments, std::string& out);
+
+void AppendWords(std::span<const std::string> words, std::string& out);
 
 }  // namespace gimbal

@@ -3,6 +3,7 @@
 #include <charconv>
 #include <utility>
 
+#include "client/login.h"
 #include "client/resp_writer.h"
 
 namespace gimbal::client {
@@ -21,9 +22,9 @@ constexpr Duration kMapPoll = 1ms;
 constexpr size_t kKeptBytesMax = 16 * 1024;
 
 RemoteSettings SettingsFor(const Options& options, const RoutingPolicy& policy) {
-  RemoteSettings settings{.connections = options.connections};
-  if (!options.password.empty()) {
-    AppendCommand({"AUTH", options.password}, settings.greeting.emplace_back());
+  RemoteSettings settings{.tls = TlsFor(options.login), .connections = options.connections};
+  if (const auto auth = AuthCommand(options.login); !auth.empty()) {
+    AppendWords(auth, settings.greeting.emplace_back());
   }
   policy.Configure(settings);
   return settings;
@@ -118,6 +119,7 @@ void Router::OnReply(Request& request, Remote& from, const RespValue& reply, Dur
 void Router::OnBroken(Request& request, Remote& from, bool sent) {
   if (!StillWanted(request, from)) return;
   last_trouble_ = sent ? "a connection broke" : "a server could not be reached";
+  if (!from.tls_error().empty()) last_trouble_ = from.tls_error();
   request.progress.maybe_applied |= sent;
   Retry(request, &from, 0ns);
 }

@@ -1,4 +1,4 @@
-gimbal_layer(command gimbal_tablet)
+gimbal_layer(command gimbal_crypto gimbal_tablet)
 target_compile_definitions(gimbal_command PRIVATE GIMBAL_VERSION="${PROJECT_VERSION}")
 gimbal_fuzzer(request gimbal_command)
 

@@ -65,9 +65,19 @@ std::optional<Slot> SlotOfKeys(KeyPositions keys, Args args, Reply& reply) {
   return slot;
 }
 
-Route Check(Args args, Reply& reply) {
+void ReplyForbidden(const Command& command, Rights rights, Reply& reply) {
+  if (rights == Rights::kNone) return reply.Error("NOAUTH Authentication required.");
+  reply.Error(
+      fmt::format("NOPERM this user has no permissions to run the '{}' command", command.name));
+}
+
+Route Check(Args args, Rights rights, Reply& reply) {
   const Command* command = Identify(args, reply);
   if (command == nullptr) return {};
+  if (rights < command->needs) {
+    ReplyForbidden(*command, rights, reply);
+    return {};
+  }
   Route route{.command = command, .writes = command->access == Access::kWrite};
   if (command->keys.first != 0) {
     route.slot = SlotOfKeys(command->keys, args, reply);
@@ -87,13 +97,13 @@ Route Check(Args args, Reply& reply) {
 
 std::string_view NameOf(const Command& command) { return command.name; }
 
-Commands::Commands(NodeView& node)
-    : node_(node), map_replies_(std::make_unique<MapReplies>(node)) {}
+Commands::Commands(NodeView& node, Users users)
+    : node_(node), users_(std::move(users)), map_replies_(std::make_unique<MapReplies>(node)) {}
 
 Commands::~Commands() = default;
 
 Route Commands::Resolve(Args& args, ClientState& client, Reply& reply) {
-  const Route route = Check(args, reply);
+  const Route route = Check(args, client.rights, reply);
   if (route.command == nullptr) {
     client.multi.refused |= client.multi.open;
   } else if (client.multi.open || route.command->in_multi == InMulti::kExecutes) {
@@ -137,8 +147,8 @@ void Commands::RunOnSlot(const Route& route, Args args, Transaction& transaction
 }
 
 void Commands::RunOnNode(const Command& command, Args args, ClientState& client, std::string& out) {
-  NodeCall call{
-      args, node_, client, *map_replies_, slow_log_, multi_budget_, Reply(out, client.protocol)};
+  NodeCall call{args,          node_,     users_,        client,
+                *map_replies_, slow_log_, multi_budget_, Reply(out, client.protocol)};
   command.on_node(call);
 }
 

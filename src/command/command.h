@@ -14,6 +14,7 @@
 #include "command/procedure.h"
 #include "command/reply.h"
 #include "command/request_parser.h"
+#include "command/users.h"
 #include "tablet/transaction.h"
 #include "wire/cluster_map.h"
 
@@ -24,6 +25,8 @@ struct ClientState {
   uint64_t id = 0;
   Protocol protocol = Protocol::kResp2;
   bool read_only = false;
+  Rights rights = Rights::kReadWrite;
+  uint8_t wrong_passwords = 0;
   // Close once the replies so far are sent.
   bool quit = false;
   std::string name;
@@ -83,11 +86,15 @@ struct Route {
 // It must outlive the ClientStates that it is given.
 class Commands {
  public:
-  explicit Commands(NodeView& node);
+  explicit Commands(NodeView& node, Users users = {});
   ~Commands();
 
-  // Finds the command and checks its arity and its keys: their size, and that they share a slot.
-  // Inside MULTI it queues the request; for EXEC it replaces `args`, until the next call.
+  // Those of a new connection.
+  Rights FirstRights() const { return users_.empty() ? Rights::kReadWrite : Rights::kNone; }
+
+  // Finds the command and checks the right to run it, its arity and its keys: their size, and that
+  // they share a slot. Inside MULTI it queues the request; for EXEC it replaces `args`, until the
+  // next call.
   Route Resolve(Args& args, ClientState& client, Reply& reply);
 
   // For a route with a slot. Writes exactly one reply.
@@ -102,6 +109,7 @@ class Commands {
   Route ResolveForTransaction(const Route& route, Args& args, ClientState& client, Reply& reply);
 
   NodeView& node_;
+  const Users users_;
   SlowLog slow_log_;
   MultiBudget multi_budget_;
   std::vector<std::string> exec_request_;

@@ -29,6 +29,7 @@ constexpr Command OnSlot(std::string_view usage, int arity, KeyPositions keys, S
                          std::string_view summary, std::string_view difference) {
   Command command = Row(usage, arity, summary, difference);
   command.access = access;
+  command.needs = access == Access::kWrite ? Rights::kReadWrite : Rights::kRead;
   command.in_multi = InMulti::kQueued;
   command.keys = keys;
   command.on_slot = handler;
@@ -58,6 +59,11 @@ constexpr Command Family(std::string_view name, std::string_view summary) {
 
 constexpr Command After(InMulti in_multi, Command command) {
   command.in_multi = in_multi;
+  return command;
+}
+
+constexpr Command Needing(Rights rights, Command command) {
+  command.needs = rights;
   return command;
 }
 
@@ -169,14 +175,16 @@ constexpr Command kTransactions[] = {
 };
 
 constexpr Command kConnection[] = {
-    Node("hello [2|3 [AUTH user password] [SETNAME name]]", -1, h::Hello,
-         "Chooses the protocol and describes the server."),
-    Node("auth [user] password", -2, h::Auth, "Authenticates.", "The only user is `default`."),
+    Needing(Rights::kNone, Node("hello [2|3 [AUTH user password] [SETNAME name]]", -1, h::Hello,
+                                "Chooses the protocol and describes the server.")),
+    Needing(Rights::kNone, Node("auth [user] password", -2, h::Auth, "Authenticates.",
+                                "Users come from --users-file, and are read-only or read-write.")),
     After(InMulti::kAnsweredAhead,
           Node("ping [message]", -1, h::Ping, "Returns PONG, or the message.")),
     After(InMulti::kAnsweredAhead, Node("echo message", 2, h::Echo, "Returns the message.")),
     After(InMulti::kAnsweredAhead, Node("select 0", 2, h::Select, "Accepts the only database.")),
-    After(InMulti::kRunsAtOnce, Node("quit", -1, h::Quit, "Closes the connection.")),
+    After(InMulti::kRunsAtOnce,
+          Needing(Rights::kNone, Node("quit", -1, h::Quit, "Closes the connection."))),
     Family("client", "Describes this connection."),
     Node("client|id", 2, h::ClientId, "Returns the connection's number."),
     Node("client|getname", 2, h::ClientGetName, "Returns the connection's name."),
@@ -210,10 +218,11 @@ constexpr Command kCluster[] = {
          "Returns [version, [[first, last, epoch, [[host, port, filling]...]]...]], with live "
          "members only and the owner first.",
          kOwn),
-    Node("gimbal|digest first last", 4, h::GimbalDigest,
-         "Returns a digest of each slot's records, or nil without a complete copy. Reads them all "
-         "at once, so other requests wait.",
-         kOwn),
+    Needing(Rights::kReadWrite, Node("gimbal|digest first last", 4, h::GimbalDigest,
+                                     "Returns a digest of each slot's records, or nil without a "
+                                     "complete copy. Reads them all "
+                                     "at once, so other requests wait.",
+                                     kOwn)),
 };
 
 constexpr Command kServer[] = {
@@ -226,18 +235,21 @@ constexpr Command kServer[] = {
          "misses nothing in it.",
          "COUNT stops at 1,000 and a pattern at 1 KiB. As in Redis, a scan of every node can miss "
          "a slot that changes owner during it."),
-    Node("flushall [SYNC|ASYNC]", -1, h::FlushAll,
-         "Deletes the keys in the slots that this node owns.",
-         "Not atomic: it deletes a few thousand at a time, and replies when done, however long "
-         "that takes. A move or a fault can end it with UNCERTAIN."),
-    Node("flushdb [SYNC|ASYNC]", -1, h::FlushAll, "The same as FLUSHALL."),
+    Needing(
+        Rights::kReadWrite,
+        Node("flushall [SYNC|ASYNC]", -1, h::FlushAll,
+             "Deletes the keys in the slots that this node owns.",
+             "Not atomic: it deletes a few thousand at a time, and replies when done, however long "
+             "that takes. A move or a fault can end it with UNCERTAIN.")),
+    Needing(Rights::kReadWrite,
+            Node("flushdb [SYNC|ASYNC]", -1, h::FlushAll, "The same as FLUSHALL.")),
     Family("slowlog", "Shows slow requests."),
     Node("slowlog|get [count]", -2, h::SlowLogGet,
          "Lists the latest requests that waited 10 ms or more.",
          "Measures waiting for commits, pulls and handovers, not running. Gives the slot instead "
          "of the arguments, and no address."),
     Node("slowlog|len", 2, h::SlowLogLen, "Counts them, up to 128."),
-    Node("slowlog|reset", 2, h::SlowLogReset, "Forgets them."),
+    Needing(Rights::kReadWrite, Node("slowlog|reset", 2, h::SlowLogReset, "Forgets them.")),
     Family("latency", "Shows latency spikes."),
     Node("latency|latest", 2, h::LatencyLatest, "Returns no events, as Redis does by default.",
          "Cannot be switched on; use SLOWLOG."),

@@ -15,6 +15,7 @@ namespace gimbal {
 struct NodeCall {
   Args args;
   NodeView& node;
+  const Users& users;
   ClientState& client;
   MapReplies& map_replies;
   SlowLog& slow_log;
@@ -55,6 +56,7 @@ struct Command {
   // Counts the name; -n means n or more.
   int arity = 0;
   Access access = Access::kNone;
+  Rights needs = Rights::kRead;
   InMulti in_multi = InMulti::kRefused;
   KeyPositions keys;
   // At most one is set; none for a command that only has subcommands.

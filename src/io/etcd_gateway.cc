@@ -2,12 +2,12 @@
 
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
-#include <httplib.h>
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
 #include "io/etcd_replies.h"
+#include "io/http_client.h"
 #include "io/system_clock.h"
 
 namespace gimbal {
@@ -25,19 +25,26 @@ constexpr int kFailuresToWarn = 8;
 
 }  // namespace
 
-absl::StatusOr<std::vector<Endpoint>> EtcdGateway::ParseUrls(const std::string& urls) {
-  const std::string bare = absl::StrReplaceAll(urls + ",", {{"http://", ""}, {"/,", ","}});
-  auto members = Endpoint::ParseList(std::string_view(bare).substr(0, bare.size() - 1));
-  if (members.ok() && bare.find('/') == std::string::npos) return members;
-  return absl::InvalidArgumentError(fmt::format("'{}' is not http://HOST:PORT[,...]", urls));
+absl::StatusOr<EtcdCluster> EtcdCluster::Parse(const std::string& urls, const TlsFiles& files) {
+  const bool encrypted = urls.starts_with("https://");
+  const std::string bare =
+      absl::StrReplaceAll(urls + ",", {{encrypted ? "https://" : "http://", ""}, {"/,", ","}});
+  const auto members = Endpoint::ParseList(std::string_view(bare).substr(0, bare.size() - 1));
+  if (!members.ok() || bare.find('/') != std::string::npos) {
+    return absl::InvalidArgumentError(
+        fmt::format("'{}' is not http://HOST:PORT[,...], nor all https://", urls));
+  }
+  const TlsContext trial(files);
+  if (!trial.error().empty()) return absl::InvalidArgumentError(trial.error());
+  if (trial.enabled() && !encrypted) {
+    return absl::InvalidArgumentError("certificates for etcd are of no use without https://");
+  }
+  return EtcdCluster{*members, encrypted ? std::optional(files) : std::nullopt};
 }
 
-EtcdGateway::EtcdGateway(const std::vector<Endpoint>& members) : members_(members) {
-  for (const Endpoint& member : members) {
-    auto& client =
-        clients_.emplace_back(std::make_unique<httplib::Client>(member.host, member.port));
-    client->set_keep_alive(true);
-    client->set_tcp_nodelay(true);
+EtcdGateway::EtcdGateway(const EtcdCluster& cluster) : members_(cluster.members) {
+  for (const Endpoint& member : members_) {
+    clients_.emplace_back(MakeHttpClient(member, cluster.tls))->set_keep_alive(true);
   }
 }
 
@@ -68,7 +75,7 @@ absl::StatusOr<nlohmann::json> EtcdGateway::Post(const std::string& path, const 
   client.set_write_timeout(timeout);
   client.set_read_timeout(timeout);
   const httplib::Result result = client.Post(path, body, "application/json");
-  if (!result) return absl::UnavailableError("no answer");
+  if (!result) return absl::UnavailableError(WhyNoAnswer(result.error()));
   auto reply = ParseEtcdReply(result->body);
   if (result->status != 200 || !reply) {
     return absl::UnavailableError(fmt::format("HTTP {}: {:.200}", result->status, result->body));

@@ -4,10 +4,12 @@
 
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/time.h"
+#include "crypto/tls.h"
 #include "io/address.h"
 
 namespace httplib {
@@ -16,14 +18,19 @@ class Client;
 
 namespace gimbal {
 
+struct EtcdCluster {
+  // http://HOST:PORT[,...], or all with https, for which `files` are used.
+  static absl::StatusOr<EtcdCluster> Parse(const std::string& urls, const TlsFiles& files);
+
+  std::vector<Endpoint> members;
+  std::optional<TlsFiles> tls;
+};
+
 // Blocking calls to an etcd cluster's JSON gateway. Each call is one attempt, at one member; after
 // a failure the next goes to another.
 class EtcdGateway {
  public:
-  // http://HOST:PORT[,...]
-  static absl::StatusOr<std::vector<Endpoint>> ParseUrls(const std::string& urls);
-
-  explicit EtcdGateway(const std::vector<Endpoint>& members);
+  explicit EtcdGateway(const EtcdCluster& cluster);
   ~EtcdGateway();
 
   absl::StatusOr<nlohmann::json> Call(const std::string& path, const nlohmann::json& request);

@@ -34,8 +34,8 @@ Json ComparisonOf(const KeyValue& guard) {
 
 }  // namespace
 
-EtcdStore::EtcdStore(EventLoop& loop, const std::vector<Endpoint>& members)
-    : loop_(loop), gateway_(members), worker_([this] {
+EtcdStore::EtcdStore(EventLoop& loop, const EtcdCluster& cluster)
+    : loop_(loop), gateway_(cluster), worker_([this] {
         pthread_setname_np(pthread_self(), "etcd");
         while (!stopping_) calls_.Poll(Instant::max());
       }) {}

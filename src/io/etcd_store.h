@@ -14,7 +14,7 @@ namespace gimbal {
 // the Poll() of the loop that it was given.
 class EtcdStore final : public MetaStore {
  public:
-  EtcdStore(EventLoop& loop, const std::vector<Endpoint>& members);
+  EtcdStore(EventLoop& loop, const EtcdCluster& cluster);
   ~EtcdStore() override;
 
   void Read(const std::string& prefix, ReadDone done) override;

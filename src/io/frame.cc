@@ -34,17 +34,12 @@ void AppendFramed(std::string& out, EncodePayload encode) {
 
 }  // namespace
 
-void AppendFrame(const Hello& hello, std::string& out) {
-  AppendFramed(out, [&] { Encode(hello, out); });
+void AppendFrame(std::string_view payload, std::string& out) {
+  AppendFramed(out, [&] { out += payload; });
 }
 
 void AppendFrame(const Message& message, std::string& out) {
   AppendFramed(out, [&] { EncodeMessage(message, out); });
-}
-
-std::optional<Hello> DecodeHello(std::string_view payload) {
-  Hello hello;
-  return Decode(payload, hello) ? std::optional(hello) : std::nullopt;
 }
 
 FrameStatus TakeFrame(std::string_view& input, size_t payload_bytes_max,

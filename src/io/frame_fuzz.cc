@@ -2,13 +2,22 @@
 
 #include "base/check.h"
 #include "io/frame.h"
+#include "io/handshake.h"
 
 namespace gimbal {
 namespace {
 
+void TryAsStranger(std::string_view payload) {
+  std::string out;
+  Handshake dialer("secret", {}, out);
+  Handshake answerer("secret");
+  CHECK(!dialer.Take(payload, "", out));
+  CHECK(!answerer.Take(payload, "", out) || !answerer.Take(payload, "", out));
+}
+
 // What decodes must survive being sent on, and be safe to apply if it is a map.
 void TryPayload(std::string_view payload) {
-  DecodeHello(payload);
+  TryAsStranger(payload);
   const std::optional<Message> message = DecodeMessage(payload);
   if (!message) return;
 

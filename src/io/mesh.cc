@@ -13,10 +13,12 @@ constexpr Duration kCheckInterval = 25ms;
 
 }  // namespace
 
-Mesh::Mesh(EventLoop& loop, NodeId self, Socket listener, Node& node, Lane lane)
+Mesh::Mesh(EventLoop& loop, NodeId self, Socket listener, Node& node, PeerSecurity security,
+           Lane lane)
     : loop_(loop),
       self_(self),
       lane_(lane),
+      security_(std::move(security)),
       node_(node),
       acceptor_(loop, std::move(listener),
                 [this](Socket socket) { AddLink(std::move(socket), std::nullopt); }) {}
@@ -43,18 +45,17 @@ PeerLink* Mesh::LinkTo(NodeId peer) {
 
 PeerLink& Mesh::AddLink(Socket socket, const std::optional<Hello>& hello) {
   PeerLink::Owner& owner = *this;
-  return *links_.emplace_back(std::make_unique<PeerLink>(loop_, std::move(socket), owner, hello));
+  return *links_.emplace_back(
+      std::make_unique<PeerLink>(loop_, std::move(socket), owner, security_, hello));
+}
+
+void Mesh::OnRefused(std::string_view why) {
+  if (loop_.Now() < next_warning_) return;
+  next_warning_ = loop_.Now() + 10s;
+  spdlog::error("refusing a peer: {}", why);
 }
 
 bool Mesh::OnHello(PeerLink& link, const Hello& hello) {
-  if (hello.format != kPeerFormat) {
-    if (loop_.Now() >= next_warning_) {
-      next_warning_ = loop_.Now() + 10s;
-      spdlog::error("refusing a peer that speaks format {}; this program speaks format {}",
-                    hello.format, kPeerFormat);
-    }
-    return false;
-  }
   const bool for_us = self_.IsCoordinator() ? hello.to.IsCoordinator() : hello.to == self_;
   if (!for_us || hello.lane != lane_ || hello.from.IsCoordinator()) return false;
 

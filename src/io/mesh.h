@@ -30,7 +30,8 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   };
 
   // A coordinator answers to any coordinator's id, since each server numbers them for itself.
-  Mesh(EventLoop& loop, NodeId self, Socket listener, Node& node, Lane lane = Lane::kUrgent);
+  Mesh(EventLoop& loop, NodeId self, Socket listener, Node& node, PeerSecurity security,
+       Lane lane = Lane::kUrgent);
 
   void Send(NodeId to, const Message& message) override;
 
@@ -58,6 +59,7 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   PeerLink& AddLink(Socket socket, const std::optional<Hello>& hello);
 
   bool OnHello(PeerLink& link, const Hello& hello) override;
+  void OnRefused(std::string_view why) override;
   void OnMessage(PeerLink& link, const Message& message) override;
   void OnOutput(PeerLink& link) override { unflushed_.push_back(&link); }
   void OnClosed(PeerLink& link) override;
@@ -65,6 +67,7 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   EventLoop& loop_;
   const NodeId self_;
   const Lane lane_;
+  const PeerSecurity security_;
   Node& node_;
   std::vector<std::unique_ptr<PeerLink>> links_;
   absl::flat_hash_map<NodeId, Route> routes_;

@@ -32,7 +32,7 @@ class TestNode final : public Mesh::Node {
   TestNode(EventLoop& loop, NodeId self, Socket listener)
       : id(self),
         address(*Address::FromNumeric({"127.0.0.1", listener.LocalPort()})),
-        mesh(loop, self, std::move(listener), *this) {}
+        mesh(loop, self, std::move(listener), *this, {}) {}
 };
 
 class MeshTest : public testing::Test {
@@ -55,13 +55,13 @@ class MeshTest : public testing::Test {
   void ExpectClosedAfter(const std::string& bytes) {
     Socket socket = *Socket::Connect(b_->address);
     RunUntil([&] { return socket.Send(bytes) == bytes.size(); });
-    std::array<char, 1> byte{};
-    RunUntil([&] { return !socket.Receive(byte).has_value(); });
+    std::array<char, kHandshakeBytesMax> answer{};
+    RunUntil([&] { return !socket.Receive(answer).has_value(); });
   }
 
   std::string Greeting(const Hello& hello) {
     std::string bytes;
-    AppendFrame(hello, bytes);
+    const Handshake handshake("", hello, bytes);
     AppendFrame(MapWanted{1}, bytes);
     return bytes;
   }
@@ -122,8 +122,20 @@ TEST_F(MeshTest, DialsAgainAfterTheConnectionBreaks) {
 
 TEST_F(MeshTest, RefusesAnotherIncarnationsMessagesAndAnotherFormat) {
   ExpectClosedAfter(Greeting({.from = a_.id, .to = {ServerId{9}, b_->id.shard}}));
-  ExpectClosedAfter(Greeting({.format = kPeerFormat + 1, .from = a_.id, .to = b_->id}));
+  ExpectClosedAfter(Greeting({.format = OwnFormat() + 2, .from = a_.id, .to = b_->id}));
   EXPECT_TRUE(b_->numbers.empty());
+}
+
+TEST_F(MeshTest, PassesOverWhatTheNextFormatAdds) {
+  std::string bytes = Greeting({.format = OwnFormat() + 1, .from = a_.id, .to = b_->id});
+  AppendFrame("\xff a new kind of message", bytes);
+  std::string extended;
+  EncodeMessage(MapWanted{2}, extended);
+  AppendFrame(extended + "a new field", bytes);
+  Socket socket = *Socket::Connect(b_->address);
+  RunUntil([&] { return socket.Send(bytes) == bytes.size(); });
+  RunUntil([&] { return b_->numbers.size() == 2; });
+  EXPECT_THAT(b_->numbers, ElementsAre(1, 2));
 }
 
 TEST_F(MeshTest, ADamagedMessageIsNotDelivered) {

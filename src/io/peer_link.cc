@@ -13,6 +13,7 @@ constexpr Duration kUrgentSilenceMax = 600ms;
 constexpr Duration kBulkSilenceMax = 1500ms;
 
 constexpr Duration kHelloWaitMax = 5s;
+constexpr size_t kHandshakeReadBytesMax = 4096;
 
 // The protocol's own windows are far smaller, so only repeats to a stuck peer can fill it.
 constexpr size_t kBacklogBytesMax = kMessageBytesMax;
@@ -20,29 +21,39 @@ constexpr size_t kBacklogBytesMax = kMessageBytesMax;
 // Links are few and busy: keep buffers that a window of chunks fits in.
 constexpr size_t kSpareBytes = size_t{1024} * 1024;
 
+Duration SilenceMax(Lane lane) {
+  return lane == Lane::kUrgent ? kUrgentSilenceMax : kBulkSilenceMax;
+}
+
 }  // namespace
 
-PeerLink::PeerLink(EventLoop& loop, Socket socket, Owner& owner, const std::optional<Hello>& hello)
+PeerLink::PeerLink(EventLoop& loop, Socket socket, Owner& owner, const PeerSecurity& security,
+                   const std::optional<Hello>& hello)
     : loop_(loop),
       owner_(owner),
-      stream_(loop, std::move(socket), *this, Priority::kOrdinary, kSpareBytes),
+      // Peers are known by the secret and not by their hosts' names, which are not checked.
+      stream_(loop, std::move(socket), hello ? security.tls.Dial("") : security.tls.Accept(), *this,
+              Priority::kOrdinary, kSpareBytes),
+      handshake_(hello ? Handshake(security.secret, *hello, stream_.Output())
+                       : Handshake(security.secret)),
       opened_at_(loop.Now()),
+      open_by_(opened_at_ + (hello ? kConnectMax + SilenceMax(hello->lane) : kHelloWaitMax)),
       connecting_(hello.has_value()) {
   if (!hello) return;
   Introduce(hello->to, hello->lane);
-  AppendFrame(*hello, stream_.Output());
+  AskForFlush();
 }
 
 void PeerLink::Introduce(NodeId peer, Lane lane) {
   introduced_ = true;
   peer_ = peer;
-  const bool urgent = lane == Lane::kUrgent;
-  stream_.socket().GiveUpAfter(urgent ? kUrgentSilenceMax : kBulkSilenceMax);
-  if (urgent) loop_.SetPriority(stream_.socket().fd(), Priority::kUrgent);
+  stream_.socket().GiveUpAfter(SilenceMax(lane));
+  if (lane == Lane::kUrgent) loop_.SetPriority(stream_.socket().fd(), Priority::kUrgent);
 }
 
 void PeerLink::Send(const Message& message) {
-  if (stream_.Unsent() > kBacklogBytesMax) return Close();
+  if (stream_.Unsent() + held_.size() > kBacklogBytesMax) return Close();
+  if (!handshake_.MaySend()) return AppendFrame(message, held_);
   AppendFrame(message, stream_.Output());
   if (!stream_.Blocked()) AskForFlush();
 }
@@ -53,20 +64,21 @@ void PeerLink::AskForFlush() {
 
 void PeerLink::Flush() {
   flush_asked_ = false;
-  const size_t unsent = stream_.Unsent();
   if (closed_ || !stream_.Flush()) return Close();
-  if (stream_.Unsent() < unsent) connecting_ = false;
+  if (stream_.HasSent()) connecting_ = false;
 }
 
 void PeerLink::OnReady(Readiness ready) {
   if (closed_) return;
   if (ready.write) AskForFlush();
   if (!ready.read && !ready.failed) return;
-  Read(introduced_ ? SIZE_MAX : kFrameHeaderBytes + kHelloBytesMax);
+  Read(handshake_.done() ? SIZE_MAX : kHandshakeReadBytesMax);
 }
 
 void PeerLink::Read(size_t bytes_max) {
   if (!stream_.Read([this](std::string_view input) { return TakeFrames(input); }, bytes_max)) {
+    const TlsSession* tls = stream_.tls();
+    if (tls != nullptr && !tls->error().empty()) owner_.OnRefused(tls->error());
     Close();
   }
 }
@@ -76,29 +88,48 @@ size_t PeerLink::TakeFrames(std::string_view input) {
   while (!closed_) {
     std::string_view payload;
     const FrameStatus status =
-        TakeFrame(rest, introduced_ ? kMessageBytesMax : kHelloBytesMax, payload);
+        TakeFrame(rest, handshake_.done() ? kMessageBytesMax : kHandshakeBytesMax, payload);
     if (status == FrameStatus::kPartial) break;
     if (status == FrameStatus::kWhole && TakePayload(payload)) continue;
-    if (introduced_) spdlog::warn("a peer sent a damaged message; closing its connection");
+    if (introduced_ && handshake_.done())
+      spdlog::warn("a peer sent a damaged message; closing its connection");
     Close();
   }
   return input.size() - rest.size();
 }
 
 bool PeerLink::TakePayload(std::string_view payload) {
-  if (introduced_) {
-    const std::optional<Message> message = DecodeMessage(payload);
-    if (message) owner_.OnMessage(*this, *message);
-    return message.has_value();
+  if (!handshake_.done()) return TakeHandshake(payload);
+  if (const std::optional<Message> message = DecodeMessage(payload)) {
+    owner_.OnMessage(*this, *message);
+    return true;
   }
-  const std::optional<Hello> hello = DecodeHello(payload);
-  if (!hello || !owner_.OnHello(*this, *hello)) return false;
-  Introduce(hello->from, hello->lane);
+  return handshake_.peer_format() > OwnFormat() && IsUnknownMessage(payload);
+}
+
+bool PeerLink::TakeHandshake(std::string_view payload) {
+  const TlsSession* tls = stream_.tls();
+  if (!handshake_.Take(payload, tls == nullptr ? "" : tls->Binding(), stream_.Output())) {
+    if (!handshake_.refusal().empty()) owner_.OnRefused(handshake_.refusal());
+    Flush();  // The answer lets the dialer say why, too.
+    return false;
+  }
+  AskForFlush();
+  if (!handshake_.done()) return true;
+  stream_.Output() += std::exchange(held_, {});
+  if (introduced_) return true;
+  const Hello& hello = handshake_.hello();
+  if (!owner_.OnHello(*this, hello)) return false;
+  Introduce(hello.from, hello.lane);
   return true;
 }
 
+bool PeerLink::IsOpen() const {
+  return handshake_.MaySend() && (stream_.tls() == nullptr || stream_.tls()->Established());
+}
+
 void PeerLink::CheckProgress(Instant now) {
-  if (!introduced_ && now > opened_at_ + kHelloWaitMax) Close();
+  if (!IsOpen() && now > open_by_) Close();
   if (connecting_ && now > opened_at_ + kConnectMax) {
     Flush();  // It may have connected while this thread was kept from running.
     if (connecting_) Close();

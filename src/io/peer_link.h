@@ -3,9 +3,16 @@
 #include <optional>
 
 #include "io/frame.h"
+#include "io/handshake.h"
 #include "io/stream.h"
 
 namespace gimbal {
+
+// With neither, anyone may be a peer.
+struct PeerSecurity {
+  std::string secret;
+  TlsContext tls;
+};
 
 // One connection to a peer, on one lane. Once closed it does nothing, and waits to be destroyed.
 class PeerLink final : private Watcher {
@@ -13,8 +20,9 @@ class PeerLink final : private Watcher {
   class Owner {
    public:
     virtual ~Owner() = default;
-    // Returns whether the dialer is welcome.
+    // Returns whether the dialer, which has proved the secret, is welcome.
     virtual bool OnHello(PeerLink& link, const Hello& hello) = 0;
+    virtual void OnRefused(std::string_view why) = 0;
     virtual void OnMessage(PeerLink& link, const Message& message) = 0;
     // Asks for a call to Flush() at the end of the turn.
     virtual void OnOutput(PeerLink& link) = 0;
@@ -22,11 +30,12 @@ class PeerLink final : private Watcher {
   };
 
   // `hello` is what to say, if this side dialled.
-  PeerLink(EventLoop& loop, Socket socket, Owner& owner, const std::optional<Hello>& hello);
+  PeerLink(EventLoop& loop, Socket socket, Owner& owner, const PeerSecurity& security,
+           const std::optional<Hello>& hello);
 
   void Send(const Message& message);
   void Flush();
-  // Closes it if it has taken too long to connect, or to say hello.
+  // Closes it if it has taken too long to connect, or to shake hands.
   void CheckProgress(Instant now);
   void Close();
 
@@ -41,12 +50,18 @@ class PeerLink final : private Watcher {
   void Read(size_t bytes_max);
   size_t TakeFrames(std::string_view input);
   bool TakePayload(std::string_view payload);
+  bool TakeHandshake(std::string_view payload);
+  bool IsOpen() const;
   void AskForFlush();
 
   EventLoop& loop_;
   Owner& owner_;
   Stream stream_;
+  Handshake handshake_;
+  // Messages that wait for the handshake.
+  std::string held_;
   const Instant opened_at_;
+  Instant open_by_;
   NodeId peer_;
   bool introduced_ = false;
   bool connecting_ = false;

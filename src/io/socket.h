@@ -14,8 +14,7 @@
 
 namespace gimbal {
 
-// A non-blocking TCP socket with Nagle's delay off. Every byte of a connection passes through
-// Receive() and Send(), so this is where encryption belongs.
+// A non-blocking TCP socket with Nagle's delay off.
 class Socket {
  public:
   explicit Socket(Descriptor descriptor) : descriptor_(std::move(descriptor)) {}

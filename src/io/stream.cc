@@ -4,9 +4,9 @@
 
 namespace gimbal {
 
-Stream::Stream(EventLoop& loop, Socket socket, Watcher& watcher, Priority priority,
-               size_t spare_bytes)
-    : loop_(loop), socket_(std::move(socket)), spare_bytes_(spare_bytes) {
+Stream::Stream(EventLoop& loop, Socket socket, std::unique_ptr<TlsSession> tls, Watcher& watcher,
+               Priority priority, size_t spare_bytes)
+    : loop_(loop), socket_(std::move(socket)), tls_(std::move(tls)), spare_bytes_(spare_bytes) {
   loop_.Watch(socket_.fd(), watcher, {.read = true}, priority);
 }
 
@@ -15,6 +15,7 @@ Stream::~Stream() { loop_.Forget(socket_.fd()); }
 bool Stream::Read(Consumer consume, size_t bytes_max) {
   const std::span<char> scratch = loop_.Scratch();
   bytes_max = std::min(bytes_max, scratch.size());
+  if (tls_ != nullptr) return ReadEncrypted(consume, scratch.first(bytes_max));
   if (!Unconsumed().empty()) {
     const auto count = Receive(MakeRoom(bytes_max));
     if (count.value_or(0) == 0) return count.has_value();
@@ -26,11 +27,26 @@ bool Stream::Read(Consumer consume, size_t bytes_max) {
   if (count.value_or(0) == 0) return count.has_value();
   std::string_view input(scratch.data(), *count);
   input.remove_prefix(consume(input));
-  if (!input.empty()) {
-    std::ranges::copy(input, MakeRoom(input.size()).begin());
-    kept_end_ += input.size();
-  }
+  if (!input.empty()) Keep(input);
   return true;
+}
+
+bool Stream::ReadEncrypted(Consumer consume, std::span<char> scratch) {
+  const auto count = Receive(scratch);
+  if (count.value_or(0) == 0) return count.has_value();
+  const bool was_established = tls_->Established();
+  const bool open =
+      tls_->Decrypt({scratch.data(), *count}, [this](std::string_view plain) { Keep(plain); });
+  if (tls_->HasHandshakeOutput() || (!was_established && tls_->Established())) {
+    loop_.Want(socket_.fd(), {.read = reading_, .write = true});
+  }
+  Reoffer(consume);
+  return open;
+}
+
+void Stream::Keep(std::string_view input) {
+  std::ranges::copy(input, MakeRoom(input.size()).begin());
+  kept_end_ += input.size();
 }
 
 bool Stream::ReadAhead() {
@@ -88,22 +104,32 @@ bool Stream::Flush() {
   if (Blocked()) {
     const auto count = socket_.Send(std::string_view(sending_).substr(sent_));
     if (!count) return false;
+    has_sent_ |= *count > 0;
     sent_ += *count;
     if (sent_ < sending_.size()) return true;
     sent_ = 0;
     Recycle(sending_);
   }
-  if (!output_.empty()) {
-    const auto count = socket_.Send(output_);
-    if (!count) return false;
-    if (*count == output_.size()) {
-      Recycle(output_);
-    } else {
-      sending_.swap(output_);
-      sent_ = *count;
-    }
+  if (tls_ != nullptr) {
+    if (!tls_->Encrypt(output_, encrypted_)) return false;
+    if (output_.empty()) Recycle(output_);
   }
+  if (!Send(tls_ == nullptr ? output_ : encrypted_)) return false;
   UpdateInterest();
+  return true;
+}
+
+bool Stream::Send(std::string& bytes) {
+  if (bytes.empty()) return true;
+  const auto count = socket_.Send(bytes);
+  if (!count) return false;
+  has_sent_ |= *count > 0;
+  if (*count == bytes.size()) {
+    Recycle(bytes);
+  } else {
+    sending_.swap(bytes);
+    sent_ = *count;
+  }
   return true;
 }
 

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "crypto/tls.h"
 #include "io/event_loop.h"
 #include "io/socket.h"
 
@@ -28,12 +29,13 @@ class Stream {
   // A stream keeps buffers of up to this size for reuse, and frees larger ones once they are empty.
   static constexpr size_t kSpareBytesDefault = 4096;
 
-  Stream(EventLoop& loop, Socket socket, Watcher& watcher, Priority priority = Priority::kOrdinary,
-         size_t spare_bytes = kSpareBytesDefault);
+  // With `tls` its users see only plain text, and output waits for the handshake.
+  Stream(EventLoop& loop, Socket socket, std::unique_ptr<TlsSession> tls, Watcher& watcher,
+         Priority priority = Priority::kOrdinary, size_t spare_bytes = kSpareBytesDefault);
   Stream(const Stream&) = delete;
   ~Stream();
 
-  // Reads once, at most `bytes_max`.
+  // Reads once, at most `bytes_max` from the socket.
   [[nodiscard]] bool Read(Consumer consume, size_t bytes_max = SIZE_MAX);
   // Offers what was left unconsumed again, without reading.
   void Reoffer(Consumer consume);
@@ -52,20 +54,30 @@ class Stream {
   // Sends what the socket takes, and has the watcher told when it can take the rest.
   [[nodiscard]] bool Flush();
   size_t Unsent() const { return output_.size() + sending_.size() - sent_; }
+  // Some bytes have gone, so the connection has come up.
+  bool HasSent() const { return has_sent_; }
   // The last Flush() left some unsent, so another is useless until the socket is writable.
   bool Blocked() const { return !sending_.empty(); }
 
   Socket& socket() { return socket_; }
+  // Null without.
+  const TlsSession* tls() const { return tls_.get(); }
 
  private:
   std::optional<size_t> Receive(std::span<char> into);
+  bool ReadEncrypted(Consumer consume, std::span<char> scratch);
+  // Sends `bytes`, or sets the rest aside.
+  bool Send(std::string& bytes);
+  void Keep(std::string_view input);
   std::span<char> MakeRoom(size_t bytes);
   void Recycle(std::string& buffer) const;
   void UpdateInterest();
 
   EventLoop& loop_;
   Socket socket_;
+  const std::unique_ptr<TlsSession> tls_;
   const size_t spare_bytes_;
+  bool has_sent_ = false;
   bool reading_ = true;
 
   std::unique_ptr<char[]> kept_;
@@ -78,6 +90,7 @@ class Stream {
   size_t bytes_ahead_ = 0;
 
   std::string output_;
+  std::string encrypted_;
   // Output that the socket took only up to `sent_`; set aside so that it is never shifted.
   std::string sending_;
   size_t sent_ = 0;

@@ -11,10 +11,11 @@ constexpr Duration kIdleWait = 1s;
 
 }  // namespace
 
-BulkRelay::BulkRelay(const ServerInfo& server, Socket listener, Resolver& resolver)
+BulkRelay::BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity security,
+                     Resolver& resolver)
     : resolver_(resolver),
       docks_(server.shards),
-      mesh_(loop_, {server.id}, std::move(listener), *this, Lane::kBulk) {
+      mesh_(loop_, {server.id}, std::move(listener), *this, std::move(security), Lane::kBulk) {
   for (Dock& dock : docks_) loop_.Watch(dock.outbound.bell(), *this, {.read = true});
   thread_ = std::thread(&BulkRelay::Run, this);
 }

@@ -31,7 +31,7 @@ class BulkRelay final : private Mesh::Node, private Watcher {
     Conveyor<Parcel> inbound{kParcelsMax};
   };
 
-  BulkRelay(const ServerInfo& server, Socket listener, Resolver& resolver);
+  BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity security, Resolver& resolver);
   ~BulkRelay() override;
 
   Dock& DockOf(uint16_t shard) { return docks_[shard]; }

@@ -20,6 +20,13 @@ constexpr size_t kReadAheadBytesMax = size_t{32} * 1024 * 1024;
 constexpr size_t kBufferedBytesMax = size_t{256} * 1024 * 1024;
 constexpr size_t kSmallShareBytes = size_t{64} * 1024;
 
+// All that a connection gets until it has authenticated. Stock clients do so at once, and wait for
+// the answer; a pipeline behind a good password is never held to this.
+constexpr size_t kStrangerBytesMax = size_t{16} * 1024;
+constexpr Duration kStrangerTimeMax = 5s;
+// For each shard. Beyond it the oldest is closed, so that strangers cannot keep users out.
+constexpr size_t kStrangersMax = 4096;
+
 // Frees the connections of a client machine that has vanished.
 constexpr Duration kSilenceMax = 120s;
 
@@ -29,10 +36,25 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
  public:
   Connection(ClientPort& port, Socket socket)
       : port_(port),
-        stream_(port.loop_, std::move(socket), *this),
-        session_(port.shard_.Connect(*this)) {}
+        stream_(port.loop_, std::move(socket), port.tls_.Accept(), *this),
+        session_(port.shard_.Connect(*this)) {
+    if (!IsKnown())
+      stranger_ = {port.strangers_.insert(port.strangers_.end(), this),
+                   port.loop_.Now() + kStrangerTimeMax};
+  }
 
-  ~Connection() override { port_.buffered_bytes_ -= buffered_bytes_; }
+  ~Connection() override {
+    port_.buffered_bytes_ -= buffered_bytes_;
+    if (stranger_) LeaveStrangers();
+  }
+
+  // Both only for a stranger.
+  bool IsOverdue() const { return port_.loop_.Now() >= stranger_->deadline; }
+  void TurnAway() {
+    LeaveStrangers();
+    broken_ = true;
+    Wake();
+  }
 
   void Resume() {
     if (std::exchange(stalled_, false)) {
@@ -58,6 +80,19 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   }
 
  private:
+  struct Stranger {
+    std::list<Connection*>::iterator position;
+    Instant deadline;
+  };
+
+  bool IsKnown() const {
+    return session_->Authenticated() && (stream_.tls() == nullptr || stream_.tls()->Established());
+  }
+
+  void LeaveStrangers() {
+    port_.strangers_.erase(std::exchange(stranger_, std::nullopt)->position);
+  }
+
   std::string& Output() override { return stream_.Output(); }
 
   void Wake() override {
@@ -96,6 +131,8 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
     const size_t buffered = stream_.Unconsumed().size() + stream_.BytesAhead() + stream_.Unsent();
     const size_t before = std::exchange(buffered_bytes_, buffered);
     port_.buffered_bytes_ += buffered - before;
+    if (stranger_ && IsKnown()) LeaveStrangers();
+    if (stranger_) return buffered <= kStrangerBytesMax;
     if (port_.buffered_bytes_ <= kBufferedBytesMax || buffered <= kSmallShareBytes) return true;
     spdlog::warn("client buffers are full: closing a connection that holds {} bytes", buffered);
     return false;
@@ -113,14 +150,20 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   // The same, but found by reading ahead: there is input left to run.
   bool socket_ended_ = false;
   bool broken_ = false;
+  std::optional<Stranger> stranger_;
   std::unique_ptr<Session> session_;
 };
 
-ClientPort::ClientPort(EventLoop& loop, Socket listener, Shard& shard)
-    : loop_(loop), shard_(shard), acceptor_(loop, std::move(listener), [this](Socket socket) {
-        socket.GiveUpAfter(kSilenceMax);
-        connections_.insert(std::make_unique<Connection>(*this, std::move(socket)));
-      }) {}
+ClientPort::ClientPort(EventLoop& loop, Socket listener, TlsContext tls, Shard& shard)
+    : loop_(loop),
+      tls_(std::move(tls)),
+      shard_(shard),
+      acceptor_(loop, std::move(listener), [this](Socket socket) { Accept(std::move(socket)); }) {}
+
+void ClientPort::Accept(Socket socket) {
+  socket.GiveUpAfter(kSilenceMax);
+  connections_.insert(std::make_unique<Connection>(*this, std::move(socket)));
+}
 
 ClientPort::~ClientPort() = default;
 
@@ -130,6 +173,10 @@ void ClientPort::Resume() {
 }
 
 void ClientPort::Flush() {
+  while (!strangers_.empty() &&
+         (strangers_.size() > kStrangersMax || strangers_.front()->IsOverdue())) {
+    strangers_.front()->TurnAway();
+  }
   // By index, since closing one connection may wake another.
   for (size_t i = 0; i < woken_.size(); ++i) {
     if (woken_[i]->Flush()) continue;

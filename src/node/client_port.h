@@ -2,9 +2,11 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <list>
 #include <memory>
 #include <vector>
 
+#include "crypto/tls.h"
 #include "io/acceptor.h"
 #include "shard/shard.h"
 
@@ -14,7 +16,7 @@ namespace gimbal {
 // wait for Flush(), so that a batch of requests costs one read and one write.
 class ClientPort {
  public:
-  ClientPort(EventLoop& loop, Socket listener, Shard& shard);
+  ClientPort(EventLoop& loop, Socket listener, TlsContext tls, Shard& shard);
   ~ClientPort();
 
   // Runs requests that were read while their session could take no more.
@@ -27,10 +29,15 @@ class ClientPort {
  private:
   class Connection;
 
+  void Accept(Socket socket);
+
   EventLoop& loop_;
+  const TlsContext tls_;
   Shard& shard_;
   std::vector<Connection*> woken_;
   std::vector<Connection*> resumable_;
+  // Those that have yet to finish TLS or to give a password, oldest first.
+  std::list<Connection*> strangers_;
   size_t buffered_bytes_ = 0;
   absl::flat_hash_set<std::unique_ptr<Connection>> connections_;
   Acceptor acceptor_;

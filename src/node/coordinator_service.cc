@@ -101,8 +101,8 @@ CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket
   const CoordinatorConfig config{.name = identity.name,
                                  .address = Endpoint{identity.host, identity.port}.ToString(),
                                  .seed = DrawIncarnation()};
-  coordinator_ =
-      std::make_unique<CoordinatorThread>(config, std::move(peer_listener), options.etcd);
+  coordinator_ = std::make_unique<CoordinatorThread>(config, std::move(peer_listener),
+                                                     identity.credentials.ForPeers(), options.etcd);
   for (const AdminRoute& route : AdminRoutes()) {
     const auto handler = [this, &route](const httplib::Request& request,
                                         httplib::Response& response) {

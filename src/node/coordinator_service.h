@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "io/etcd_gateway.h"
 #include "node/identity.h"
 
 namespace gimbal {
@@ -14,7 +15,7 @@ class HttpServer;
 
 struct CoordinatorOptions {
   Identity identity{.port = 7400};
-  std::vector<Endpoint> etcd;
+  EtcdCluster etcd;
 };
 
 inline constexpr int kCoordinatorPortCount = 2;

@@ -6,8 +6,8 @@
 namespace gimbal {
 
 CoordinatorThread::CoordinatorThread(const CoordinatorConfig& config, Socket peer_listener,
-                                     const std::vector<Endpoint>& etcd)
-    : mesh_(loop_, NodeId::Coordinator(0), std::move(peer_listener), *this),
+                                     PeerSecurity security, const EtcdCluster& etcd)
+    : mesh_(loop_, NodeId::Coordinator(0), std::move(peer_listener), *this, std::move(security)),
       store_(loop_, etcd),
       coordinator_(config, clock_, mesh_, store_),
       thread_(&CoordinatorThread::Run, this) {}

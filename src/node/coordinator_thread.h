@@ -15,8 +15,8 @@ namespace gimbal {
 // destruction.
 class CoordinatorThread final : private Mesh::Node {
  public:
-  CoordinatorThread(const CoordinatorConfig& config, Socket peer_listener,
-                    const std::vector<Endpoint>& etcd);
+  CoordinatorThread(const CoordinatorConfig& config, Socket peer_listener, PeerSecurity security,
+                    const EtcdCluster& etcd);
   ~CoordinatorThread() override;
 
   // Runs the task on the coordinator's thread. Thread-safe.

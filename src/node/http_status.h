@@ -6,8 +6,13 @@
 
 namespace gimbal {
 
+// Browsers let no page send a header whose name starts like this.
+inline constexpr const char* kNotABrowserHeader = "Sec-Gimbal-Client";
+
 inline constexpr int kHttpOk = 200;
 inline constexpr int kHttpRedirect = 307;
+inline constexpr int kHttpUnauthorized = 401;
+inline constexpr int kHttpForbidden = 403;
 inline constexpr int kHttpUnavailable = 503;
 
 inline int HttpStatusOf(const absl::Status& status) {

@@ -17,11 +17,12 @@ absl::Status Identity::Check(int ports_used) const {
   }
   const auto address = Address::Resolve(Bound(port));
   if (!address.ok()) return address.status();
-  if (address->IsLoopback() || insecure) return absl::OkStatus();
+  const std::string missing = credentials.MissingFlags();
+  if (address->IsLoopback() || insecure || missing.empty()) return absl::OkStatus();
   return absl::InvalidArgumentError(
       fmt::format("refusing to listen on {} without credentials: anyone who can reach it could "
-                  "read and change everything. On a network that you trust, pass --insecure",
-                  Bound(port).host));
+                  "read and change everything. Give {} or, on a network that you trust, --insecure",
+                  Bound(port).host, missing));
 }
 
 uint64_t DrawIncarnation() {

@@ -7,10 +7,11 @@
 #include <string>
 
 #include "io/socket.h"
+#include "node/credentials.h"
 
 namespace gimbal {
 
-// What a server or a coordinator is called, and where it listens.
+// What a server or a coordinator is called, where it listens, and whom it lets in.
 struct Identity {
   std::string name;
   // What others are told.
@@ -18,6 +19,7 @@ struct Identity {
   // What is listened on; the host if empty.
   std::string bind;
   uint16_t port = 0;
+  Credentials credentials;
   bool insecure = false;
 
   // Refuses to expose a process that has no credentials, and ports that do not exist.

@@ -49,7 +49,9 @@ absl::StatusOr<ShardThread::Setup> PrepareShard(const ServerOptions& options,
   return ShardThread::Setup{
       .shard = {.server = info,
                 .index = index,
-                .coordinators = static_cast<uint16_t>(coordinators.size())},
+                .coordinators = static_cast<uint16_t>(coordinators.size()),
+                .users = options.identity.credentials.users.value_or(Users())},
+      .credentials = options.identity.credentials,
       .client_listener = *std::move(clients),
       .peer_listener = *std::move(peers),
       .coordinators = coordinators,
@@ -99,7 +101,8 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   spdlog::info("serving at {}:{} as incarnation {:016x}: {} threads, {} MiB, {} descriptors",
                info.host, info.port, static_cast<uint64_t>(info.id), info.shards,
                info.memory_budget >> 20, descriptors);
-  auto server = std::make_unique<Server>(info, *std::move(bulk));
+  auto server =
+      std::make_unique<Server>(info, *std::move(bulk), options.identity.credentials.ForPeers());
   if (!options.data_dir.empty()) {
     auto dir = DataDir::Open(options.data_dir, info.shards);
     if (!dir.ok()) return dir.status();
@@ -123,9 +126,9 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   return server;
 }
 
-Server::Server(const ServerInfo& info, Socket bulk_listener)
+Server::Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security)
     : pool_(info.memory_budget, MemoryPool::Backing::kMapped),
-      relay_(info, std::move(bulk_listener), resolver_) {}
+      relay_(info, std::move(bulk_listener), std::move(security), resolver_) {}
 
 absl::StatusOr<Checkup> Server::CheckUp(const std::string& name) const {
   if (!loaded_) return CheckUpServer(name, pool_, {});

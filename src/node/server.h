@@ -19,7 +19,7 @@ class ShardThread;
 struct Checkup;
 
 struct ServerOptions {
-  Identity identity{.port = 7000};
+  Identity identity{.port = 7000, .credentials = {.users = Users()}};
   std::string zone;
   std::vector<Endpoint> coordinators;
   uint16_t threads = 1;
@@ -41,7 +41,7 @@ class Server {
  public:
   static absl::StatusOr<std::unique_ptr<Server>> Start(const ServerOptions& options);
 
-  Server(const ServerInfo& info, Socket bulk_listener);
+  Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security);
   ~Server();
 
   // Hands its tablets over, as far as it can. HasLeft() is true within a bounded time.

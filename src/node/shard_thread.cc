@@ -16,11 +16,11 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, Bulk
     : coordinators_(std::move(setup.coordinators)),
       resolver_(resolver),
       mesh_(loop_, {setup.shard.server.id, setup.shard.index}, std::move(setup.peer_listener),
-            *this),
+            *this, setup.credentials.ForPeers()),
       bulk_(loop_, relay, setup.shard.index),
       disk_(setup.folder.empty() ? nullptr : std::make_unique<DiskThread>(setup.folder)),
       shard_(setup.shard, clock_, *this, pool, disk_ == nullptr ? nullptr : disk_->setup()),
-      clients_(loop_, std::move(setup.client_listener), shard_),
+      clients_(loop_, std::move(setup.client_listener), setup.credentials.tls, shard_),
       map_log_({setup.shard.server.id, setup.shard.index}),
       thread_(&ShardThread::Run, this, setup.shard.index, setup.cpu) {}
 

@@ -12,6 +12,7 @@
 #include "io/resolver.h"
 #include "node/bulk_port.h"
 #include "node/client_port.h"
+#include "node/credentials.h"
 #include "node/disk_thread.h"
 #include "node/map_log.h"
 #include "shard/departure.h"
@@ -24,6 +25,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
  public:
   struct Setup {
     ShardOptions shard;
+    Credentials credentials;
     Socket client_listener;
     Socket peer_listener;
     // Their peer ports.

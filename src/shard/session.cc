@@ -24,6 +24,7 @@ constexpr size_t kBufferedBytesHardMax = size_t{32} * 1024 * 1024;
 
 Session::Session(SessionServices& services, ClientLink& link) : services_(services), link_(link) {
   client_.id = ++services_.sessions_opened;
+  client_.rights = services_.commands.FirstRights();
   ++services_.sessions;
 }
 

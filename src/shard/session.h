@@ -58,6 +58,8 @@ class Session {
   // False while too many replies are unanswered or unsent: stop reading the socket.
   bool Ready() const;
 
+  bool Authenticated() const { return client_.rights != Rights::kNone; }
+
   // Every request received has its reply in the output.
   bool Idle() const { return queue_.empty(); }
 

@@ -19,7 +19,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
                 : std::make_unique<ShardDisk>(context_, tablets_, options.server.name, *disk)),
       reporter_(context_, tablets_, meters_, disk_.get(), options_.server, options.coordinators),
       expirer_(context_, tablets_),
-      commands_(*this),
+      commands_(*this, options.users),
       executor_(context_, tablets_, waitlist_),
       services_{clock, commands_, executor_, waitlist_, meters_} {}
 

@@ -29,6 +29,7 @@ struct ShardOptions {
   uint16_t coordinators = 1;
   // Of records in a bulk chunk: small enough to make or merge in one slice.
   size_t chunk_bytes = 8 * 1024;
+  Users users;
 };
 
 // Everything that one thread of a server does, without the I/O. A turn of its loop is: any number

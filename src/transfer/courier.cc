@@ -156,7 +156,7 @@ absl::Status Courier::LearnOwners() {
 
 absl::StatusOr<Link*> Courier::LinkTo(const Endpoint& endpoint) {
   if (const auto found = links_.find(endpoint); found != links_.end()) return &found->second;
-  auto link = Link::Open(endpoint, options_.password);
+  auto link = Link::Open(endpoint, options_.login);
   if (!link.ok()) return link.status();
   return &links_.emplace(endpoint, *std::move(link)).first->second;
 }

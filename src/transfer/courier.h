@@ -15,7 +15,7 @@ namespace gimbal::transfer {
 
 struct CourierOptions {
   std::vector<Endpoint> seeds;
-  std::string password;
+  client::Login login;
   // Bytes a second, both ways together; 0 for no limit but the pacing.
   uint64_t rate_max = 0;
 };

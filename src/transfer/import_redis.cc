@@ -102,9 +102,9 @@ absl::Status Source::Copy(const std::string& key) {
                     .expires_at = lives_for < 0 ? 0 : SystemClock().WallNow() + lives_for});
 }
 
-absl::StatusOr<std::vector<Source>> OpenSources(const Endpoint& seed, const std::string& password,
+absl::StatusOr<std::vector<Source>> OpenSources(const Endpoint& seed, const client::Login& login,
                                                 RecordSink& sink) {
-  auto first = Link::Open(seed, password);
+  auto first = Link::Open(seed, login);
   const auto owners = first.ok() ? first->AskForOwners() : first.status();
   if (!owners.ok()) return owners.status();
   std::set<Endpoint> endpoints;
@@ -112,7 +112,7 @@ absl::StatusOr<std::vector<Source>> OpenSources(const Endpoint& seed, const std:
   if (endpoints.empty()) endpoints.insert(seed);
   std::vector<Source> sources;
   for (const Endpoint& endpoint : endpoints) {
-    auto link = Link::Open(endpoint, password);
+    auto link = Link::Open(endpoint, login);
     if (!link.ok()) return link.status();
     sources.emplace_back(*std::move(link), sink);
   }
@@ -122,9 +122,9 @@ absl::StatusOr<std::vector<Source>> OpenSources(const Endpoint& seed, const std:
 }  // namespace
 
 absl::StatusOr<Tally> ImportRedis(const Options& options, const Endpoint& source,
-                                  const std::string& password) {
+                                  const client::Login& login) {
   RecordSink sink(options);
-  auto sources = OpenSources(source, password, sink);
+  auto sources = OpenSources(source, login, sink);
   if (!sources.ok()) return sources.status();
   double total = 1;
   for (Source& each : *sources) total += static_cast<double>(each.CountKeys().value_or(0));

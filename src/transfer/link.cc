@@ -1,25 +1,29 @@
 #include "transfer/link.h"
 
 #include <fmt/format.h>
-#include <poll.h>
 
+#include "client/login.h"
 #include "client/resp_writer.h"
+#include "io/system_clock.h"
 
 namespace gimbal::transfer {
 namespace {
 
 // A server answers within 2 s.
-constexpr int kPatienceMs = 5000;
-constexpr size_t kReadBytes = 64 * 1024;
+constexpr Duration kPatience = 5s;
 
 }  // namespace
 
-absl::StatusOr<Link> Link::Open(const Endpoint& to, const std::string& password) {
+absl::StatusOr<Link> Link::Open(const Endpoint& to, const client::Login& login) {
   const absl::StatusOr<Address> address = Address::Resolve(to);
   absl::StatusOr<Socket> socket = address.ok() ? Socket::Connect(*address) : address.status();
   if (!socket.ok()) return socket.status();
-  Link link(to, *std::move(socket));
-  const auto reply = password.empty() ? link.Call({"PING"}) : link.Call({"AUTH", password});
+  Link link(to, {*std::move(socket), TlsFor(login).Dial(to.host)});
+  const std::vector<std::string> auth = AuthCommand(login);
+  std::string greeting;
+  auth.empty() ? AppendCommand({"PING"}, greeting) : AppendWords(auth, greeting);
+  if (absl::Status sent = link.Send(greeting); !sent.ok()) return sent;
+  const auto reply = link.Receive();
   if (!reply.ok()) return reply.status();
   if ((*reply)->type == RespValue::Type::kError) {
     return absl::PermissionDeniedError(fmt::format("{}: {}", to.ToString(), (*reply)->text));
@@ -27,38 +31,25 @@ absl::StatusOr<Link> Link::Open(const Endpoint& to, const std::string& password)
   return link;
 }
 
-bool Link::Await(int16_t events) const {
-  pollfd wanted{socket_.fd(), events, 0};
-  return poll(&wanted, 1, kPatienceMs) == 1;
-}
-
 absl::Status Link::Broken() const {
-  return absl::UnavailableError(to_.ToString() + " does not answer");
+  const std::string why = stream_.TlsError();
+  return absl::UnavailableError(to_.ToString() + (why.empty() ? " does not answer" : ": " + why));
 }
 
 absl::Status Link::Send(std::string_view commands) {
-  while (!commands.empty()) {
-    const std::optional<size_t> sent = socket_.Send(commands);
-    if (!sent || (*sent == 0 && !Await(POLLOUT))) return Broken();
-    commands.remove_prefix(*sent);
-  }
-  return absl::OkStatus();
+  return stream_.Send(std::string(commands), kPatience) ? absl::OkStatus() : Broken();
 }
 
 absl::StatusOr<const RespValue*> Link::Receive() {
   while (true) {
-    const RespRead read = ReadResp(std::string_view(input_).substr(consumed_), reply_);
+    const RespRead read = ReadResp(std::string_view(stream_.input()).substr(consumed_), reply_);
     if (read.status == RespRead::Status::kMalformed) return Broken();
     if (read.status == RespRead::Status::kComplete) {
       consumed_ += read.size;
       return &reply_;
     }
-    input_.erase(0, std::exchange(consumed_, 0));
-    const size_t kept = input_.size();
-    input_.resize(kept + kReadBytes);
-    const std::optional<size_t> got = socket_.Receive(std::span(input_).subspan(kept));
-    input_.resize(kept + got.value_or(0));
-    if (!got || (*got == 0 && !Await(POLLIN))) return Broken();
+    stream_.input().erase(0, std::exchange(consumed_, 0));
+    if (!stream_.Receive(SystemClock().Now() + kPatience)) return Broken();
   }
 }
 

@@ -7,14 +7,15 @@
 
 #include "base/slot.h"
 #include "client/resp_reader.h"
-#include "io/socket.h"
+#include "gimbal/client.h"
+#include "io/blocking_stream.h"
 
 namespace gimbal::transfer {
 
 // A blocking connection to a Redis or Gimbal server. After an error it is of no more use.
 class Link {
  public:
-  static absl::StatusOr<Link> Open(const Endpoint& to, const std::string& password);
+  static absl::StatusOr<Link> Open(const Endpoint& to, const client::Login& login);
 
   absl::Status Send(std::string_view commands);
   // The reply lasts until the next call.
@@ -29,14 +30,12 @@ class Link {
   absl::StatusOr<std::vector<Owner>> AskForOwners();
 
  private:
-  Link(Endpoint to, Socket socket) : to_(std::move(to)), socket_(std::move(socket)) {}
+  Link(Endpoint to, BlockingStream stream) : to_(std::move(to)), stream_(std::move(stream)) {}
 
-  bool Await(int16_t events) const;
   absl::Status Broken() const;
 
   Endpoint to_;
-  Socket socket_;
-  std::string input_;
+  BlockingStream stream_;
   size_t consumed_ = 0;
   RespValue reply_;
 };

@@ -37,7 +37,7 @@ absl::StatusOr<Tally> Restore(const Options& options, const std::filesystem::pat
 
 // The strings and hashes of database 0 of a Redis, or of all of a Redis Cluster.
 absl::StatusOr<Tally> ImportRedis(const Options& options, const Endpoint& source,
-                                  const std::string& password);
+                                  const client::Login& login);
 
 // A file of commands, as for `redis-cli --pipe`. Those of one slot keep their order.
 absl::StatusOr<Tally> ImportCommands(const Options& options, const std::filesystem::path& file);

@@ -26,6 +26,11 @@ void EncodeMessage(const Message& message, std::string& out);
 // The message's views point into `bytes`. Nothing if they are malformed.
 std::optional<Message> DecodeMessage(std::string_view bytes);
 
+// Of a kind that this format does not have.
+inline bool IsUnknownMessage(std::string_view bytes) {
+  return !bytes.empty() && static_cast<uint8_t>(bytes[0]) >= std::variant_size_v<Message>;
+}
+
 // Bulk data has its own connections, so that nothing urgent queues behind it.
 enum class Lane : uint8_t { kUrgent, kBulk };
 

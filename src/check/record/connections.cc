@@ -19,13 +19,13 @@ constexpr uint32_t kPipelineOneIn = 10;
 
 class Connections::Connection final : private Watcher {
  public:
-  Connection(EventLoop& loop, Socket socket) : stream_(loop, std::move(socket), *this) {}
+  Connection(EventLoop& loop, Socket socket, std::unique_ptr<TlsSession> tls)
+      : stream_(loop, std::move(socket), std::move(tls), *this) {}
 
   void Send(std::span<const std::string> arguments, Instant deadline, Callback callback) {
     std::string& output = stream_.Output();
     const size_t before = output.size();
-    AppendCommandHeader(arguments.size(), output);
-    for (const std::string& argument : arguments) AppendArgument(argument, output);
+    AppendWords(arguments, output);
     waiting_.push_back({bytes_queued_, deadline, std::move(callback)});
     bytes_queued_ += output.size() - before;
     Flush();
@@ -36,7 +36,9 @@ class Connections::Connection final : private Watcher {
   bool Overdue(Instant now) const { return !Idle() && waiting_.front().deadline <= now; }
 
   void Abandon() {
-    const size_t bytes_sent = bytes_queued_ - stream_.Unsent();
+    // Encrypted bytes cannot be matched with requests, so any of them may have gone.
+    const size_t unsent = stream_.tls() == nullptr ? stream_.Unsent() : stream_.Output().size();
+    const size_t bytes_sent = bytes_queued_ - unsent;
     for (const Waiting& request : waiting_) {
       request.callback(request.offset < bytes_sent ? Fate::kNoReply : Fate::kNotSent, {});
     }
@@ -75,8 +77,8 @@ class Connections::Connection final : private Watcher {
   bool broken_ = false;
 };
 
-Connections::Connections(EventLoop& loop, std::string password, Duration patience)
-    : loop_(loop), password_(std::move(password)), patience_(patience) {}
+Connections::Connections(EventLoop& loop, const client::Login& login, Duration patience)
+    : loop_(loop), auth_(AuthCommand(login)), tls_(TlsFor(login)), patience_(patience) {}
 
 Connections::~Connections() = default;
 
@@ -101,11 +103,11 @@ Connections::Connection* Connections::Choose(const Endpoint& to, bool read_only)
   const absl::StatusOr<Address> address = Address::Resolve(to);
   absl::StatusOr<Socket> socket = address.ok() ? Socket::Connect(*address) : address.status();
   if (!socket.ok()) return nullptr;
-  Connection& connection = pool.emplace_back(loop_, *std::move(socket));
+  Connection& connection = pool.emplace_back(loop_, *std::move(socket), tls_.Dial(to.host));
   const auto greet = [&](const std::vector<std::string>& arguments) {
     connection.Send(arguments, loop_.Now() + patience_, [](Fate, std::string_view) {});
   };
-  if (!password_.empty()) greet({"AUTH", password_});
+  if (!auth_.empty()) greet(auth_);
   if (read_only) greet({"READONLY"});
   return &connection;
 }

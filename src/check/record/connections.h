@@ -10,6 +10,7 @@
 #include <span>
 #include <string>
 
+#include "client/login.h"
 #include "io/address.h"
 #include "io/event_loop.h"
 
@@ -21,7 +22,7 @@ class Connections {
   // Never called from within Send(), and must not call it.
   using Callback = std::function<void(Fate, std::string_view reply)>;
 
-  Connections(EventLoop& loop, std::string password, Duration patience);
+  Connections(EventLoop& loop, const client::Login& login, Duration patience);
   ~Connections();
 
   void Send(const Endpoint& to, bool read_only, std::span<const std::string> arguments,
@@ -36,7 +37,8 @@ class Connections {
   Connection* Choose(const Endpoint& to, bool read_only);
 
   EventLoop& loop_;
-  const std::string password_;
+  const std::vector<std::string> auth_;
+  const TlsContext tls_;
   const Duration patience_;
   std::minstd_rand random_;
   std::map<std::pair<Endpoint, bool>, Pool> pools_;

@@ -25,7 +25,7 @@ class Recorder {
         workload_(options.workload),
         routes_(options.cluster, options.workload.seed + options.workload.recorder),
         random_(options.workload.seed),
-        connections_(loop_, options.password, kPatience) {
+        connections_(loop_, options.login, kPatience) {
     if (options.wall_clock) {
       clock_offset_ =
           std::chrono::system_clock::now().time_since_epoch() - loop_.Now().time_since_epoch();

@@ -8,13 +8,14 @@
 
 #include "absl/status/status.h"
 #include "check/workload.h"
+#include "gimbal/client.h"
 #include "io/address.h"
 
 namespace gimbal::check {
 
 struct RecorderOptions {
   std::vector<Endpoint> cluster;
-  std::string password;
+  client::Login login;
   WorkloadOptions workload;
   // Requests leave on schedule whether or not earlier ones were answered, so that one silent
   // server does not stop the watch on the others.

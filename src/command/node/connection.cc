@@ -4,12 +4,17 @@
 
 #include "command/arguments.h"
 #include "command/node/handlers.h"
+#include "crypto/secrets.h"
 
 namespace gimbal::handlers {
 namespace {
 
 // Labels stay in memory for as long as the connection does.
 constexpr size_t kLabelBytesMax = 1024;
+
+constexpr std::string_view kDefaultUser = "default";
+// Guessing then costs a new connection every few tries.
+constexpr uint8_t kWrongPasswordsMax = 5;
 
 // Returns false, and writes the error, if `text` could not stand in a line of CLIENT INFO.
 bool SetLabel(std::string_view what, std::string_view text, std::string& label, Reply& reply) {
@@ -30,8 +35,15 @@ bool SetName(std::string_view name, NodeCall& call) {
 }
 
 // Returns false, and writes the error, if the user may not come in.
-bool Authenticate(std::string_view user, std::string_view /*password*/, NodeCall& call) {
-  if (user == "default") return true;
+bool Authenticate(std::string_view name, std::string_view password, NodeCall& call) {
+  if (call.users.empty() && name == kDefaultUser) return true;
+  for (const User& user : call.users) {
+    // The password first, so that the time taken does not tell which names exist.
+    if (!SecretsMatch(password, user.password) || name != user.name) continue;
+    call.client.rights = user.rights;
+    return true;
+  }
+  call.client.quit |= ++call.client.wrong_passwords >= kWrongPasswordsMax;
   call.reply.Error("WRONGPASS invalid username-password pair or user is disabled.");
   return false;
 }
@@ -90,14 +102,19 @@ void Select(NodeCall& call) {
 }
 
 void Hello(NodeCall& call) {
+  Protocol protocol = call.client.protocol;
   if (call.args.size() > 1) {
     const std::optional<int64_t> version = ParseInteger(call.args[1]);
     if (!version) return call.reply.Error("ERR Protocol version is not an integer or out of range");
     if (*version != 2 && *version != 3)
       return call.reply.Error("NOPROTO unsupported protocol version");
     if (!ApplyHelloOptions(call)) return;
-    call.client.protocol = static_cast<Protocol>(*version);
+    protocol = static_cast<Protocol>(*version);
   }
+  if (call.client.rights == Rights::kNone) {
+    return call.reply.Error("NOAUTH HELLO needs its AUTH option, or an AUTH before it");
+  }
+  call.client.protocol = protocol;
   std::string greeting;
   ReplyGreeting(call.client, Reply(greeting, call.client.protocol));
   call.reply.Raw(greeting);
@@ -105,12 +122,13 @@ void Hello(NodeCall& call) {
 
 void Auth(NodeCall& call) {
   if (call.args.size() > 3) return call.reply.Error(kSyntaxError);
-  if (call.args.size() == 2) {
+  if (call.args.size() == 2 && call.users.empty()) {
     return call.reply.Error(
         "ERR AUTH <password> called without any password configured for the default user. Are you "
         "sure your configuration is correct?");
   }
-  if (Authenticate(call.args[1], call.args[2], call)) call.reply.Ok();
+  const std::string_view name = call.args.size() == 2 ? kDefaultUser : call.args[1];
+  if (Authenticate(name, call.args.back(), call)) call.reply.Ok();
 }
 
 void ReadOnly(NodeCall& call) {

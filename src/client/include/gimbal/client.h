@@ -1,6 +1,6 @@
 #pragma once
 
-// Gimbal's client library. It depends on nothing but the C++20 standard library and Linux.
+// Gimbal's client library. It depends on nothing but the C++20 standard library, OpenSSL and Linux.
 
 #include <chrono>
 #include <cstddef>
@@ -22,10 +22,19 @@ enum class Policy : uint8_t {
   kStock,
 };
 
+struct Login {
+  std::string user = "default";
+  // If empty, no AUTH is sent.
+  std::string password;
+  // A PEM file. With it every connection uses TLS, to a server whose certificate this authority
+  // signed for its host.
+  std::string tls_ca_file;
+};
+
 struct Options {
   // "host:port" of some servers; the rest are learnt from them. Malformed ones are ignored.
   std::vector<std::string> seeds;
-  std::string password;
+  Login login;
   Policy policy = Policy::kGimbal;
   // For a request with all its retries. At most 50 s, as servers remember a write for 60.
   std::chrono::nanoseconds timeout = std::chrono::seconds(3);

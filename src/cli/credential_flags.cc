@@ -1,0 +1,98 @@
+#include "cli/credential_flags.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+namespace gimbal {
+namespace {
+
+// Whoever can reach a peer port gets a signature, and can then guess at leisure.
+constexpr size_t kSecretBytesMin = 16;
+
+template <typename T>
+T OrThrow(const std::string& flag, absl::StatusOr<T> value) {
+  if (!value.ok()) throw CLI::ValidationError(flag, std::string(value.status().message()));
+  return *std::move(value);
+}
+
+TlsContext LoadOrThrow(const TlsFiles& files) {
+  TlsContext context(files);
+  if (!context.error().empty()) throw CLI::ValidationError(context.error());
+  return context;
+}
+
+CLI::Option* AddFileFlag(CLI::App& app, const std::string& flag, const std::string& help,
+                         const std::function<void(const std::string&)>& load) {
+  return app.add_option_function<std::string>(flag, load, help)
+      ->type_name("FILE")
+      ->group("Credentials");
+}
+
+CLI::Option* AddSecretFlag(CLI::App& app, const std::string& flag, std::string& secret,
+                           size_t bytes_min, const std::string& help) {
+  return AddFileFlag(app, flag, help, [flag, &secret, bytes_min](const std::string& path) {
+    secret = OrThrow(flag, ReadSecret(path, bytes_min));
+  });
+}
+
+CLI::Option* AddCaFlag(CLI::App& app, const std::string& flag, std::string& ca_file) {
+  return AddFileFlag(app, flag, "Use TLS, and trust the certificates that this authority signed",
+                     [&ca_file](const std::string& path) {
+                       LoadOrThrow({.ca = path});
+                       ca_file = path;
+                     });
+}
+
+// --tls-ca may also be given as GIMBAL_TLS_CA.
+void AlsoFromEnvironment(CLI::Option* option) {
+  const std::string name = absl::StrReplaceAll(option->get_lnames().front(), {{"-", "_"}});
+  option->envname("GIMBAL_" + absl::AsciiStrToUpper(name));
+}
+
+}  // namespace
+
+void AddCredentialFlags(CLI::App& app, Credentials& credentials) {
+  AddSecretFlag(app, "--secret-file", credentials.peer_secret, kSecretBytesMin,
+                "The secret that all servers and coordinators share");
+  AddSecretFlag(app, "--token-file", credentials.token, kSecretBytesMin,
+                "The token that its HTTP port demands");
+  // CLI11 runs these in the order in which they are added.
+  const auto files = std::make_shared<TlsFiles>();
+  CLI::Option* ca = AddFileFlag(app, "--tls-ca", "Who signed its peers' certificates",
+                                [files](const std::string& path) { files->ca = path; });
+  CLI::Option* key = AddFileFlag(app, "--tls-key", "The key of its certificate",
+                                 [files](const std::string& path) { files->key = path; });
+  CLI::Option* certificate =
+      AddFileFlag(app, "--tls-cert", "Speak only TLS, on every port, with this certificate",
+                  [files, &credentials](const std::string& path) {
+                    files->certificate = path;
+                    credentials.tls = LoadOrThrow(*files);
+                  });
+  certificate->needs(ca, key);
+  ca->needs(certificate);
+  key->needs(certificate);
+}
+
+void AddUsersFlag(CLI::App& app, Credentials& credentials) {
+  AddFileFlag(app, "--users-file", "Lines of NAME read-only|read-write PASSWORD",
+              [&credentials](const std::string& path) {
+                credentials.users = OrThrow("--users-file", ReadUsers(path));
+              });
+}
+
+void AddLoginFlags(CLI::App& app, client::Login& login, const std::string& system) {
+  const std::string prefix = system.empty() ? "--" : "--" + system + "-";
+  AlsoFromEnvironment(app.add_option(prefix + "user", login.user, "Whom to log in as [default]")
+                          ->group("Credentials"));
+  AlsoFromEnvironment(
+      AddSecretFlag(app, prefix + "password-file", login.password, 1, "Has that user's password"));
+  AlsoFromEnvironment(AddCaFlag(app, prefix + "tls-ca", login.tls_ca_file));
+}
+
+void AddAdminLoginFlags(CLI::App& app, AdminLogin& login) {
+  AlsoFromEnvironment(
+      AddSecretFlag(app, "--token-file", login.token, 1, "Has the admin API's token"));
+  AlsoFromEnvironment(AddCaFlag(app, "--tls-ca", login.tls_ca_file));
+}
+
+}  // namespace gimbal

@@ -1,0 +1,3 @@
+find_package(OpenSSL 3 REQUIRED)
+
+gimbal_layer(crypto gimbal_base OpenSSL::SSL)

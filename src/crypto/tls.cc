@@ -1,0 +1,180 @@
+#include "crypto/tls.h"
+
+#include <arpa/inet.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include <array>
+#include <system_error>
+
+namespace gimbal {
+namespace {
+
+std::string TakeLibraryError() {
+  const auto code = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
+  const char* reason = ERR_reason_error_string(code);
+  return reason != nullptr ? reason : "unknown error";
+}
+
+TlsSession::Pipe& PipeOf(BIO* bio) { return *static_cast<TlsSession::Pipe*>(BIO_get_data(bio)); }
+
+// OpenSSL's own memory BIOs would copy the input, and keep their largest size for ever.
+const BIO_METHOD* PipeMethod() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "pipe");
+    BIO_meth_set_read(made, [](BIO* bio, char* into, int size) {
+      std::string_view& incoming = PipeOf(bio).incoming;
+      const size_t count = incoming.copy(into, size);
+      incoming.remove_prefix(count);
+      BIO_clear_retry_flags(bio);
+      if (count == 0) BIO_set_retry_read(bio);
+      return count == 0 ? -1 : static_cast<int>(count);
+    });
+    BIO_meth_set_write(made, [](BIO* bio, const char* bytes, int size) {
+      PipeOf(bio).outgoing.append(bytes, size);
+      return size;
+    });
+    BIO_meth_set_ctrl(made, [](BIO*, int command, int64_t, void*) {
+      return int64_t{command == BIO_CTRL_FLUSH ? 1 : 0};
+    });
+    return made;
+  }();
+  return method;
+}
+
+bool IsNumeric(const std::string& host) {
+  in6_addr address{};
+  return inet_pton(AF_INET, host.c_str(), &address) == 1 ||
+         inet_pton(AF_INET6, host.c_str(), &address) == 1;
+}
+
+bool ExpectHost(SSL* ssl, const std::string& host) {
+  if (IsNumeric(host)) return X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl), host.c_str()) == 1;
+  return SSL_set1_host(ssl, host.c_str()) == 1 && SSL_set_tlsext_host_name(ssl, host.c_str()) == 1;
+}
+
+// Returns the file that could not be used, if any.
+std::string Load(SSL_CTX* context, const TlsFiles& files) {
+  if (!files.ca.empty() && SSL_CTX_load_verify_file(context, files.ca.c_str()) != 1)
+    return files.ca;
+  if (files.certificate.empty()) return "";
+  if (SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) != 1) {
+    return files.certificate;
+  }
+  const bool has_key =
+      SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM) == 1;
+  return has_key && SSL_CTX_check_private_key(context) == 1 ? "" : files.key;
+}
+
+}  // namespace
+
+TlsSession::TlsSession(SSL* ssl) : ssl_(ssl, SSL_free) {
+  BIO* bio = ssl == nullptr ? nullptr : BIO_new(PipeMethod());
+  if (bio == nullptr) {
+    error_ = "TLS could not be set up: are its files readable?";
+    return;
+  }
+  BIO_set_data(bio, pipe_.get());
+  SSL_set_bio(ssl, bio, bio);
+}
+
+bool TlsSession::Established() const {
+  return error_.empty() && SSL_is_init_finished(ssl_.get()) == 1;
+}
+
+bool TlsSession::MayGoOn(int result) {
+  const int kind = SSL_get_error(ssl_.get(), result);
+  if (kind == SSL_ERROR_NONE || kind == SSL_ERROR_WANT_READ) return true;
+  if (kind == SSL_ERROR_ZERO_RETURN) return false;
+  error_ = "TLS: " + TakeLibraryError();
+  if (const auto verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK) {
+    error_ += std::string(": ") + X509_verify_cert_error_string(verdict);
+  }
+  return false;
+}
+
+bool TlsSession::Decrypt(std::string_view wire, const Sink& sink) {
+  if (!error_.empty()) return false;
+  ERR_clear_error();
+  pipe_->incoming = wire;
+  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;  // NOLINT: written before it is read.
+  int count = 0;
+  // Each read takes a whole record, so nothing is left inside once the pipe is empty.
+  do {
+    count = SSL_read(ssl_.get(), record.data(), record.size());
+    if (count > 0) sink({record.data(), static_cast<size_t>(count)});
+  } while (count > 0 && !pipe_->incoming.empty());
+  pipe_->incoming = {};
+  return count > 0 || MayGoOn(count);
+}
+
+bool TlsSession::Encrypt(std::string& plain, std::string& wire) {
+  if (!error_.empty()) return false;
+  // Records go straight into the caller's buffer, which is likely to have room.
+  wire += pipe_->outgoing;
+  wire.swap(pipe_->outgoing);
+  int result = 1;
+  if (!Established()) {
+    ERR_clear_error();
+    result = SSL_do_handshake(ssl_.get());
+  }
+  if (Established() && !plain.empty()) {
+    size_t written = 0;
+    result = SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written);
+    plain.erase(0, written);
+  }
+  wire.swap(pipe_->outgoing);
+  std::string().swap(pipe_->outgoing);
+  return result == 1 || MayGoOn(result);
+}
+
+std::string TlsSession::Binding() const {
+  constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";  // RFC 9266.
+  std::string binding(32, '\0');
+  SSL_export_keying_material(ssl_.get(), reinterpret_cast<unsigned char*>(binding.data()),
+                             binding.size(), kLabel.data(), kLabel.size(), nullptr, 0, 0);
+  return binding;
+}
+
+TlsContext::TlsContext(const TlsFiles& files)
+    : enabled_(!files.ca.empty() || !files.certificate.empty()) {
+  if (!enabled_) return;
+  context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = context_.get();
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");
+  // Connections last long, so resuming them would save little.
+  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
+  // An idle connection then holds no record buffers.
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  if (const std::string file = Load(context, files); !file.empty()) {
+    error_ = "cannot use " + file + ": " + TakeLibraryError();
+    context_.reset();
+  }
+}
+
+std::unique_ptr<TlsSession> TlsContext::Accept() const {
+  if (!enabled_) return nullptr;
+  SSL* ssl = context_ == nullptr ? nullptr : SSL_new(context_.get());
+  if (ssl != nullptr) SSL_set_accept_state(ssl);
+  return std::make_unique<TlsSession>(ssl);
+}
+
+std::unique_ptr<TlsSession> TlsContext::Dial(const std::string& host) const {
+  if (!enabled_) return nullptr;
+  SSL* ssl = context_ == nullptr ? nullptr : SSL_new(context_.get());
+  if (ssl == nullptr || (!host.empty() && !ExpectHost(ssl, host))) {
+    SSL_free(ssl);
+    return std::make_unique<TlsSession>(nullptr);
+  }
+  SSL_set_connect_state(ssl);
+  SSL_set_verify(ssl, SSL_VERIFY_PEER, nullptr);
+  return std::make_unique<TlsSession>(ssl);
+}
+
+}  // namespace gimbal

@@ -1,0 +1,79 @@
+#pragma once
+
+// TLS as a filter on bytes, so that each kind of connection keeps its own way of doing I/O. The
+// client library includes it, so it uses nothing but OpenSSL.
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+struct ssl_ctx_st;
+struct ssl_st;
+
+namespace gimbal {
+
+// Paths of PEM files. A client needs only `ca`.
+struct TlsFiles {
+  std::string ca;
+  std::string certificate;
+  std::string key;
+};
+
+// One end of one connection.
+class TlsSession {
+ public:
+  using Sink = std::function<void(std::string_view)>;
+
+  // Null makes a session that has failed.
+  explicit TlsSession(ssl_st* ssl);
+
+  // Takes bytes from the wire, and shows `sink` what they complete. False when it is all over.
+  [[nodiscard]] bool Decrypt(std::string_view wire, const Sink& sink);
+  // Appends to `wire` what the handshake has to say; once that is over, also all of `plain`, which
+  // is then cleared.
+  [[nodiscard]] bool Encrypt(std::string& plain, std::string& wire);
+
+  bool Established() const;
+  bool HasHandshakeOutput() const { return !pipe_->outgoing.empty(); }
+  // The same at both ends only if nobody is in between. Requires Established().
+  std::string Binding() const;
+  // Why it is over; empty if the other end closed it in good order.
+  const std::string& error() const { return error_; }
+
+  // What OpenSSL has in place of a socket.
+  struct Pipe {
+    std::string_view incoming;
+    std::string outgoing;
+  };
+
+ private:
+  bool MayGoOn(int result);
+
+  std::unique_ptr<Pipe> pipe_ = std::make_unique<Pipe>();
+  std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
+  std::string error_;
+};
+
+// Loaded certificates. Cheap to copy, and may be shared by threads.
+class TlsContext {
+ public:
+  // No TLS: it makes null sessions.
+  TlsContext() = default;
+  // No TLS if no file is named. If one cannot be used, error() says why and every session fails.
+  explicit TlsContext(const TlsFiles& files);
+
+  bool enabled() const { return enabled_; }
+  const std::string& error() const { return error_; }
+
+  std::unique_ptr<TlsSession> Accept() const;
+  // The other end's certificate must come from the CA and, unless `host` is empty, name it.
+  std::unique_ptr<TlsSession> Dial(const std::string& host) const;
+
+ private:
+  bool enabled_ = false;
+  std::shared_ptr<ssl_ctx_st> context_;
+  std::string error_;
+};
+
+}  // namespace gimbal

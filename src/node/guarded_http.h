@@ -1,0 +1,31 @@
+#pragma once
+
+#include <httplib.h>
+
+#include <string>
+
+#include "node/identity.h"
+
+namespace gimbal {
+
+// The library's server behind everything that protects an HTTP port, whatever its routes: TLS, the
+// token, bounds on a stranger's time and bytes, and the refusal of other origins' pages.
+class GuardedHttp final : public httplib::Server {
+ public:
+  explicit GuardedHttp(const Identity& identity);
+
+  const char* scheme() const { return identity_.credentials.tls.enabled() ? "https" : "http"; }
+
+ private:
+  // Serves one request, in place of the library's way, which has no bounds.
+  bool process_and_close_socket(socket_t fd) override;
+
+  // Returns false, and writes the refusal, if the request may not go on to its route.
+  bool Admit(const httplib::Request& request, httplib::Response& response) const;
+  bool IsFromAnotherSite(const httplib::Request& request) const;
+  bool MayBeRebound(const httplib::Request& request) const;
+
+  const Identity identity_;
+};
+
+}  // namespace gimbal
