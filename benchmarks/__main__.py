@@ -10,12 +10,13 @@ from pathlib import Path
 
 from harness import GIMBAL
 
-from . import disk, day, failover, grow, handover, memory, move, priority_pulls, saturation
+from . import disk, day, failover, grow, handover, memory, move, priority_pulls, saturation, tls
 from .rig import table
 
 BENCHMARKS = {
     "move": move,
     "saturation": saturation,
+    "tls": tls,
     "handover": handover,
     "failover": failover,
     "day": day,

@@ -7,13 +7,13 @@ from harness import Cluster
 
 @pytest.fixture
 def new_cluster(tmp_path):
-    """new_cluster(servers=5, coordinators=1, etcd=1, init=True, threads=1, memory="256M")"""
+    """new_cluster(servers=5, coordinators=1, etcd=1, init=True, threads=1, memory="256M", kind=Cluster)"""
     clusters = []
 
-    def start(threads=1, memory="256M", **shape):
+    def start(threads=1, memory="256M", kind=Cluster, **shape):
         folder = tmp_path / f"cluster{len(clusters)}"
         folder.mkdir()
-        clusters.append(Cluster(folder, threads, memory))
+        clusters.append(kind(folder, threads, memory))
         clusters[-1].start(**shape)
         return clusters[-1]
 

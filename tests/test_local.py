@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness import Client, PortBlock, run_gimbal, wait_until
+from harness import GIMBAL, Client, PortBlock, run_gimbal, wait_until
 
 
 @pytest.fixture
@@ -77,3 +77,15 @@ def test_down_stops_restarted_processes_but_no_stranger(tmp_path, port):
         assert run_gimbal("local", "down", "--dir", tmp_path).returncode == 0
         assert ours.wait(60) == 0 and stranger.poll() is None
         stranger.kill()
+
+
+def test_the_advice_of_a_secure_cluster_works_and_it_resumes_secure(tmp_path, port):
+    for flags in (["--secure"], []):
+        result = run_gimbal("local", "up", "--dir", tmp_path, "--port", port, "--servers", 3, "--threads", 1, *flags)
+        assert result.returncode == 0, result.stderr
+        assert run_gimbal("status", "--at", f"127.0.0.1:{port + 400}").returncode == 1
+        advice = result.stdout.partition("\n\n")[2]
+        followed = subprocess.run(["bash", "-ec", advice], capture_output=True, text=True,
+                                  env={"PATH": f"{GIMBAL.parent}:{os.environ['PATH']}"})
+        assert followed.returncode == 0 and followed.stdout.startswith("OK"), followed.stderr
+    assert (tmp_path / "secrets").stat().st_mode & 0o077 == 0

@@ -26,9 +26,10 @@ def add_server(args, cores, cluster, *flags):
 
 
 @contextlib.contextmanager
-def gimbal_cluster(args, cores, folder, memory, flags_of=lambda name: [], before_init=None, servers=None):
+def gimbal_cluster(args, cores, folder, memory, flags_of=lambda name: [], before_init=None, servers=None,
+                   kind=Cluster):
     """Yields a harness.Cluster that serves, with the balancer off."""
-    cluster = Cluster(Path(tempfile.mkdtemp(prefix="cluster-", dir=folder)), args.threads, memory, not args.no_disk)
+    cluster = kind(Path(tempfile.mkdtemp(prefix="cluster-", dir=folder)), args.threads, memory, not args.no_disk)
     try:
         cluster.start(servers=0, init=False)
         for index in range(servers or args.servers):

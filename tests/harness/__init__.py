@@ -4,9 +4,11 @@ from .cluster import Cluster
 from .ports import PortBlock
 from .process import GIMBAL, Process, run_gimbal, wait_until
 from .resp import Client, Connection, Error, encode, key_in, slot_of
+from .secure import Secrets, SecureCluster
 from .traffic import Traffic, assert_holds, load
 
 __all__ = [
-    "GIMBAL", "Client", "Cluster", "Connection", "Error", "PortBlock", "Process", "Traffic",
-    "assert_holds", "encode", "key_in", "load", "run_gimbal", "slot_of", "wait_until",
+    "GIMBAL", "Client", "Cluster", "Connection", "Error", "PortBlock", "Process", "Secrets",
+    "SecureCluster", "Traffic", "assert_holds", "encode", "key_in", "load",
+    "run_gimbal", "slot_of", "wait_until",
 ]

@@ -1,0 +1,28 @@
+# Leaving is an early repair
+
+**The problem.** SIGTERM used to seal and exit. To clients that is a crash: 200 ms to suspect it, and the rest of its 420 ms promises
+to wait out, once for each server of a rolling restart.
+
+**Options.** None but the last was built.
+
+- *Drain, then exit.* Never fewer than three copies, but it takes as long as copying the server at a move's gentle pace, far beyond
+  the 30 s that supervisors allow. It remains what `gimbal drain` is for.
+- *Hand over only ownership, and keep the seat for the restart.* No copying; but a write needs every member, so the tablets that it
+  backs up would stop until it was back.
+- *Propose the repair that its death would cause, while it can still answer the seal.* The handover is a move's, two round trips, and
+  its time does not depend on the data. It needed one flag in the report and one rule in `Repair`.
+
+The server reads from the map when it may go: when it is a member of nothing, each successor epoch has started, and two complete
+copies are staying. The last condition is for servers that are signalled together, which would otherwise hand a tablet to newcomers
+and take all its donors away.
+
+**What it costs.** The server's share is copied twice, away and back, and redundancy is down by one meanwhile.
+
+**A coordinator** resigns by one more write of the head. A standby that has itself only just started still waits its 500 ms, or it
+would judge servers that it has not had time to hear.
+
+**Formats.** Only one exists, so the tests link the same program with higher numbers. That exercises the handshake, the refusals and
+the head in etcd for real; that unknown messages and added fields are passed over is tested with hand-made frames. It cannot show that a
+future format keeps the rules.
+
+**Measured.** ROLL

@@ -1,0 +1,28 @@
+# Who may connect
+
+**The problem.** Whoever reached a peer port could join, pull every record or seal a tablet, and whoever reached the others could do
+the rest. Closing them was not to cost a cluster without TLS anything on a request's path.
+
+**TLS is a filter on bytes, not a kind of socket.** The plan had been to put OpenSSL inside `Socket`. Reading the callers ruled that
+out before it was tried. `SSL_read` on a descriptor can keep decrypted bytes that epoll knows nothing of; `SSL_write` can need to
+read, which spins a level-triggered loop that waits to write; and OpenSSL's socket code raises SIGPIPE, which a client library may
+not do to its host. So `TlsSession` takes and gives bytes and does no I/O. The servers' streams, the client library and the blocking
+tools share it, each with its own reads and writes; without TLS each pays a test of a null pointer. The price is one more copy of
+what is received. Rights are one comparison in `Commands::Resolve`.
+
+**Peers prove a secret, with or without TLS.** Client certificates alone would have been less code, but leave a cluster without TLS
+open, and make anything that a company's authority signed a peer. Each side signs both challenges and the dialer's hello, under its
+own label. With TLS the signatures also cover the connection's exported key, so a holder of some other certificate cannot relay them;
+that is why peers need not check host names. The answerer signs first, which makes it one round trip, and lets any stranger collect a
+signature to guess against: hence the least length of a secret. Without a secret the dialer waits for nothing, so that failovers
+keep their timing.
+
+**The HTTP library is not trusted with strangers.** cpp-httplib 0.11 limits each read's time but not a request's, and does not limit
+the headers. `GuardedHttp` gives it a stream that does, and checks the token and the origin before routing, so no route can forget to.
+
+Against DNS rebinding, allowing only the process's own `--host` would have refused `--at` by any other name. Names without dots
+cannot be registered by an attacker, and the admin commands send a `Sec-` header, which no page can.
+
+**Measured.** COST
+
+**Fuzzing.** FUZZ

@@ -1,0 +1,241 @@
+"""Every port, tried with no credentials, with wrong ones and with the right ones."""
+
+import base64
+import contextlib
+import http.client
+import json
+import socket
+import ssl
+import struct
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import Connection, Error, Secrets, SecureCluster, encode, key_in, run_gimbal, wait_until
+from harness.process import PATIENCE
+
+
+@pytest.fixture
+def secure(new_cluster):
+    return new_cluster(servers=4, kind=SecureCluster)
+
+
+@pytest.fixture
+def foreign(tmp_path):
+    return Secrets(tmp_path / "foreign")
+
+
+def code(reply):
+    return reply.code if isinstance(reply, Error) else None
+
+
+def last_words(connection, bytes_to_send=b""):
+    """All that comes back until the other end closes the connection, which it must."""
+    received = b""
+    with connection, contextlib.suppress(ConnectionError, ssl.SSLError):
+        connection.sendall(bytes_to_send)
+        while more := connection.recv(65536):
+            received += more
+    return received
+
+
+def plain(port):
+    return socket.create_connection(("127.0.0.1", port), PATIENCE)
+
+
+def ask(port, method="GET", path="/v1/status", tls=None, **headers):
+    kind, options = (http.client.HTTPSConnection, {"context": tls}) if tls else (http.client.HTTPConnection, {})
+    with contextlib.closing(kind("127.0.0.1", port, timeout=PATIENCE, **options)) as connection:
+        body = b'{"on": true}' if method == "POST" else None
+        connection.request(method, path, body, {"Content-Type": "application/json", **headers})
+        return connection.getresponse().status
+
+
+def frame(payload):
+    checksum = 0xFFFFFFFF
+    for byte in payload:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ 0x82F63B78 * (checksum & 1)
+    return struct.pack("<II", len(payload), checksum) + payload
+
+
+@pytest.mark.sanitized
+def test_users_may_do_what_their_rights_allow(secure):
+    values, key = secure.secrets.values, key_in(0)
+    connection = secure.connect(secure.tablet(0)["owner"])
+    for command in (["GET", key], ["SET", key, 1], ["PING"], ["CLUSTER", "SLOTS"], ["GIMBAL", "MAP"],
+                    ["INFO"], ["MULTI"], ["HELLO", 3], ["HELLO"]):
+        assert code(connection.call(*command)) == "NOAUTH", command
+    for command in (["AUTH", "wrong"], ["AUTH", "reader", values["password"]], ["HELLO", 3, "AUTH", "default", ""]):
+        assert code(connection.call(*command)) == "WRONGPASS", command
+    assert code(connection.call("GET", key)) == "NOAUTH"
+
+    large = "v" * 1_000_000
+    assert connection.pipeline([["AUTH", values["password"]], ["SET", key, large]]) == ["OK", "OK"]
+    assert connection.call("HELLO", 3, "AUTH", "reader", values["reader"])["proto"] == 3
+    assert connection.pipeline([["GET", key]] * 20) == [large] * 20
+    for command in (["SET", key, 1], ["DEL", key], ["GETDEL", key], ["EXPIRE", key, 1], ["SETV", key, 1],
+                    ["FLUSHALL"], ["FLUSHDB"], ["GIMBAL", "DIGEST", 0, 0], ["SLOWLOG", "RESET"]):
+        assert code(connection.call(*command)) == "NOPERM", command
+    replies = connection.pipeline([["MULTI"], ["DEL", key], ["EXEC"]])
+    assert list(map(code, replies)) == [None, "NOPERM", "EXECABORT"]
+    assert connection.call("STRLEN", key) == len(large)
+
+
+@pytest.mark.sanitized
+def test_a_stranger_gets_little_memory_time_or_guessing(secure):
+    server, coordinator = secure["s1"].port, secure["c1"].port
+    user = secure.connect("s1")
+    assert user.call("AUTH", secure.secrets.values["password"]) == "OK"
+    ports = [*range(server, server + 4), coordinator, coordinator + 1]
+    silent = [dial(port) for port in ports for dial in (plain, secure.dial)]
+
+    assert last_words(secure.dial(server), encode("AUTH", "guess") * 100).count(b"WRONGPASS") == 5
+    # Closed for its size: with time to finish, it would have been answered.
+    assert last_words(secure.dial(server), encode("AUTH", "x" * 200_000)) == b""
+    endless_headers = b"GET /v1/status HTTP/1.1\r\n" + b"A: b\r\n" * 100_000 + b"\r\n"
+    assert b" 401 " not in last_words(secure.dial(coordinator), endless_headers)
+
+    with pytest.raises(OSError):
+        dripping = secure.dial(coordinator)
+        for _ in range(10 * PATIENCE):
+            dripping.sendall(b"G")
+            time.sleep(0.1)
+    for connection in silent:
+        last_words(connection)
+    assert user.call("PING") == "PONG"
+
+
+def test_no_port_speaks_without_tls(secure):
+    server, coordinator = secure["s1"].port, secure["c1"].port
+    for port in (*range(server, server + 4), coordinator, coordinator + 1):
+        for greeting in (encode("PING"), b"GET /healthz HTTP/1.1\r\n\r\n"):
+            assert last_words(plain(port), greeting)[:1] in (b"", b"\x15")  # At most a TLS alert.
+
+
+@pytest.mark.sanitized
+def test_peer_ports_take_no_message_without_the_secret(secure):
+    hello = struct.pack("<IQHQHB", 1, 77, 0, 0, 0, 0)
+    map_wanted = frame(struct.pack("<BQ", 14, 0))
+    for process, offset in ((secure["c1"], 1), (secure["s1"], 1), (secure["s1"], 3)):
+        for challenge, proof, answer_bytes in ((b"", b"", 36), (b"c" * 16, b"", 68), (b"c" * 16, frame(bytes(32)), 68)):
+            greeting = frame(hello + struct.pack("<I", len(challenge)) + challenge) + proof + map_wanted
+            assert len(last_words(secure.dial(process.port + offset), greeting)) <= answer_bytes
+        wait_until(lambda: "refusing a peer: it has no --secret-file" in process.log(), "the refusal")
+
+
+@pytest.mark.parametrize("flaw, complaint", [
+    ("no secret", "it has a --secret-file and this process has none"),
+    ("another secret", "it has another secret"),
+    ("another authority", "certificate verify failed"),
+])
+def test_a_stranger_cannot_join(secure, foreign, flaw, complaint):
+    stranger = secure.add_server()
+    stranger.kill()
+    command = stranger.command
+    command[command.index("--name") + 1] = "stranger"
+    secret = command.index("--secret-file")
+    if flaw == "another authority":
+        command[command.index("--tls-ca") + 1] = str(foreign["ca.pem"])
+    else:
+        command[secret:secret + 2] = [] if flaw == "no secret" else ["--secret-file", str(foreign["secret"])]
+    stranger.start()
+    wait_until(lambda: complaint in stranger.log(), "it to say why")
+    assert "stranger" not in [server["name"] for server in secure.status()["servers"]]
+
+
+@pytest.mark.sanitized
+def test_http_ports_need_the_token(secure, foreign):
+    token, tls = secure.secrets.values["token"], secure.secrets.tls()
+    basic = "Basic " + base64.b64encode(f"anyone:{token}".encode()).decode()
+    coordinator, server = secure["c1"].port, secure["s1"].port + 2
+    for port, path in ((coordinator, "/v1/status"), (coordinator, "/"), (coordinator, "/metrics"), (server, "/metrics")):
+        assert ask(port, path=path, tls=tls) == 401
+        for wrong in ("", "Bearer ", f"Bearer {token[:-1]}", f"Bearer {token}x", "Basic Og==", token):
+            assert ask(port, path=path, tls=tls, Authorization=wrong) == 401
+        for right in (f"Bearer {token}", basic):
+            assert ask(port, path=path, tls=tls, Authorization=right) == 200
+        assert ask(port, path="/healthz", tls=tls) == 200
+    assert ask(coordinator, "POST", "/v1/balancer", tls) == 401
+    # A browser adds a remembered password to another site's requests too.
+    assert ask(coordinator, "POST", "/v1/balancer", tls, Authorization=basic, Origin="https://evil.example") == 403
+
+    for ca, flags, complaint in ((secure.secrets, [], "token"),
+                                 (secure.secrets, ["--token-file", foreign["token"]], "token"),
+                                 (foreign, ["--token-file", secure.secrets["token"]], "certificate")):
+        result = run_gimbal("status", "--at", secure.at, "--tls-ca", ca["ca.pem"], *flags)
+        assert result.returncode == 1 and complaint in result.stderr
+    assert not secure.status()["balancer"]
+
+
+def test_a_page_from_another_origin_cannot_drive_an_open_admin_api(new_cluster):
+    cluster = new_cluster(servers=3)
+    port = cluster["c1"].port
+    rebound = f"evil.example:{port}"
+    for headers in ({"Origin": "http://evil.example"}, {"Origin": "null"}, {"Origin": "http://127.0.0.1:1"},
+                    {"Host": rebound, "Origin": f"http://{rebound}"}):
+        assert ask(port, "POST", "/v1/balancer", **headers) == 403
+    assert ask(port, "POST", "/v1/balancer", **{"Content-Type": "text/plain"}) == 400
+    assert ask(port, Host=rebound) == 403
+    assert not cluster.status()["balancer"]
+    assert ask(port, "POST", "/v1/balancer", Host=f"localhost:{port}", Origin=f"http://localhost:{port}") == 200
+
+
+def test_a_coordinator_checks_etcds_certificate_and_must_show_its_own(secure, foreign):
+    coordinator = secure["c1"]
+    right = coordinator.command[:-6]
+    for flags, complaint in ((["--etcd-ca", foreign["ca.pem"], *secure.secrets.tls_flags("--etcd")[2:]], "not from the CA"),
+                             (["--etcd-ca", secure.secrets["ca.pem"]], "cannot use etcd")):
+        coordinator.kill()
+        coordinator.log_path.write_text("")
+        coordinator.command = right + list(map(str, flags))
+        coordinator.start()
+        wait_until(lambda: complaint in coordinator.log(), "the complaint")
+        assert "is active" not in coordinator.log()
+
+
+@pytest.mark.sanitized
+def test_the_tools_work_over_tls_and_no_secret_is_shown(secure, foreign, tmp_path):
+    login, address = secure.secrets.client_flags(), secure["s1"].address
+    bench = ["bench", "--client", "gimbal", "--keys", 2000, "--value-size", 20000, "--load", "--duration", 0]
+    for command in ([*bench, "--servers", address], ["check", "--cluster", address, "--seconds", 1, "--rate", 500],
+                    ["backup", tmp_path / "backup", "--servers", address],
+                    ["restore", tmp_path / "backup", "--servers", address]):
+        result = run_gimbal(*command, *login)
+        assert result.returncode == 0, result.stdout + result.stderr
+    tablet = secure.tablet(0)
+    assert secure.admin("move", "0-500", "--to", secure.outsiders(tablet)[0])["bytes"] > 20000
+
+    by_name = address.replace("127.0.0.1", "localhost")
+    for flags, complaint in (([address, *login[:2]], "NOAUTH"), ([by_name, *login], "hostname mismatch"),
+                             ([address, "--tls-ca", foreign["ca.pem"], *login[2:]], "certificate verify failed")):
+        for tool in (bench, ["backup", tmp_path / "refused"]):
+            result = run_gimbal(*tool, "--servers", *flags)
+            assert result.returncode == 1 and complaint in result.stderr
+
+    shown = json.dumps(secure.status()) + "".join(
+        process.log() + Path(f"/proc/{process.pid}/cmdline").read_text() for process in secure.processes)
+    assert not [name for name, value in secure.secrets.values.items() if value in shown]
+
+
+def test_listening_beyond_loopback_needs_every_credential(new_cluster, foreign):
+    cluster = new_cluster(servers=0, init=False)
+    needed = {"--secret-file": foreign["secret"], "--token-file": foreign["token"], "--users-file": foreign["users"]}
+    for missing in needed:
+        flags = [f"{flag}={file}" for flag, file in needed.items() if flag != missing]
+        result = run_gimbal("server", "--name", "s", "--coordinators", cluster.at, "--bind", "0.0.0.0", *flags)
+        assert result.returncode == 2 and f"Give {missing} or" in result.stderr
+    server = cluster.add_server("--bind", "0.0.0.0", *(f"{flag}={file}" for flag, file in needed.items()))
+    wait_until(lambda: "refusing a peer: it has no --secret-file" in server.log(), "it to distrust the coordinator")
+    with Connection(server.port) as connection:
+        assert code(connection.call("PING")) == "NOAUTH"
+
+
+@pytest.mark.parametrize("flag, text", [("--secret-file", "hunter2"), ("--users-file", "default hunter2"),
+                                        ("--users-file", "# hunter2")])
+def test_a_bad_file_is_named_and_not_quoted(tmp_path, flag, text):
+    (tmp_path / "file").write_text(text)
+    result = run_gimbal("server", "--name", "s", "--coordinators", "127.0.0.1:1", flag, tmp_path / "file")
+    assert result.returncode == 2 and str(tmp_path / "file") in result.stderr and "hunter2" not in result.stderr

@@ -1,0 +1,123 @@
+"""SIGTERM, rolling restarts, and programs of other formats."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+
+import pytest
+
+from harness import GIMBAL, Cluster, SecureCluster, assert_holds, load, run_gimbal, wait_until
+from harness.process import PATIENCE
+
+
+def ahead(formats):
+    return f"{GIMBAL}-ahead-{formats}"
+
+
+def roll(cluster, program):
+    """As docs/operations.md says to."""
+    for process in cluster.coordinators + cluster.servers:
+        assert process.kill(signal.SIGTERM) == 0
+        process.command[0] = program
+        process.start()
+        if process in cluster.servers:
+            cluster.wait_for(lambda status: status["healthy"] and all(
+                server["state"] == "up" for server in status["servers"]), f"{process.name} to be back")
+        else:
+            wait_until(lambda: cluster.gimbal("status").returncode == 0, "a coordinator to be active")
+
+
+@contextlib.contextmanager
+def running(*args):
+    with subprocess.Popen([GIMBAL, *map(str, args)], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as child:
+        try:
+            yield child
+        finally:
+            child.kill()
+
+
+@pytest.mark.parametrize("kind", [Cluster, SecureCluster])
+def test_rolling_upgrade_of_every_process_fails_no_request(new_cluster, tmp_path, kind):
+    cluster = new_cluster(servers=5, coordinators=3, etcd=3, threads=2, kind=kind)
+    cluster.admin("balancer", "on")
+    login = cluster.secrets.client_flags() if kind is SecureCluster else []
+    seeds = ",".join(server.address for server in cluster.servers)
+    began, ended = tmp_path / "began", tmp_path / "ended"
+    with (running("check", "--cluster", seeds, "--seconds", 10**6, "--rate", 1000, "--json", *login) as check,
+          running("bench", "--servers", seeds, "--client", "gimbal", "--json", "--keys", 20000, "--load", "--rate", 3000,
+                  "--warmup", 0.1, "--before", 0.3, "--after", 0.3, *login,
+                  "--event", f"touch {began}; while [ ! -e {ended} -a -e /proc/{os.getpid()} ]; do sleep 0.05; done") as bench):
+        try:
+            wait_until(began.exists, "the load to start")
+            roll(cluster, ahead(1))
+            for member in cluster.etcd:
+                member.kill(signal.SIGTERM)
+                member.start()
+                cluster.admin("balancer", "on")
+        finally:
+            ended.touch()
+        check.send_signal(signal.SIGINT)
+        summary, verdict = (json.loads(child.communicate(timeout=2 * PATIENCE)[0]) for child in (bench, check))
+    print({name: phase["all"] for name, phase in summary["phases"].items()}, verdict["outcomes"], verdict["unavailable"])
+    assert bench.returncode == 0 and not any(phase["all"]["failed"] for phase in summary["phases"].values())
+    assert verdict["passed"], verdict["examples"]
+    assert all("leaving: its tablets are handed over" in server.log() for server in cluster.servers)
+
+
+@pytest.mark.sanitized
+def test_a_server_owns_nothing_by_the_time_it_exits(cluster):
+    records = load(cluster.client(), (0, 16383), 3000)
+    assert cluster["s1"].kill(signal.SIGTERM) == 0
+    assert not [t for t in cluster.status()["tablets"] if "s1" in (t["owner"], *t["backups"])]
+    repairs = [event["text"] for event in cluster.http("/v1/events")["events"] if event["kind"] == "repair"]
+    assert repairs and all(text.endswith("s1 is leaving") for text in repairs)
+    cluster.wait_settled()
+    assert_holds(cluster.client("s2"), records)
+
+
+def test_a_server_exits_anyway_with_too_few_others(new_cluster):
+    cluster = new_cluster(servers=3)
+    assert cluster["s1"].kill(signal.SIGTERM) == 0
+    assert "too few other servers" in cluster["s1"].log()
+
+
+def test_a_server_exits_anyway_without_a_coordinator_and_at_once_on_a_second_signal(cluster):
+    cluster["c1"].kill()
+    assert cluster["s1"].kill(signal.SIGTERM) == 0
+    assert "leaving: no coordinator answers" in cluster["s1"].log()
+
+    os.kill(cluster["s2"].pid, signal.SIGINT)
+    assert cluster["s2"].kill(signal.SIGTERM) == 0
+    assert "stopping at once" in cluster["s2"].log()
+
+
+@pytest.mark.sanitized
+def test_an_active_coordinator_resigns_to_a_standby(new_cluster):
+    cluster = new_cluster(servers=3, coordinators=2)
+    active = cluster[cluster.status()["coordinator"]]
+    assert active.kill(signal.SIGTERM) == 0
+    successor = cluster[cluster.status()["coordinator"]]
+    wait_until(lambda: f"{active.name} has resigned" in successor.log(), "the claim's reason")
+
+
+def test_a_program_two_formats_away_is_refused_and_both_sides_say_why(new_cluster):
+    cluster = new_cluster(servers=3)
+    server, coordinator = cluster.add_server(), cluster.add_coordinator()
+    for process in (server, coordinator):
+        process.kill()
+        process.command[0] = ahead(2)
+    server.command[server.command.index("--name") + 1] = "newer"
+    server.start()
+    why = "it has format {} and this program has format {}".format
+    wait_until(lambda: f"refusing a peer: {why(1, 3)}" in server.log(), "the server's complaint")
+    wait_until(lambda: f"refusing a peer: {why(3, 1)}" in cluster["c1"].log(), "the coordinator's")
+    assert "newer" not in [each["name"] for each in cluster.status()["servers"]]
+
+    cluster["c1"].kill()
+    coordinator.start()
+    wait_until(lambda: f"refusing what etcd holds: {why(1, 3)}" in run_gimbal("status", "--at", coordinator.address).stderr,
+               "the newer coordinator to refuse")
+    cluster["c1"].start()
+    assert cluster.wait_settled()["coordinator"] == "c1"
