@@ -70,10 +70,12 @@ Answer Ask(CoordinatorThread& thread, const AdminRoute& route, const httplib::Re
   return Answer::Refusal(absl::UnavailableError("the change is not recorded yet, but may be"));
 }
 
-void Respond(const Answer& answer, const httplib::Request& request, httplib::Response& response) {
+void Respond(const Answer& answer, const std::string& scheme, const httplib::Request& request,
+             httplib::Response& response) {
   response.status = answer.status;
   if (answer.status == kHttpRedirect) {
-    response.set_header("Location", "http://" + answer.body.value("active", "") + request.path);
+    response.set_header("Location",
+                        scheme + "://" + answer.body.value("active", "") + request.path);
   }
   response.set_content(answer.body.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n",
                        "application/json");
@@ -88,7 +90,7 @@ absl::StatusOr<std::unique_ptr<CoordinatorService>> CoordinatorService::Start(
   RaiseDescriptorLimit();
   auto peers = Socket::Listen(identity.Bound(CoordinatorPeerPort(identity.port)));
   if (!peers.ok()) return peers.status();
-  auto http = HttpServer::Listen(identity.Bound(identity.port), kHttpThreads);
+  auto http = HttpServer::Listen(identity, identity.port, kHttpThreads);
   if (!http.ok()) return http.status();
   spdlog::info("coordinator listening at {}:{}", identity.host, identity.port);
   return std::make_unique<CoordinatorService>(options, *std::move(peers), *std::move(http));
@@ -106,7 +108,7 @@ CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket
   for (const AdminRoute& route : AdminRoutes()) {
     const auto handler = [this, &route](const httplib::Request& request,
                                         httplib::Response& response) {
-      Respond(Ask(*coordinator_, route, request), request, response);
+      Respond(Ask(*coordinator_, route, request), http_->scheme(), request, response);
     };
     route.method == AdminRoute::Method::kGet ? http_->routes().Get(route.path_pattern, handler)
                                              : http_->routes().Post(route.path_pattern, handler);

@@ -4,20 +4,14 @@
 #include "io/socket.h"
 
 namespace gimbal {
-namespace {
 
-// Each connection occupies a thread, so none may linger.
-constexpr Duration kSilenceMax = 2s;
-constexpr size_t kBodyBytesMax = size_t{64} * 1024;
-
-}  // namespace
-
-absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Listen(const Endpoint& endpoint,
-                                                               size_t threads) {
+absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Listen(const Identity& identity,
+                                                               uint16_t port, size_t threads) {
+  const Endpoint endpoint = identity.Bound(port);
   // The library says only that binding failed; this says why.
   if (const auto probe = Socket::Listen(endpoint); !probe.ok()) return probe.status();
 
-  auto server = std::make_unique<HttpServer>();
+  auto server = std::make_unique<HttpServer>(identity);
   httplib::Server& http = server->http_;
   // In place of the library's SO_REUSEPORT, which would let two processes share a port.
   http.set_socket_options([&listener = server->listener_](int fd) {
@@ -27,11 +21,7 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Listen(const Endpoint& e
   });
   http.new_task_queue = [threads] { return new httplib::ThreadPool(threads); };
   http.set_address_family(Address::Resolve(endpoint).value_or(Address{}).storage.ss_family)
-      .set_tcp_nodelay(true)
-      .set_keep_alive_max_count(1)
-      .set_keep_alive_timeout(kSilenceMax / 1s)
-      .set_read_timeout(kSilenceMax)
-      .set_payload_max_length(kBodyBytesMax);
+      .set_tcp_nodelay(true);
   if (!http.bind_to_port(endpoint.host, endpoint.port)) {
     return absl::UnavailableError("cannot listen on " + endpoint.ToString());
   }

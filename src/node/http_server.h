@@ -6,23 +6,26 @@
 #include <memory>
 #include <thread>
 
-#include "io/address.h"
+#include "node/guarded_http.h"
 
 namespace gimbal {
 
 // A process's HTTP port. Handlers run on its threads, from Start() until it is destroyed.
 class HttpServer {
  public:
-  static absl::StatusOr<std::unique_ptr<HttpServer>> Listen(const Endpoint& endpoint,
+  static absl::StatusOr<std::unique_ptr<HttpServer>> Listen(const Identity& identity, uint16_t port,
                                                             size_t threads);
+  explicit HttpServer(const Identity& identity) : http_(identity) {}
   ~HttpServer();
 
   // Only before Start().
   httplib::Server& routes() { return http_; }
   void Start();
 
+  const char* scheme() const { return http_.scheme(); }
+
  private:
-  httplib::Server http_;
+  GuardedHttp http_;
   int listener_ = -1;
   std::thread thread_;
 };

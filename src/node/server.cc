@@ -92,7 +92,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
     if (!setup.ok()) return setup.status();
     setups.push_back(*std::move(setup));
   }
-  auto http = HttpServer::Listen(options.identity.Bound(info.HttpPort()), kHttpThreads);
+  auto http = HttpServer::Listen(options.identity, info.HttpPort(), kHttpThreads);
   if (!http.ok()) return http.status();
 
   auto bulk = Socket::Listen(options.identity.Bound(info.BulkPort()));
