@@ -71,7 +71,7 @@ def test_a_server_owns_nothing_by_the_time_it_exits(cluster):
     records = load(cluster.client(), (0, 16383), 3000)
     assert cluster["s1"].kill(signal.SIGTERM) == 0
     assert not [t for t in cluster.status()["tablets"] if "s1" in (t["owner"], *t["backups"])]
-    repairs = [event["text"] for event in cluster.http("/v1/events")["events"] if event["kind"] == "repair"]
+    repairs = [event["text"] for event in cluster.http("/v1/events")["events"] if " go from " in event["text"]]
     assert repairs and all(text.endswith("s1 is leaving") for text in repairs)
     cluster.wait_settled()
     assert_holds(cluster.client("s2"), records)

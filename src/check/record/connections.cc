@@ -32,6 +32,7 @@ class Connections::Connection final : private Watcher {
   }
 
   bool Idle() const { return waiting_.empty(); }
+  bool ShakingHands() const { return stream_.tls() != nullptr && !stream_.tls()->Established(); }
   bool Broken() const { return broken_; }
   bool Overdue(Instant now) const { return !Idle() && waiting_.front().deadline <= now; }
 
@@ -98,6 +99,9 @@ Connections::Connection* Connections::Choose(const Endpoint& to, bool read_only)
                         (chosen == pool.end() && pool.size() == kConnectionsPerPoolMax))) {
     chosen = std::next(pool.begin(), random_() % pool.size());
   }
+  // A TLS handshake costs far more than a request. Opening more connections because those are
+  // slow would make them slower still.
+  if (chosen == pool.end()) chosen = std::ranges::find_if(pool, &Connection::ShakingHands);
   if (chosen != pool.end()) return &*chosen;
 
   const absl::StatusOr<Address> address = Address::Resolve(to);

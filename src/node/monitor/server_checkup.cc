@@ -5,7 +5,7 @@
 namespace gimbal {
 namespace {
 
-absl::StatusOr<std::string> Readiness(std::span<const Vitals> shards) {
+absl::StatusOr<std::string> WhetherReady(std::span<const Vitals> shards) {
   if (shards.empty()) return absl::UnavailableError("loading its disk");
   if (std::ranges::all_of(shards, &Vitals::admitted)) return "serving";
   return absl::UnavailableError("not a live member of a cluster");
@@ -52,7 +52,7 @@ void AddShard(Metrics& out, size_t index, const Vitals& shard) {
 
 Checkup CheckUpServer(const std::string& name, const MemoryPool& pool,
                       std::span<const Vitals> shards) {
-  Checkup checkup{Readiness(shards), {"server", name}};
+  Checkup checkup{WhetherReady(shards), {"server", name}};
   Metrics& out = checkup.metrics;
   out.Add("memory_used_bytes", "Memory taken by records and indexes.", pool.Used());
   out.Add("memory_budget_bytes", "Its --memory.", pool.Budget());
