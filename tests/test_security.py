@@ -1,6 +1,5 @@
 """Every port, tried with no credentials, with wrong ones and with the right ones."""
 
-import base64
 import contextlib
 import http.client
 import json
@@ -149,18 +148,18 @@ def test_a_stranger_cannot_join(secure, foreign, flaw, complaint):
 @pytest.mark.sanitized
 def test_http_ports_need_the_token(secure, foreign):
     token, tls = secure.secrets.values["token"], secure.secrets.tls()
-    basic = "Basic " + base64.b64encode(f"anyone:{token}".encode()).decode()
     coordinator, server = secure["c1"].port, secure["s1"].port + 2
-    for port, path in ((coordinator, "/v1/status"), (coordinator, "/"), (coordinator, "/metrics"), (server, "/metrics")):
+    for port, path in ((coordinator, "/v1/status"), (coordinator, "/metrics"), (server, "/metrics")):
         assert ask(port, path=path, tls=tls) == 401
         for wrong in ("", "Bearer ", f"Bearer {token[:-1]}", f"Bearer {token}x", "Basic Og==", token):
             assert ask(port, path=path, tls=tls, Authorization=wrong) == 401
-        for right in (f"Bearer {token}", basic):
-            assert ask(port, path=path, tls=tls, Authorization=right) == 200
+        assert ask(port, path=path, tls=tls, Authorization=f"Bearer {token}") == 200
         assert ask(port, path="/healthz", tls=tls) == 200
     assert ask(coordinator, "POST", "/v1/balancer", tls) == 401
-    # A browser adds a remembered password to another site's requests too.
-    assert ask(coordinator, "POST", "/v1/balancer", tls, Authorization=basic, Origin="https://evil.example") == 403
+    assert ask(coordinator, path="/", tls=tls) == 200
+    assert ask(coordinator, path="/web/../v1/status", tls=tls) == 404
+    assert ask(coordinator, "POST", "/v1/balancer", tls, Authorization=f"Bearer {token}",
+               Origin="https://evil.example") == 403
 
     for ca, flags, complaint in ((secure.secrets, [], "token"),
                                  (secure.secrets, ["--token-file", foreign["token"]], "token"),

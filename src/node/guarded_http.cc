@@ -1,7 +1,5 @@
 #include "node/guarded_http.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <fmt/format.h>
 
@@ -18,9 +16,11 @@ constexpr Duration kRequestTimeMax = 2s;
 constexpr size_t kBodyBytesMax = size_t{64} * 1024;
 constexpr size_t kRequestBytesMax = 2 * kBodyBytesMax;
 
-// They say only whether the process is well, to probes that cannot be given a token.
+// Probes cannot be given a token, and the dashboard's files must load before it can ask for one.
 bool IsOpenToAll(const httplib::Request& request) {
-  return request.method == "GET" && (request.path == "/healthz" || request.path == "/readyz");
+  const std::string& path = request.path;
+  return request.method == "GET" &&
+         (path == "/healthz" || path == "/readyz" || path == "/" || path.starts_with("/web/"));
 }
 
 class BoundedStream final : public httplib::Stream {
@@ -53,15 +53,9 @@ class BoundedStream final : public httplib::Stream {
   size_t used_ = 0;
 };
 
-// Programs send it as a bearer token; browsers, as the password of any user.
 std::string TokenIn(const httplib::Request& request) {
   const std::string header = request.get_header_value("Authorization");
-  const std::string value = header.substr(header.find(' ') + 1);
-  if (absl::StartsWithIgnoreCase(header, "Bearer ")) return value;
-  std::string pair;
-  if (!absl::StartsWithIgnoreCase(header, "Basic ") || !absl::Base64Unescape(value, &pair))
-    return "";
-  return pair.substr(pair.find(':') + 1);
+  return absl::StartsWithIgnoreCase(header, "Bearer ") ? header.substr(header.find(' ') + 1) : "";
 }
 
 bool Refuse(httplib::Response& response, int status, std::string_view why) {
@@ -103,7 +97,7 @@ bool GuardedHttp::Admit(const httplib::Request& request, httplib::Response& resp
                   "without a token, call this process by its address or by its --host");
   }
   if (SecretsMatch(TokenIn(request), token)) return true;
-  response.set_header("WWW-Authenticate", R"(Basic realm="Gimbal: the password is the token")");
+  response.set_header("WWW-Authenticate", "Bearer");
   return Refuse(response, kHttpUnauthorized, "the token is missing or wrong; see --token-file");
 }
 
