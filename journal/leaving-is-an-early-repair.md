@@ -25,4 +25,5 @@ would judge servers that it has not had time to hear.
 the head in etcd for real; that unknown messages and added fields are passed over is tested with hand-made frames. It cannot show that a
 future format keeps the rules.
 
-**Measured.** ROLL
+**Measured.** Two runs of the rolling upgrade's test without TLS (five servers, 20,000 keys, 3,000 requests a second, load average
+over 40 on 32 CPUs): no request failed, and the slowest took 69 ms and 40 ms. In the second run the generator's control period had one of 37 ms.

@@ -23,6 +23,20 @@ the headers. `GuardedHttp` gives it a stream that does, and checks the token and
 Against DNS rebinding, allowing only the process's own `--host` would have refused `--at` by any other name. Names without dots
 cannot be registered by an attacker, and the admin commands send a `Sec-` header, which no page can.
 
-**Measured.** COST
+**Measured.** `./dev bench tls --servers 3 --threads 1 --generators 6 --keys 200000 --seconds 3 --no-disk`, in keys a second:
 
-**Fuzzing.** FUZZ
+| load average (32 CPUs) | unpipelined, plain | TLS | 40-key batches, plain | TLS |
+|---|---|---|---|---|
+| 44 | 82,912 | 94,784 | 308,889 | 218,161 |
+
+The machine was busy with other work, on the same CPUs. TLS cannot be faster than none, so the noise is as large as the effect.
+
+**What failed.** The first rolling upgrade over TLS broke the 2 s bound in its first two seconds. The checker
+opens another connection whenever all of a pool's are busy, a connection that is shaking hands is busy, and one thread does all the
+handshakes: so, by our reading, it buried itself. It now has one handshake at a time in each pool, and the unchanged test passed. `gimbal bench` shows
+the same cost: it starts before its 160 connections are up, and with a warm-up of 0.1 s its first requests took 420 ms.
+
+**Fuzzing.** Ten minutes each under ASan and UBSan, on the same busy machine, found nothing: client requests 1.6 M runs, servers' replies 2.8 M,
+frames and handshakes 10.7 M, etcd's answers 8.6 M, messages into a shard or a coordinator 209,000, admin calls 26,000. The last two
+build a whole shard or coordinator for each run, and were still finding new paths at the end. The fuzzer of messages lets a failed
+`CHECK` pass, since peers are trusted not to lie. HTTP and TLS themselves are parsed by libraries, which were not fuzzed here.
