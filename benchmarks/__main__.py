@@ -10,7 +10,8 @@ from pathlib import Path
 
 from harness import GIMBAL
 
-from . import connections, day, disk, failover, grow, handover, memory, move, priority_pulls, saturation, share
+from . import (connections, day, disk, failover, grow, handover, memory, move, priority_pulls, saturation,
+               share, tls)
 from .rig import table
 
 BENCHMARKS = {
@@ -18,6 +19,7 @@ BENCHMARKS = {
     "saturation": saturation,
     "connections": connections,
     "share": share,
+    "tls": tls,
     "handover": handover,
     "failover": failover,
     "day": day,

@@ -10,6 +10,7 @@
 #include <locale>
 
 #include "cli/config_file.h"
+#include "cli/credential_flags.h"
 
 namespace gimbal {
 namespace {
@@ -51,6 +52,7 @@ void AddIdentityFlags(CLI::App& app, Identity& identity) {
   app.add_option("--port", identity.port, "The first of its ports")
       ->capture_default_str()
       ->check(CLI::Range(1, UINT16_MAX).description(""));
+  AddCredentialFlags(app, identity.credentials);
   app.add_flag("--insecure", identity.insecure, "Listen beyond loopback without credentials");
 }
 
@@ -71,6 +73,14 @@ void AwaitStop() {
   int signal = 0;
   sigwait(&signals, &signal);
   spdlog::info("stopping on SIG{}", sigabbrev_np(signal));
+}
+
+void AwaitDeparture(const std::function<bool()>& has_left) {
+  const sigset_t signals = StopSignals();
+  const timespec gap{.tv_nsec = Duration(5ms).count()};
+  while (!has_left()) {
+    if (sigtimedwait(&signals, nullptr, &gap) > 0) return spdlog::warn("stopping at once");
+  }
 }
 
 }  // namespace gimbal

@@ -2,9 +2,11 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <list>
 #include <memory>
 #include <vector>
 
+#include "crypto/tls.h"
 #include "io/acceptor.h"
 #include "shard/shard.h"
 
@@ -14,7 +16,7 @@ namespace gimbal {
 // replies wait for Flush(), so that a batch of requests costs one read and one write.
 class ClientPort {
  public:
-  ClientPort(EventLoop& loop, Socket listener, Shard& shard);
+  ClientPort(EventLoop& loop, Socket listener, TlsContext tls, Shard& shard);
   ~ClientPort();
 
   // Runs requests that were read and have not run: gathered, or more than their session could take.
@@ -28,11 +30,16 @@ class ClientPort {
  private:
   class Connection;
 
+  void Accept(Socket socket);
+
   EventLoop& loop_;
+  const TlsContext tls_;
   Shard& shard_;
   std::vector<Connection*> woken_;
   std::vector<Connection*> resumable_;
   Instant behind_at_ = Instant::min();
+  // Those that have yet to finish TLS or to give a password, oldest first.
+  std::list<Connection*> strangers_;
   size_t buffered_bytes_ = 0;
   absl::flat_hash_set<std::unique_ptr<Connection>> connections_;
   Acceptor acceptor_;

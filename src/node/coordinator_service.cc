@@ -45,11 +45,7 @@ void Dispatch(Coordinator& coordinator, const AdminRoute& route, const Json& arg
     answer->set_value(body.ok() ? Answer{.body = *std::move(body)}
                                 : Answer::Refusal(body.status()));
   };
-  try {
-    route.handle({coordinator, **admin, arguments, reply});
-  } catch (const std::exception& error) {
-    reply(absl::InvalidArgumentError(error.what()));
-  }
+  route.Run({coordinator, **admin, arguments, reply});
 }
 
 Answer Ask(CoordinatorThread& thread, const AdminRoute& route, const httplib::Request& request) {
@@ -57,8 +53,7 @@ Answer Ask(CoordinatorThread& thread, const AdminRoute& route, const httplib::Re
   if (route.method == AdminRoute::Method::kPost) {
     // Insisting on the type keeps a web page from posting here through the operator's browser.
     const bool typed = request.get_header_value("Content-Type").starts_with("application/json");
-    const auto shallow = [](int depth, Json::parse_event_t, Json&) { return depth < 8; };
-    arguments = Json::parse(request.body, shallow, /*allow_exceptions=*/false);
+    arguments = ParseArguments(request.body);
     if (!typed || !arguments.is_object()) {
       return Answer::Refusal(absl::InvalidArgumentError("send a JSON object, as application/json"));
     }
@@ -75,10 +70,12 @@ Answer Ask(CoordinatorThread& thread, const AdminRoute& route, const httplib::Re
   return Answer::Refusal(absl::UnavailableError("the change is not recorded yet, but may be"));
 }
 
-void Respond(const Answer& answer, const httplib::Request& request, httplib::Response& response) {
+void Respond(const Answer& answer, const std::string& scheme, const httplib::Request& request,
+             httplib::Response& response) {
   response.status = answer.status;
   if (answer.status == kHttpRedirect) {
-    response.set_header("Location", "http://" + answer.body.value("active", "") + request.path);
+    response.set_header("Location",
+                        scheme + "://" + answer.body.value("active", "") + request.path);
   }
   response.set_content(answer.body.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n",
                        "application/json");
@@ -93,7 +90,7 @@ absl::StatusOr<std::unique_ptr<CoordinatorService>> CoordinatorService::Start(
   RaiseDescriptorLimit();
   auto peers = Socket::Listen(identity.Bound(CoordinatorPeerPort(identity.port)));
   if (!peers.ok()) return peers.status();
-  auto http = HttpServer::Listen(identity.Bound(identity.port), kHttpThreads);
+  auto http = HttpServer::Listen(identity, identity.port, kHttpThreads);
   if (!http.ok()) return http.status();
   spdlog::info("coordinator listening at {}:{}", identity.host, identity.port);
   return std::make_unique<CoordinatorService>(options, *std::move(peers), *std::move(http));
@@ -106,12 +103,12 @@ CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket
   const CoordinatorConfig config{.name = identity.name,
                                  .address = Endpoint{identity.host, identity.port}.ToString(),
                                  .seed = DrawIncarnation()};
-  coordinator_ =
-      std::make_unique<CoordinatorThread>(config, std::move(peer_listener), options.etcd);
+  coordinator_ = std::make_unique<CoordinatorThread>(config, std::move(peer_listener),
+                                                     identity.credentials.ForPeers(), options.etcd);
   for (const AdminRoute& route : AdminRoutes()) {
     const auto handler = [this, &route](const httplib::Request& request,
                                         httplib::Response& response) {
-      Respond(Ask(*coordinator_, route, request), request, response);
+      Respond(Ask(*coordinator_, route, request), http_->scheme(), request, response);
     };
     route.method == AdminRoute::Method::kGet ? http_->routes().Get(route.path_pattern, handler)
                                              : http_->routes().Post(route.path_pattern, handler);
@@ -121,6 +118,10 @@ CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket
   AddDashboardRoutes(*http_);
   http_->Start();
 }
+
+void CoordinatorService::Leave() { coordinator_->Post(&Coordinator::Resign); }
+
+bool CoordinatorService::HasLeft() const { return coordinator_->HasResigned(); }
 
 CoordinatorService::~CoordinatorService() = default;
 

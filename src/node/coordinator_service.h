@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "io/etcd_gateway.h"
 #include "node/identity.h"
 
 namespace gimbal {
@@ -14,7 +15,7 @@ class HttpServer;
 
 struct CoordinatorOptions {
   Identity identity{.port = 7400};
-  std::vector<Endpoint> etcd;
+  EtcdCluster etcd;
 };
 
 inline constexpr int kCoordinatorPortCount = 2;
@@ -28,6 +29,10 @@ class CoordinatorService {
   CoordinatorService(const CoordinatorOptions& options, Socket peer_listener,
                      std::unique_ptr<HttpServer> http);
   ~CoordinatorService();
+
+  // Lets a standby take over. HasLeft() is true within a bounded time.
+  void Leave();
+  bool HasLeft() const;
 
  private:
   std::unique_ptr<CoordinatorThread> coordinator_;

@@ -16,17 +16,32 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, Bulk
     : coordinators_(std::move(setup.coordinators)),
       resolver_(resolver),
       mesh_(loop_, {setup.shard.server.id, setup.shard.index}, std::move(setup.peer_listener),
-            *this),
+            *this, setup.credentials.ForPeers()),
       bulk_(loop_, relay, setup.shard.index),
       disk_(setup.folder.empty() ? nullptr : std::make_unique<DiskThread>(setup.folder)),
       shard_(setup.shard, clock_, *this, pool, disk_ == nullptr ? nullptr : disk_->setup()),
-      clients_(loop_, std::move(setup.client_listener), shard_),
+      clients_(loop_, std::move(setup.client_listener), setup.credentials.tls, shard_),
       map_log_({setup.shard.server.id, setup.shard.index}),
       thread_(&ShardThread::Run, this, setup.shard.index, setup.cpu) {}
 
 ShardThread::~ShardThread() {
   Stop();
   thread_.join();
+}
+
+void ShardThread::Leave() {
+  loop_.Post([this] {
+    shard_.AskToLeave();
+    departure_.emplace(shard_.id().server, clock_.Now());
+  });
+}
+
+void ShardThread::FollowDeparture() {
+  const std::string_view outcome = departure_->Outcome(shard_.map(), clock_.Now());
+  if (outcome.empty()) return;
+  if (shard_.id().shard == 0) spdlog::info("leaving: {}", outcome);
+  departure_.reset();
+  has_left_ = true;
 }
 
 void ShardThread::Stop() {
@@ -48,7 +63,11 @@ void ShardThread::Run(uint16_t index, std::optional<int> cpu) {
     sched_setaffinity(0, sizeof only, &only);
   }
   if (disk_ != nullptr) LogLoad(index, shard_.disk()->Status(), clock_.Now() - began_);
-  while (!stopping_ && !shard_.stopped()) Turn();
+  while (!stopping_ && !shard_.stopped()) {
+    Turn();
+    if (departure_) FollowDeparture();
+  }
+  has_left_ = true;
   if (!stopping_) {
     spdlog::info("the cluster is shutting down");
     kill(getpid(), SIGTERM);
