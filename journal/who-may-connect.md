@@ -23,13 +23,18 @@ the headers. `GuardedHttp` gives it a stream that does, and checks the token and
 Against DNS rebinding, allowing only the process's own `--host` would have refused `--at` by any other name. Names without dots
 cannot be registered by an attacker, and the admin commands send a `Sec-` header, which no page can.
 
-**Measured.** `./dev bench tls --servers 3 --threads 1 --generators 6 --keys 200000 --seconds 3 --no-disk`, in keys a second:
+**Measured.** `./dev bench tls --servers 3 --threads 1 --generators 6 --keys 200000 --seconds 5 --no-disk`, three runs, with a load
+average of 40 to 44 on 32 CPUs from other work:
 
-| load average (32 CPUs) | unpipelined, plain | TLS | 40-key batches, plain | TLS |
-|---|---|---|---|---|
-| 44 | 82,912 | 94,784 | 308,889 | 218,161 |
+| | keys a second | server CPU, µs a key |
+|---|---|---|
+| unpipelined, plain | 85,923 / 91,397 / 89,607 | 15.1 / 14.0 / 14.9 |
+| unpipelined, TLS | 67,598 / 72,985 / 56,034 | 21.2 / 19.0 / 21.2 |
+| 40-key batches, plain | 225,145 / 235,449 / 211,589 | 7.17 / 6.81 / 7.19 |
+| 40-key batches, TLS | 202,155 / 185,915 / 220,286 | 8.52 / 9.07 / 8.00 |
 
-The machine was busy with other work, on the same CPUs. TLS cannot be faster than none, so the noise is as large as the effect.
+The benchmark first compared only saturation. On that machine it made TLS anything from 0.7 to 5 times as fast as none, so it now
+counts CPU time too. It has not been run on a quiet machine, nor has a move's tail been measured under TLS.
 
 **What failed.** The first rolling upgrade over TLS broke the 2 s bound in its first two seconds. The checker
 opens another connection whenever all of a pool's are busy, a connection that is shaking hands is busy, and one thread does all the
