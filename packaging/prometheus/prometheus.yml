@@ -1,4 +1,5 @@
 # An example, for the cluster that `gimbal local up` starts.
+# For one with a token and TLS, take away each "#: ", and make the URL https.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -8,10 +9,18 @@ rule_files:
 
 scrape_configs:
   - job_name: gimbal-coordinators
+    #: scheme: https
+    #: tls_config: {ca_file: /etc/prometheus/gimbal/ca.pem}
+    #: authorization: {credentials_file: /etc/prometheus/gimbal/token}
     static_configs:
       - targets: ["127.0.0.1:7400"]
 
   # The coordinators know the servers. List every coordinator; a server is still scraped once.
   - job_name: gimbal-servers
+    #: scheme: https
+    #: tls_config: {ca_file: /etc/prometheus/gimbal/ca.pem}
+    #: authorization: {credentials_file: /etc/prometheus/gimbal/token}
     http_sd_configs:
       - url: http://127.0.0.1:7400/v1/targets
+        #: tls_config: {ca_file: /etc/prometheus/gimbal/ca.pem}
+        #: authorization: {credentials_file: /etc/prometheus/gimbal/token}

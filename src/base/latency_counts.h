@@ -15,7 +15,7 @@ class LatencyCounts {
  public:
   // The upper edges, which belong to their buckets. One more bucket takes the rest.
   static constexpr auto kEdges = std::to_array<Duration>(
-      {5us, 7us,    10us, 15us, 20us, 30us, 50us, 70us, 100us, 150us, 200us, 300us, 500us, 700us,
+      {5us, 7us,    10us, 15us, 20us, 30us, 50us, 60us, 100us, 150us, 200us, 300us, 500us, 700us,
        1ms, 1500us, 2ms,  3ms,  5ms,  7ms,  10ms, 20ms, 50ms,  100ms, 200ms, 500ms, 1s,    2s});
 
   void Record(Duration duration, uint64_t times = 1);

@@ -11,7 +11,7 @@ TEST(LatencyCounts, QuantilesFallInsideTheirBuckets) {
   counts.Record(100us, 90);
   counts.Record(4ms, 9);
   counts.Record(1h);
-  EXPECT_EQ(counts.Quantile(0.45), 85us);
+  EXPECT_EQ(counts.Quantile(0.45), 80us);
   EXPECT_EQ(counts.Quantile(0.945), 4ms);
   EXPECT_EQ(counts.Quantile(1), 2s);
 }

@@ -62,7 +62,9 @@ class Cluster:
     def add_watcher(self, program, *flags):
         """Prometheus, or one of its exporters."""
         port = self.ports.take(1)
-        return self._add(self.watchers, program, port, [program, f"--web.listen-address=127.0.0.1:{port}", *flags])
+        command = [program, f"--web.listen-address=127.0.0.1:{port}", *flags]
+        self.watchers.append(Process(program, port, command, self.folder).start())
+        return self.watchers[-1]
 
     def http_port(self, server):
         return self[server].port + 2 * self.threads

@@ -19,11 +19,12 @@ class Browser:
             options.add_argument("--" + flag)
         if os.geteuid() == 0:
             options.add_argument("--no-sandbox")
+        options.accept_insecure_certs = True  # The tests have an authority of their own.
         options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
         self.driver = webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
 
-    def open(self, coordinator):
-        self.driver.get(f"http://{coordinator.address}/")
+    def open(self, coordinator, scheme="http"):
+        self.driver.get(f"{scheme}://{coordinator.address}/")
 
     def find(self, selector):
         return self.driver.find_element(By.CSS_SELECTOR, selector)

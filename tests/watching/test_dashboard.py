@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import load, wait_until
+from harness import SecureCluster, load, wait_until
 
 from .browser import Browser
 
@@ -67,3 +67,18 @@ def test_it_shows_a_move_and_then_trouble(new_cluster, browser):
     active.kill()
     browser.await_text("#notice", "does not answer")
     browser.await_text("#health", "Unknown")
+
+
+def test_it_asks_for_the_token_and_then_works_over_tls(new_cluster, browser):
+    cluster = new_cluster(servers=4, kind=SecureCluster)
+    browser.open(cluster["c1"], "https")
+    browser.await_text("#notice", "Sign in")
+    browser.find("[name=token]").send_keys("a-guess\n")
+    browser.await_text("#token-dialog .error", "not the token")
+    browser.find("[name=token]").clear()
+    browser.find("[name=token]").send_keys(cluster.secrets.values["token"] + "\n")
+    browser.await_text("#health", "Healthy")
+
+    browser.find("[data-server=s2]").click()
+    browser.find("#drain-dialog [type=submit]").click()
+    browser.await_text("#events", "s2 is draining")

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import load, wait_until
+from harness import Cluster, SecureCluster, load, wait_until
 from harness.http import get
 
 ROOT = Path(__file__).parents[2]
@@ -87,11 +87,16 @@ def test_probes_tell_alive_from_ready(new_cluster):
     assert get(newcomer, "/healthz").status == 200
 
 
-def test_prometheus_finds_the_servers_and_sees_one_lost(new_cluster):
-    cluster = new_cluster(servers=3)
+@pytest.mark.parametrize("kind", [Cluster, SecureCluster])
+def test_prometheus_finds_the_servers_and_sees_one_lost(new_cluster, kind):
+    cluster = new_cluster(servers=3, kind=kind)
+    example = (PROMETHEUS / "prometheus.yml").read_text()
+    if kind is SecureCluster:
+        example = re.sub("(?m)^( +)#: ", r"\1", example).replace("http://", "https://")
+        example = example.replace("/etc/prometheus/gimbal", str(cluster.secrets.folder))
     config = cluster.folder / "prometheus.yml"
-    config.write_text((PROMETHEUS / "prometheus.yml").read_text().replace("127.0.0.1:7400", cluster.at)
-                      .replace("15s", "500ms").replace("alerts.yml", str(PROMETHEUS / "alerts.yml")))
+    config.write_text(example.replace("127.0.0.1:7400", cluster.at).replace("15s", "500ms")
+                      .replace("alerts.yml", str(PROMETHEUS / "alerts.yml")))
     prometheus = cluster.add_watcher("prometheus", f"--config.file={config}",
                                      f"--storage.tsdb.path={cluster.folder / 'tsdb'}")
 
