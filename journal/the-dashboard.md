@@ -19,3 +19,6 @@ of `'self'` enforces "no outside requests", and the browser tests fail on any vi
 **A standby does not relay.** The API answers a redirect to another origin, which a page cannot follow without opening the
 API to cross-origin requests. The page links to the active coordinator instead. If the page's own coordinator dies, the
 operator has to open another.
+
+**Prometheus behind the token.** Its service discovery got 401 with the usual `authorization: {credentials_file: ...}`, and
+passed once `type: Bearer` was spelled out, as the example configuration now does. Only the test on a secured cluster showed it.

@@ -11,7 +11,7 @@ scrape_configs:
   - job_name: gimbal-coordinators
     #: scheme: https
     #: tls_config: {ca_file: /etc/prometheus/gimbal/ca.pem}
-    #: authorization: {credentials_file: /etc/prometheus/gimbal/token}
+    #: authorization: {type: Bearer, credentials_file: /etc/prometheus/gimbal/token}
     static_configs:
       - targets: ["127.0.0.1:7400"]
 
@@ -19,8 +19,8 @@ scrape_configs:
   - job_name: gimbal-servers
     #: scheme: https
     #: tls_config: {ca_file: /etc/prometheus/gimbal/ca.pem}
-    #: authorization: {credentials_file: /etc/prometheus/gimbal/token}
+    #: authorization: {type: Bearer, credentials_file: /etc/prometheus/gimbal/token}
     http_sd_configs:
       - url: http://127.0.0.1:7400/v1/targets
         #: tls_config: {ca_file: /etc/prometheus/gimbal/ca.pem}
-        #: authorization: {credentials_file: /etc/prometheus/gimbal/token}
+        #: authorization: {type: Bearer, credentials_file: /etc/prometheus/gimbal/token}
