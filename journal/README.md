@@ -5,3 +5,14 @@ Failures and wrong guesses stay in. Start with [the founding choices](founding-c
 
 Figures come from shared virtual machines unless an entry says otherwise. On those, noise alone moves p99 threefold
 between identical runs, so believe ratios within one run more than absolute values.
+
+| subject | entries |
+|---|---|
+| The protocol | [The new owner drives the handover](the-new-owner-drives-the-handover.md); [Versions carry the epoch](versions-carry-the-epoch.md); [Bulk pulls pin nothing](pulls-pin-nothing.md); [A hard memory budget](a-hard-memory-budget.md) |
+| The store | [Segments and allocation](segments-and-allocation.md); [The index of a slot](the-index.md); [The cleaner](the-cleaner.md); [Faulting pages in, and giving them back](faulting-and-freeing.md); [One stream on disk, and heirs](one-stream-on-disk.md) |
+| Commands | [Commands run optimistically](commands-run-optimistically.md); [What a request costs](the-cost-of-a-request.md); [SCAN and FLUSHALL](sweeps-are-procedures.md); [WATCH without tombstones](watch-without-tombstones.md) |
+| The coordinator | [One key elects it and fences it](one-head-key.md); [Who is down](who-is-down.md); [Balancing without oscillation](balancing.md); [Leaving is an early repair](leaving-is-an-early-repair.md) |
+| Threads and the network | [The event loop](event-loop.md); [Give up early, and try afresh](give-up-early-and-redial.md); [Who may connect](who-may-connect.md) |
+| Clients | [One node, two roles](one-node-two-roles.md); [The client reads around trouble](client-reads-around-trouble.md) |
+| Testing | [The history checker](history-checker.md); [What the simulator found](what-the-simulator-found.md) |
+| Measuring and watching | [Measuring a ratio of tails](measuring-a-ratio-of-tails.md); [Timing requests for free](timing-requests-for-free.md); [The dashboard](the-dashboard.md) |
