@@ -11,6 +11,15 @@
 #include "wire/timing.h"
 
 namespace gimbal {
+namespace {
+
+bool IsPartOfAPull(const Message& message) {
+  return LaneOf(message) == Lane::kBulk || std::holds_alternative<KeyPull>(message) ||
+         std::holds_alternative<KeyReply>(message) || std::holds_alternative<Probe>(message) ||
+         std::holds_alternative<Echo>(message);
+}
+
+}  // namespace
 
 ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay)
     : coordinators_(std::move(setup.coordinators)),
@@ -22,6 +31,7 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, Bulk
       shard_(setup.shard, clock_, *this, pool, disk_ == nullptr ? nullptr : disk_->setup()),
       clients_(loop_, std::move(setup.client_listener), setup.credentials.tls, shard_),
       map_log_({setup.shard.server.id, setup.shard.index}),
+      vigil_(setup.has_spare_core),
       thread_(&ShardThread::Run, this, setup.shard.index, setup.cpu) {}
 
 ShardThread::~ShardThread() {
@@ -88,7 +98,7 @@ void ShardThread::CloseDisk() {
 void ShardThread::Turn() {
   const bool busy =
       shard_.HasWork() || bulk_.HasMessage() || mesh_.HasOwn() || clients_.CanResume();
-  loop_.Poll(busy ? Instant{} : shard_.NextDeadline());
+  loop_.Poll(vigil_.StaysAwake(clock_) || busy ? Instant{} : shard_.NextDeadline());
   mesh_.DeliverOwn();
   clients_.Resume();
   SendAll();
@@ -120,6 +130,11 @@ void ShardThread::SendAll() {
   shard_.EndTurn();
   mesh_.Flush();
   clients_.Flush();
+}
+
+void ShardThread::OnMessage(NodeId from, const Message& message) {
+  if (IsPartOfAPull(message)) vigil_.NotePull();
+  shard_.OnMessage(from, message);
 }
 
 void ShardThread::Send(NodeId to, const Message& message) {

@@ -16,6 +16,7 @@
 #include "node/disk_thread.h"
 #include "node/map_log.h"
 #include "shard/departure.h"
+#include "node/vigil.h"
 #include "shard/shard.h"
 
 namespace gimbal {
@@ -31,6 +32,8 @@ class ShardThread final : private Mesh::Node, private Outbox {
     // Their peer ports.
     std::vector<Endpoint> coordinators;
     std::optional<int> cpu;
+    // The server may use more CPUs than it has shards.
+    bool has_spare_core = false;
     // Empty for no disk.
     std::filesystem::path folder;
   };
@@ -59,7 +62,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
   void FollowMap();
 
   void Send(NodeId to, const Message& message) override;
-  void OnMessage(NodeId from, const Message& message) override { shard_.OnMessage(from, message); }
+  void OnMessage(NodeId from, const Message& message) override;
   std::optional<Address> Locate(NodeId peer) override;
 
   const std::vector<Endpoint> coordinators_;
@@ -73,6 +76,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
   Shard shard_;
   ClientPort clients_;
   MapLog map_log_;
+  Vigil vigil_;
   MapVersion map_version_ = 0;
   bool bulk_goes_next_ = false;
   std::optional<Departure> departure_;

@@ -14,13 +14,13 @@ constexpr double kWindowTrickle = 4 * kWindowMin;
 // Fills 2 GB/s over a 2 ms round trip.
 constexpr double kWindowMax = 4 * 1024 * 1024;
 
-// These steps balance when one probe in four is late, so the window holds the 75th percentile at
-// the target. That is far steadier than a tail percentile, and a standing queue shifts both.
-constexpr double kGrowth = 1.03;
-constexpr double kShrinkage = 0.915;
-constexpr double kStartingGrowth = 1.3;
-// Several times the target is no noise: the link has changed.
-constexpr int kFarOverTarget = 4;
+// These steps balance when half of the probes are late, so the window holds the median at the
+// target. That is far steadier than a tail percentile, and a standing queue shifts both.
+constexpr double kGrowth = 1.04;
+constexpr double kShrinkage = 0.96;
+constexpr double kStartingGrowth = 1.4;
+// Several times the target, twice running, is no noise: the link has changed.
+constexpr int kFarOverTarget = 3;
 constexpr double kFarOverShrinkage = 0.6;
 
 // The target is the quiet 75th percentile and a fifth more, or the least that can be told from
@@ -76,10 +76,13 @@ void Pacer::OnQuietSample(Duration round_trip) {
 }
 
 void Pacer::OnSample(Duration round_trip) {
-  if (round_trip > target_) {
+  const bool far_over = round_trip > target_ * kFarOverTarget;
+  const bool was_far_over = std::exchange(far_over_, far_over);
+  const bool was_late = std::exchange(late_, round_trip > target_);
+  if (late_) {
     Mark("pacer.slowed_down");
-    window_ *= round_trip > target_ * kFarOverTarget ? kFarOverShrinkage : kShrinkage;
-    starting_ = false;
+    window_ *= far_over && was_far_over ? kFarOverShrinkage : kShrinkage;
+    if (was_late) starting_ = false;
   } else if (std::exchange(limited_, false)) {
     window_ *= starting_ ? kStartingGrowth : kGrowth;
   }

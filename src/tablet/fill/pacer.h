@@ -37,7 +37,7 @@ class Pacer {
 
  private:
   static constexpr size_t kQuietProbes = 8;
-  static constexpr double kWindowInitial = 32 * 1024;
+  static constexpr double kWindowInitial = 64 * 1024;
 
   void OnSample(Duration round_trip);
   void OnQuietSample(Duration round_trip);
@@ -46,6 +46,9 @@ class Pacer {
   double window_ = kWindowInitial;
   bool starting_ = true;
   bool limited_ = false;
+  // Of the last probe.
+  bool late_ = false;
+  bool far_over_ = false;
 
   std::optional<Instant> probe_sent_at_;
   bool probe_is_quiet_ = false;
