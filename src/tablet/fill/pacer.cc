@@ -23,9 +23,9 @@ constexpr double kStartingGrowth = 1.4;
 constexpr int kFarOverTarget = 3;
 constexpr double kFarOverShrinkage = 0.6;
 
-// The target is the quiet 75th percentile and a fifth more, or the least that can be told from
+// The target is the quiet 75th percentile and a tenth more, or the least that can be told from
 // scheduling noise.
-constexpr int kAllowanceDivisor = 5;
+constexpr int kAllowanceDivisor = 10;
 constexpr Duration kAllowanceMin = 100us;
 
 constexpr WallMs kQuietPeriodMs = 1000;
