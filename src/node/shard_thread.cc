@@ -13,6 +13,12 @@
 namespace gimbal {
 namespace {
 
+// A shard at half of its capacity is seldom idle, because small batches cost more for each request.
+// So besides idle time, background work gets this fraction of the time that a turn's requests took,
+// and at least one slice. The pacer holds bulk data back if that is too much.
+constexpr int kBackgroundShare = 2;
+constexpr Duration kBackgroundTimeMax = 50us;
+
 bool IsPartOfAPull(const Message& message) {
   return LaneOf(message) == Lane::kBulk || std::holds_alternative<KeyPull>(message) ||
          std::holds_alternative<KeyReply>(message) || std::holds_alternative<Probe>(message) ||
@@ -94,7 +100,7 @@ void ShardThread::CloseDisk() {
   for (const Instant until = clock_.Now() + 2 * kReportInterval; clock_.Now() < until;) Turn();
 }
 
-// Requests first, then one slice of background work: a request waits for at most one slice.
+// Requests first, then a little background work.
 void ShardThread::Turn() {
   const bool busy =
       shard_.HasWork() || bulk_.HasMessage() || mesh_.HasOwn() || clients_.CanResume();
@@ -104,16 +110,25 @@ void ShardThread::Turn() {
   SendAll();
   const Instant sent_at = clock_.Now();
   shard_.meters().NoteTurn(sent_at - loop_.woke_at());
-  if (WorkInBackground()) {
-    shard_.meters().NoteSlice(clock_.Now() - sent_at);
-    SendAll();
-  }
+  if (WorkInBackground(sent_at, sent_at - loop_.woke_at())) SendAll();
   mesh_.Tidy();
   if (shard_.map().version() != map_version_) FollowMap();
   if (map_version_ == 0) map_log_.NoteNoMap(loop_.Now());
 }
 
-bool ShardThread::WorkInBackground() {
+bool ShardThread::WorkInBackground(Instant began, Duration spent_on_requests) {
+  const Instant until = began + std::min(spent_on_requests / kBackgroundShare, kBackgroundTimeMax);
+  Instant now = began;
+  bool worked = false;
+  while (now <= until && WorkOneSlice()) {
+    worked = true;
+    now = clock_.Now();
+  }
+  if (worked) shard_.meters().NoteSlice(now - began);
+  return worked;
+}
+
+bool ShardThread::WorkOneSlice() {
   const bool has_work = shard_.HasWork();
   if (bulk_.HasMessage() && (bulk_goes_next_ || !has_work)) {
     bulk_.DeliverOne(*this);

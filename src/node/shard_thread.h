@@ -57,7 +57,8 @@ class ShardThread final : private Mesh::Node, private Outbox {
   void Turn();
   void FollowDeparture();
   void CloseDisk();
-  bool WorkInBackground();
+  bool WorkInBackground(Instant began, Duration spent_on_requests);
+  bool WorkOneSlice();
   void SendAll();
   void FollowMap();
 

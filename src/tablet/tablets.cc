@@ -95,6 +95,7 @@ void Tablets::On(NodeId from, const Install& install) {
 
 void Tablets::OnInstalled(const Replica& replica) {
   fills_.Refresh();
+  bulk_puller_.Wake();
   peers_.PingSoon(replica.members());
   next_tick_ = std::min(next_tick_, context_.clock.Now() + kBusyTickInterval);
   context_.events.OnNews();

@@ -24,9 +24,11 @@ constexpr Duration kStuckRetryInterval = 250ms;
 }  // namespace
 
 void BulkPuller::Advance() {
+  if (wake_at_ == Instant::max()) return;
+  const Instant now = context_.clock.Now();
+  if (now < wake_at_) return;
   wake_at_ = Instant::max();
   if (!fills_.AnyIncomplete()) return;
-  const Instant now = context_.clock.Now();
   if (!pulls_.empty()) MaybeProbe(pulls_.begin()->second.donor, now);
   while (pulls_.size() < kPullsInFlightMax && context_.pool.RoomForCopies() > room_lacked_) {
     Fill* fill = NextFill(now);
@@ -180,6 +182,7 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
 }
 
 BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {
+  Wake();
   Pull& pull = at->second;
   answered ? donors_.OnAnswered(pull.donor) : donors_.OnTimedOut(pull.donor);
   if (Fill* fill = fills_.Find(pull.tablet)) {
@@ -195,7 +198,13 @@ BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {
   return pulls_.erase(at);
 }
 
+void BulkPuller::OnEcho(const Echo& echo) {
+  pacer_.OnEcho(echo.probe_sent_at, context_.clock.Now());
+  Wake();
+}
+
 void BulkPuller::Tick(Instant now) {
+  Wake();
   const Duration patience = patience_;
   for (auto at = pulls_.begin(); at != pulls_.end();) {
     if (now - at->second.heard_at < patience && context_.map.IsLive(at->second.donor.server)) {

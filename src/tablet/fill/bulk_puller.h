@@ -19,8 +19,10 @@ class BulkPuller {
       : context_(context), slots_(slots), fills_(fills), donors_(context), pacer_(context.clock) {}
 
   void OnChunk(NodeId from, const SlotChunk& chunk);
-  void OnEcho(const Echo& echo) { pacer_.OnEcho(echo.probe_sent_at, context_.clock.Now()); }
+  void OnEcho(const Echo& echo);
 
+  // Has the next Advance() look again: most turns change nothing, and should cost nothing.
+  void Wake() { wake_at_ = Instant::min(); }
   // Starts the pulls that may start now.
   void Advance();
   void Tick(Instant now);
