@@ -43,6 +43,9 @@ class EventLoop final : private Watcher {
   // Some watchers are ready and have not run yet.
   bool Behind() const { return next_event_ < events_.size(); }
 
+  // Readable when Poll() would find something, so that one loop can watch another.
+  int fd() const { return poller_.fd(); }
+
   // Runs the task inside a later Poll(), which it wakes.
   void Post(std::function<void()> task);
 

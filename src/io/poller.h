@@ -28,6 +28,9 @@ class Poller {
 
   Poller();
 
+  // Readable while Wait() has something to report.
+  int fd() const { return epoll_.get(); }
+
   void Add(int fd, uint64_t token, Readiness wanted);
   void Change(int fd, uint64_t token, Readiness wanted);
   void Remove(int fd);

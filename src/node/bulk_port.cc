@@ -8,13 +8,20 @@
 namespace gimbal {
 namespace {
 
-// Large enough to pay for waking the relay, and small enough to stay in a cache.
-constexpr size_t kParcelBytes = size_t{120} * 1024;
+// Large enough to pay for waking the relay's thread, and small enough to stay in a cache; or, for a
+// shard to send in one slice.
+constexpr size_t kParcelBytesForThread = size_t{120} * 1024;
+constexpr size_t kParcelBytesForSlice = size_t{48} * 1024;
+
+// Even an idle relay has connections to time out.
+constexpr Duration kStepInterval = 1s;
 
 }  // namespace
 
-BulkPort::BulkPort(EventLoop& loop, BulkRelay& relay, uint16_t shard) : dock_(relay.DockOf(shard)) {
+BulkPort::BulkPort(EventLoop& loop, BulkRelay& relay, uint16_t shard)
+    : relay_(relay), dock_(relay.DockOf(shard)) {
   loop.Watch(dock_.inbound.bell(), *this, {.read = true});
+  if (!relay.has_own_thread()) loop.Watch(relay.fd(), relay_watcher_, {.read = true});
 }
 
 void BulkPort::Send(NodeId to, const Endpoint& port, const Message& message) {
@@ -35,10 +42,18 @@ void BulkPort::Send(NodeId to, const Endpoint& port, const Message& message) {
 
   // A donor finishes one pull before the next, so more follows any chunk but the last.
   const auto* chunk = std::get_if<SlotChunk>(&message);
-  if (chunk == nullptr || chunk->last || out.size() >= kParcelBytes) Dispatch();
+  const size_t full = relay_.has_own_thread() ? kParcelBytesForThread : kParcelBytesForSlice;
+  if (chunk == nullptr || chunk->last || out.size() >= full) Dispatch();
 }
 
 void BulkPort::Dispatch() { dock_.outbound.Send(std::exchange(filling_, nullptr)); }
+
+bool BulkPort::HasWork(Instant now) { return HasMessage() || now >= relay_watcher_.step_due; }
+
+void BulkPort::Work(Mesh::Node& node, Instant now) {
+  if (HasMessage()) return DeliverOne(node);
+  relay_watcher_.step_due = relay_.Step() ? now : now + kStepInterval;
+}
 
 bool BulkPort::HasMessage() {
   if (emptying_ != nullptr) return true;

@@ -16,14 +16,23 @@ class BulkPort final : private Watcher {
 
   void Send(NodeId to, const Endpoint& port, const Message& message);
 
-  bool HasMessage();
-  // Requires HasMessage().
-  void DeliverOne(Mesh::Node& node);
+  bool HasWork(Instant now);
+  // One slice: delivers a message, or else does some of the relay's I/O.
+  void Work(Mesh::Node& node, Instant now);
 
  private:
+  struct RelayWatcher final : Watcher {
+    void OnReady(Readiness /*ready*/) override { step_due = Instant::min(); }
+    Instant step_due = Instant::max();
+  };
+
   void OnReady(Readiness /*ready*/) override { dock_.inbound.Hush(); }
   void Dispatch();
+  bool HasMessage();
+  void DeliverOne(Mesh::Node& node);
 
+  BulkRelay& relay_;
+  RelayWatcher relay_watcher_;
   BulkRelay::Dock& dock_;
   Parcel* filling_ = nullptr;
   Parcel* emptying_ = nullptr;

@@ -12,15 +12,16 @@ constexpr Duration kIdleWait = 1s;
 }  // namespace
 
 BulkRelay::BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity security,
-                     Resolver& resolver)
+                     Resolver& resolver, bool own_thread)
     : resolver_(resolver),
       docks_(server.shards),
       mesh_(loop_, {server.id}, std::move(listener), *this, std::move(security), Lane::kBulk) {
   for (Dock& dock : docks_) loop_.Watch(dock.outbound.bell(), *this, {.read = true});
-  thread_ = std::thread(&BulkRelay::Run, this);
+  if (own_thread) thread_ = std::thread(&BulkRelay::Run, this);
 }
 
 BulkRelay::~BulkRelay() {
+  if (!has_own_thread()) return;
   loop_.Post([this] { stopping_ = true; });
   thread_.join();
 }
@@ -31,15 +32,21 @@ void BulkRelay::Run() {
   // machine that is never idle, so a repair always ends.
   const sched_param no_priority{};
   pthread_setschedparam(pthread_self(), SCHED_BATCH, &no_priority);
-  while (!stopping_) {
-    mesh_.Tidy();
-    const bool busy = SendParcels() || mesh_.HasOwn();
-    mesh_.Flush();
-    // A shard that shares this core waits for one system call, not for a time slice.
-    sched_yield();
-    loop_.Poll(busy ? Instant{} : loop_.Now() + kIdleWait);
-    mesh_.DeliverOwn();
-  }
+  for (bool busy = false; !stopping_;) busy = Turn(busy ? Instant{} : loop_.Now() + kIdleWait);
+}
+
+bool BulkRelay::Step() {
+  const std::unique_lock lock(stepping_, std::try_to_lock);
+  return lock && Turn(Instant{});
+}
+
+bool BulkRelay::Turn(Instant deadline) {
+  loop_.Poll(deadline);
+  mesh_.DeliverOwn();
+  mesh_.Tidy();
+  const bool sent = SendParcels();
+  mesh_.Flush();
+  return sent || mesh_.HasOwn() || loop_.Behind();
 }
 
 bool BulkRelay::SendParcels() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <thread>
@@ -18,9 +19,10 @@ struct Parcel {
   std::string messages;
 };
 
-// The thread that does a server's bulk I/O. System calls and checksums are most of what bulk data
-// costs, and cannot be cut into slices of a few microseconds; what is left for the shards, copying
-// records out of and into their slots, can. See journal/slices-or-threads.md.
+// Does a server's bulk I/O. System calls and checksums are about half of what bulk data costs, so
+// with a core to spare they get a thread of their own. Without one, such a thread would either
+// starve or hold a shard up for a whole time slice, and the shards take turns to call Step() as
+// background work. See journal/slices-or-threads.md.
 class BulkRelay final : private Mesh::Node, private Watcher {
  public:
   // Several pacers' largest windows. Beyond that parcels are dropped, and pulled again.
@@ -31,13 +33,21 @@ class BulkRelay final : private Mesh::Node, private Watcher {
     Conveyor<Parcel> inbound{kParcelsMax};
   };
 
-  BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity security, Resolver& resolver);
+  BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity security, Resolver& resolver,
+            bool own_thread);
   ~BulkRelay() override;
 
   Dock& DockOf(uint16_t shard) { return docks_[shard]; }
 
+  bool has_own_thread() const { return thread_.joinable(); }
+  // Readable when Step() has something to do.
+  int fd() const { return loop_.fd(); }
+  // Does a little, unless another thread is doing so. Returns whether there may be more.
+  bool Step();
+
  private:
   void Run();
+  bool Turn(Instant deadline);
   // Returns whether there was anything to send.
   bool SendParcels();
 
@@ -51,6 +61,7 @@ class BulkRelay final : private Mesh::Node, private Watcher {
   Mesh mesh_;
   const Parcel* sending_ = nullptr;
   bool stopping_ = false;
+  std::mutex stepping_;
   std::thread thread_;
 };
 

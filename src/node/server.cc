@@ -103,8 +103,8 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   spdlog::info("serving at {}:{} as incarnation {:016x}: {} threads, {} MiB, {} descriptors",
                info.host, info.port, static_cast<uint64_t>(info.id), info.shards,
                info.memory_budget >> 20, descriptors);
-  auto server =
-      std::make_unique<Server>(info, *std::move(bulk), options.identity.credentials.ForPeers());
+  auto server = std::make_unique<Server>(info, *std::move(bulk),
+                                         options.identity.credentials.ForPeers(), has_spare_core);
   if (!options.data_dir.empty()) {
     auto dir = DataDir::Open(options.data_dir, info.shards);
     if (!dir.ok()) return dir.status();
@@ -128,9 +128,10 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   return server;
 }
 
-Server::Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security)
+Server::Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security,
+               bool has_spare_core)
     : pool_(info.memory_budget, MemoryPool::Backing::kMapped),
-      relay_(info, std::move(bulk_listener), std::move(security), resolver_) {}
+      relay_(info, std::move(bulk_listener), std::move(security), resolver_, has_spare_core) {}
 
 absl::StatusOr<Checkup> Server::CheckUp(const std::string& name) const {
   if (!loaded_) return CheckUpServer(name, pool_, {});

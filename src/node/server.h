@@ -41,7 +41,7 @@ class Server {
  public:
   static absl::StatusOr<std::unique_ptr<Server>> Start(const ServerOptions& options);
 
-  Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security);
+  Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security, bool has_spare_core);
   ~Server();
 
   // Hands its tablets over, as far as it can. HasLeft() is true within a bounded time.

@@ -103,7 +103,7 @@ void ShardThread::CloseDisk() {
 // Requests first, then a little background work.
 void ShardThread::Turn() {
   const bool busy =
-      shard_.HasWork() || bulk_.HasMessage() || mesh_.HasOwn() || clients_.CanResume();
+      shard_.HasWork() || bulk_.HasWork(turn_ended_at_) || mesh_.HasOwn() || clients_.CanResume();
   loop_.Poll(vigil_.StaysAwake(clock_) || busy ? Instant{} : shard_.NextDeadline());
   mesh_.DeliverOwn();
   clients_.Resume();
@@ -120,18 +120,19 @@ bool ShardThread::WorkInBackground(Instant began, Duration spent_on_requests) {
   const Instant until = began + std::min(spent_on_requests / kBackgroundShare, kBackgroundTimeMax);
   Instant now = began;
   bool worked = false;
-  while (now <= until && WorkOneSlice()) {
+  while (now <= until && WorkOneSlice(now)) {
     worked = true;
     now = clock_.Now();
   }
+  turn_ended_at_ = now;
   if (worked) shard_.meters().NoteSlice(now - began);
   return worked;
 }
 
-bool ShardThread::WorkOneSlice() {
+bool ShardThread::WorkOneSlice(Instant now) {
   const bool has_work = shard_.HasWork();
-  if (bulk_.HasMessage() && (bulk_goes_next_ || !has_work)) {
-    bulk_.DeliverOne(*this);
+  if (bulk_.HasWork(now) && (bulk_goes_next_ || !has_work)) {
+    bulk_.Work(*this, now);
     bulk_goes_next_ = false;
     return true;
   }

@@ -15,8 +15,8 @@
 #include "node/credentials.h"
 #include "node/disk_thread.h"
 #include "node/map_log.h"
-#include "shard/departure.h"
 #include "node/vigil.h"
+#include "shard/departure.h"
 #include "shard/shard.h"
 
 namespace gimbal {
@@ -58,7 +58,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
   void FollowDeparture();
   void CloseDisk();
   bool WorkInBackground(Instant began, Duration spent_on_requests);
-  bool WorkOneSlice();
+  bool WorkOneSlice(Instant now);
   void SendAll();
   void FollowMap();
 
@@ -79,6 +79,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
   MapLog map_log_;
   Vigil vigil_;
   MapVersion map_version_ = 0;
+  Instant turn_ended_at_;
   bool bulk_goes_next_ = false;
   std::optional<Departure> departure_;
   std::atomic<bool> has_left_ = false;
