@@ -90,7 +90,7 @@ int64_t IntegerIn(std::string_view reply) {
 std::vector<Case> Stories() {
   std::vector<Case> cases;
   for (const auto& scripts : {FillingStories(), HandoverStories(), CoordinatorStories(),
-                              LossStories(), DiskStories(), MemoryStories()}) {
+                              LossStories(), DiskStories(), MemoryStories(), ReturnStories()}) {
     for (const Script& script : scripts) {
       cases.push_back({fmt::format("story/{}", script.name), [script](World& world) {
                          Story story(world, script.disks, script.memory_budget);

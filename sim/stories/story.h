@@ -105,5 +105,6 @@ std::vector<Script> CoordinatorStories();
 std::vector<Script> LossStories();
 std::vector<Script> DiskStories();
 std::vector<Script> MemoryStories();
+std::vector<Script> ReturnStories();
 
 }  // namespace gimbal::sim

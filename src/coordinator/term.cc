@@ -68,6 +68,7 @@ void Term::Decide() {
   RecordProgress(context_, moves_);
   ReleaseLoadedCopies(context_);
   if (!roster_.IsRegrouping()) repair_.Review();
+  repair_.RecallAbsentees();
   repair_.ReplaceStragglers();
   repair_.ReplaceLeavers();
   moves_.Review(ledger_.map().version());

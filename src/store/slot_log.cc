@@ -31,6 +31,7 @@ Location SlotLog::Append(const Record& record, Outlook outlook) {
   if (outlook.bytes > kPrefetchBytes) PrefetchLines(out + kPrefetchBytes, kLinesPerRecord);
   EncodedRecord::Write(record, out);
   head.size += bytes;
+  head.newest = std::max(head.newest, record.version);
   head_room_ -= bytes;
   end_ += bytes;
   account_.Add(&Footprint::log_bytes, bytes);

@@ -60,6 +60,7 @@ class SlotLog {
   void Kill(Location at);
 
   void KeepTombstones(bool keep);
+  size_t TombstoneBytes() const { return tombstone_bytes_; }
   bool KeepsTombstones() const { return tombstones_from_ != kNoPosition; }
 
   // Whether this is a tombstone that is no longer kept, and only waits for the cleaner.
@@ -107,6 +108,7 @@ class SlotLog {
     Block block;
     uint64_t position = 0;  // While the segment is unused: the number of the next that is.
     WallMs earliest_expiry = kNever;
+    Version newest{};
     uint32_t size = 0;
     uint32_t dead_bytes = 0;
     uint32_t tombstone_bytes = 0;

@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kExpiryRecordsMax = 256;
 constexpr size_t kExpiredRecordCost = 4;
 
+// What passing over a segment counts as in an export.
+constexpr size_t kSkippedSegmentBytes = 256;
+
 }  // namespace
 
 bool SlotLog::Export(uint64_t& position, size_t bytes_max, VersionRange versions,
@@ -22,6 +25,12 @@ bool SlotLog::Export(uint64_t& position, size_t bytes_max, VersionRange versions
     const size_t size = segments_[number].size;
     const size_t from = position - std::min(position, start);
     if (from >= size) continue;
+    if (segments_[number].newest <= versions.after) {
+      position = start + size;
+      if (bytes_left <= kSkippedSegmentBytes) return false;
+      bytes_left -= kSkippedSegmentBytes;
+      continue;
+    }
     // Better to stop between segments: in the middle, the next call must find its place again.
     if (size - from > bytes_left && bytes_left <= bytes_max / 2) return false;
     const size_t to = from + std::min(size - from, bytes_left);

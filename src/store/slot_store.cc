@@ -11,6 +11,9 @@ namespace {
 // About as many cache misses as a core keeps in flight.
 constexpr size_t kPrefetchBatch = 16;
 
+constexpr size_t kTombstoneShareMax = 4;
+constexpr size_t kTombstoneBytesFree = 1024;
+
 uint32_t IndexHashOf(const Key& key) { return static_cast<uint32_t>(HashOf(key) >> 32); }
 
 bool IsUsers(const Record& record) {
@@ -80,6 +83,11 @@ void SlotStore::Erase(const Key& key) {
 }
 
 void SlotStore::KeepTombstones(bool keep) { log_.KeepTombstones(keep); }
+
+bool SlotStore::AreTombstonesABurden() const {
+  const size_t tolerated = kTombstoneBytesFree + key_value_bytes_ / kTombstoneShareMax;
+  return log_.TombstoneBytes() > (account_.Pool().Room() == 0 ? 0 : tolerated);
+}
 
 void SlotStore::Expect(size_t records) { index_.Expect(records); }
 

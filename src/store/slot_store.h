@@ -48,6 +48,8 @@ class SlotStore {
   // Off at first. Once switched off, tombstones are no longer found or exported, and their memory
   // goes back in the background.
   void KeepTombstones(bool keep);
+  // They are a good part of the slot, or the pool is full.
+  bool AreTombstonesABurden() const;
 
   // A hint that about this many records are coming, so that the index need not grow in steps.
   void Expect(size_t records);

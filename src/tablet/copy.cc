@@ -1,11 +1,26 @@
 #include "tablet/copy.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/marks.h"
 
 namespace gimbal {
+
+Version Copy::Reach() const {
+  return lacks_tail ? through : Version{static_cast<uint64_t>(StartOf(Next(installed))) - 1};
+}
+
+void Copy::RememberDeletions() {
+  if (!IsComplete() || horizon != Version{} || through == Version{}) return;
+  horizon = through;
+  records->KeepTombstones(true);
+}
+
+void Copy::ForgetDeletions() {
+  if (std::exchange(horizon, Version{}) != Version{}) records->KeepTombstones(false);
+}
 
 void Copy::Extend(Version new_since) {
   since = std::min(since, new_since);
@@ -16,6 +31,14 @@ void Copy::Extend(Version new_since) {
 
 void Copy::Apply(const Entry& entry, TabletEvents& events) {
   CHECK(records->MergeRun(entry.records));
+  if (horizon != Version{} && records->AreTombstonesABurden()) {
+    Mark("copy.gave_up_its_horizon");
+    if (Planted("copy.horizon_outlives_its_tombstones")) {
+      records->KeepTombstones(false);
+    } else {
+      ForgetDeletions();
+    }
+  }
   if (watcher != nullptr) watcher->OnApplied(*this, entry);
   events.OnCommitted(entry.slot, entry.version);
 }

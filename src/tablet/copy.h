@@ -49,6 +49,9 @@ struct Copy {
   Version since{};
   Version through{};
   std::unique_ptr<SlotStore> records;
+  // If set, the copy is complete and yet has the tombstone of every deletion after this commit
+  // point, so it can tell a member that was away all that has changed since.
+  Version horizon{};
 
   // Null without a disk.
   CopyWatcher* watcher = nullptr;
@@ -72,6 +75,13 @@ struct Copy {
   std::unique_ptr<Copy> older;
 
   bool IsComplete() const { return since == Version{}; }
+
+  // The latest commit point that CatchUp() can take a sealed copy to.
+  Version Reach() const;
+
+  // Sets the horizon, if the copy is complete and has none.
+  void RememberDeletions();
+  void ForgetDeletions();
 
   // Takes `new_since` once everything after it has been merged.
   void Extend(Version new_since);

@@ -43,6 +43,7 @@ void Replica::Adopt(const LogTail& tail) {
     }
     copy->pending = {};
     copy->promises = nullptr;
+    copy->RememberDeletions();
     copy->installed = ref_.epoch;
     slots_.NoteAdopted(*copy);
     state.fence = ref_.epoch;

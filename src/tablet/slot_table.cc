@@ -1,6 +1,7 @@
 #include "tablet/slot_table.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "base/check.h"
@@ -11,6 +12,10 @@ namespace {
 
 // Handing a slot's store to the discard queue touches a few cache lines.
 constexpr size_t kSlotsFreedPerSlice = 64;
+
+// About a millisecond of merging. It is what one slot gathers in a short absence, so usually far
+// less.
+constexpr size_t kFoldedBytesMax = 2 * 1024 * 1024;
 
 LogTail TailWithoutEntries(Slot slot, const Copy* copy, Instant now) {
   LogTail tail{.slots = {slot, slot}};
@@ -51,6 +56,27 @@ void SlotTable::NoteAdopted(Copy& copy) {
   }
   copy.lacks_tail = false;
   copy.NoteAdvance();
+}
+
+bool SlotTable::FoldIntoOlder(Slot slot) {
+  const Copy& newer = *slots_[slot].copy;
+  Copy& older = *newer.older;
+  if (newer.records->MemoryBytes() > kFoldedBytesMax) return false;
+  if (!older.CatchUp(newer.since, context_.events)) return false;
+  Mark("copy.folded_into_an_older_one");
+  // As one entry, so that the disk has all of it or none.
+  Entry changes{.slot = slot, .version = newer.through};
+  LogCursor cursor{};
+  newer.records->Export(cursor, std::numeric_limits<size_t>::max(), {}, changes.records);
+  older.Apply(changes, context_.events);
+  older.installed = newer.installed;
+  older.through = newer.through;
+  older.pending = {};
+  older.promises = nullptr;
+  NoteAdopted(older);
+  FreeIf(slots_[slot].copy, [id = newer.id](const Copy& copy) { return copy.id == id; });
+  if (watcher_ != nullptr) watcher_->OnCompleted(older);
+  return true;
 }
 
 void SlotTable::AddLoaded(std::unique_ptr<Copy> copy) {
@@ -126,6 +152,8 @@ void SlotTable::FreeSome() {
 
 void SlotTable::FreeOlderThan(Epoch settled, SlotState& state) {
   CHECK(state.replica == nullptr || state.copy->installed >= settled);
+  // Whoever was away frees its copy now too.
+  if (state.copy != nullptr && state.copy->installed <= settled) state.copy->ForgetDeletions();
   // After a loss of power even an old disk may be the best that is left.
   const bool may_free_loaded = MayFreeLoaded();
   FreeIf(state.copy, [&](const Copy& copy) {

@@ -45,6 +45,10 @@ class SlotTable {
   // The copy has been installed in a new epoch.
   void NoteAdopted(Copy& copy);
 
+  // Completes a member's copy without copying the old records: what it has goes into its complete
+  // `older`, which takes its place. False if that does not reach its `since`, or would take long.
+  bool FoldIntoOlder(Slot slot);
+
   // For a sealed copy from the disk, before any is started.
   void AddLoaded(std::unique_ptr<Copy> copy);
   size_t loaded_count() const { return loaded_count_; }

@@ -80,6 +80,8 @@ struct Tablet {
   Nodes filling;
   // The lineage: members removed since `settled`, which keep their copies.
   Nodes donors;
+  // Donors that were complete when a fault removed them. Each may get its seat back, once.
+  Nodes absentees;
 
   // The move that this epoch belongs to; none for a repair, which outranks moves.
   MoveId move{};
@@ -91,7 +93,7 @@ struct Tablet {
   // Carried from epoch to epoch until one settles, or one more member or donor is down.
   bool accept_loss = false;
 
-  GIMBAL_FIELDS(slots, epoch, members, started, history, settled, filling, donors, move,
+  GIMBAL_FIELDS(slots, epoch, members, started, history, settled, filling, donors, absentees, move,
                 next_members, rate_max, accept_loss)
 
   bool Valid() const { return members.size() >= kCopies; }

@@ -52,7 +52,9 @@ struct KeyReply {
 struct PullCursor {
   uint64_t copy = 0;  // 0 to begin.
   LogCursor position{};
-  GIMBAL_FIELDS(copy, position)
+  // The sweep leaves out the records up to this version.
+  Version after{};
+  GIMBAL_FIELDS(copy, position, after)
 
   bool operator==(const PullCursor&) const = default;
 };
@@ -61,7 +63,9 @@ struct SlotAsk {
   Slot slot = 0;
   Version since{};
   PullCursor cursor;
-  GIMBAL_FIELDS(slot, since, cursor)
+  // The filler has kept a complete copy that it can take as far as this; 0 if it has none.
+  Version kept{};
+  GIMBAL_FIELDS(slot, since, cursor, kept)
 
   bool Valid() const { return slot < kSlotCount; }
 };

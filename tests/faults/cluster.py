@@ -91,10 +91,10 @@ class Cluster:
             source.mkdir(exist_ok=True)
             source.rename(destination)
 
-    def call_all(self, commands):
+    def call_all(self, commands, first=None):
         """Sends each command to its key's owner, following redirects."""
         names = {host.address: name for name, host in self.network.hosts.items()}
-        first = next(s for s in self.servers if not self.faults.is_stopped(s))
+        first = first or next(s for s in self.servers if not self.faults.is_stopped(s))
         replies, pending = [None] * len(commands), {(first, PORT): range(len(commands))}
         while pending:
             (name, port), indexes = pending.popitem()

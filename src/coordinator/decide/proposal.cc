@@ -66,6 +66,9 @@ Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members) {
   for (const NodeId member : old.members) {
     if (!Includes(members, member) && !Includes(next.donors, member)) next.donors.push_back(member);
   }
+  for (const NodeId absentee : old.absentees) {
+    if (!Includes(members, absentee)) next.absentees.push_back(absentee);
+  }
   return next;
 }
 

@@ -164,6 +164,7 @@ void SeatHeirs(const Context& context, Moves& moves) {
     bool needs_epoch = Substitute(heirs, seated.members);
     for (Membership& earlier : seated.history) needs_epoch |= Substitute(heirs, earlier.members);
     Substitute(heirs, seated.filling);
+    Substitute(heirs, seated.absentees);
     const bool has_new_donor = Substitute(heirs, seated.donors);
     if (needs_epoch && HasEpochsLeft(tablet)) {
       Mark("coordinator.seated_an_heir");

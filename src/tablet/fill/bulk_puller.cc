@@ -98,7 +98,8 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
   while (!fill.ready.empty() && pull.tasks.size() < slots_per_pull_) {
     SlotTask& task = fill.ready.front();
     if (task.donor.value_or(donor) != donor || Includes(task.refused, donor)) break;
-    message.asks.push_back({task.slot, slots_[task.slot].copy->since, task.cursor});
+    message.asks.push_back({task.slot, slots_[task.slot].copy->since, task.cursor,
+                            fills_.KeptThrough(fill, task.slot)});
     pull.tasks.push_back(std::move(task));
     fill.ready.pop_front();
   }

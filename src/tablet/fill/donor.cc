@@ -16,6 +16,9 @@ constexpr size_t kSweepsMax = 256;
 // The reply shares a connection with replication. It stops after the record that passes this.
 constexpr size_t kKeyReplyBytesMax = 256 * 1024;
 
+// A sweep for changes reads far more than it sends, so a chunk takes only a few.
+constexpr size_t kChangeSweepsPerChunkMax = 8;
+
 // The pieces lie one after another in `bytes`, and end at `ends`.
 template <typename Piece>
 void PointInto(std::string_view bytes, const std::vector<size_t>& ends, std::vector<Piece>& pieces,
@@ -99,18 +102,25 @@ SlotPart Donor::NextPart(SlotAsk& ask, size_t bytes) {
             .slot = ask.slot,
             .from = from};
   }
-  if (ask.cursor.copy != copy->id) ask.cursor = {.copy = copy->id};
+  const bool suffices = copy->horizon <= ask.kept && copy->horizon < ask.since;
+  const Version after = suffices ? copy->horizon : Version{};
+  if (after != Version{}) Mark("donor.sent_only_changes");
+  if (ask.cursor.copy != copy->id ||
+      (ask.cursor.after != after && !Planted("donor.sweep_outlives_its_horizon"))) {
+    ask.cursor = {.copy = copy->id, .after = after};
+  }
   // The filler has later writes from the log. Sent again, they could keep a capped sweep from ever
   // reaching the end.
   const bool ended =
-      copy->records->Export(ask.cursor.position, bytes, {.through = ask.since}, scratch_);
+      copy->records->Export(ask.cursor.position, bytes, {after, ask.since}, scratch_);
   // Its `since` at the end counts: what it merged during the sweep lay ahead of the cursor.
-  return {.status = ended ? SlotPart::Status::kEnd : SlotPart::Status::kMore,
-          .next = ask.cursor,
-          .version = copy->since,
-          .record_count = static_cast<uint32_t>(copy->records->RecordCount()),
-          .slot = ask.slot,
-          .from = from};
+  return {
+      .status = ended ? SlotPart::Status::kEnd : SlotPart::Status::kMore,
+      .next = ask.cursor,
+      .version = std::max(copy->since, after),
+      .record_count = static_cast<uint32_t>(after == Version{} ? copy->records->RecordCount() : 0),
+      .slot = ask.slot,
+      .from = from};
 }
 
 void Donor::Work() {
@@ -127,6 +137,9 @@ void Donor::Work() {
     ends.push_back(scratch_.size());
     if (chunk.parts.back().status == SlotPart::Status::kMore) break;
     ++sweep.next_ask;
+    if (chunk.parts.back().next.after != Version{} &&
+        chunk.parts.size() >= kChangeSweepsPerChunkMax)
+      break;
   }
   PointInto(scratch_, ends, chunk.parts, &SlotPart::records);
   // Dead records count too, or a slot full of them could keep a pull going for long.

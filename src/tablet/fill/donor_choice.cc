@@ -14,8 +14,10 @@ constexpr Duration kShunTime = 1500ms;
 }  // namespace
 
 bool DonorChoice::IsGood(const Tablet& tablet, NodeId node) const {
+  // A member that is back needs only the changes, which those that stayed are likeliest to know.
+  const bool is_back = Includes(tablet.donors, context_.self);
   return context_.map.IsLive(node.server) && !Includes(tablet.filling, node) &&
-         (Includes(tablet.donors, node) ||
+         ((Includes(tablet.donors, node) && !is_back) ||
           (Includes(tablet.members, node) && node != context_.self));
 }
 

@@ -65,18 +65,33 @@ const Tablet* Fills::Lineage(const Fill& fill) const {
   return tablet != nullptr && tablet->epoch >= fill.tablet.epoch ? tablet : nullptr;
 }
 
+Version Fills::KeptThrough(const Fill& fill, Slot slot) const {
+  const Copy* older = slots_[slot].copy->older.get();
+  if (older == nullptr || !older->IsComplete()) return {};
+  // Any other may hold writes that the cluster has since given up for lost.
+  const Tablet* lineage = Lineage(fill);
+  const bool in_lineage = lineage != nullptr && !lineage->accept_loss &&
+                          Includes(lineage->donors, context_.self) &&
+                          older->installed >= lineage->settled;
+  return in_lineage ? older->Reach() : Version{};
+}
+
 void Fills::Extend(Fill& fill, Slot slot, Version since) {
   Copy& copy = *slots_[slot].copy;
   copy.Extend(since);
   SetLost(fill, slot, false);
   context_.events.OnChanged({slot, slot});
-  if (!copy.IsComplete()) {
+  const size_t bytes = copy.records->KeyValueBytes();
+  const size_t records = copy.records->RecordCount();
+  const bool complete =
+      copy.IsComplete() || (copy.since <= KeptThrough(fill, slot) && slots_.FoldIntoOlder(slot));
+  if (!complete) {
     Mark("fill.went_on_to_an_older_donor");
     fill.ready.push_front({slot});
     return;
   }
-  fill.counts.bytes += copy.records->KeyValueBytes();
-  fill.counts.records += copy.records->RecordCount();
+  fill.counts.bytes += bytes;
+  fill.counts.records += records;
   if (--fill.slots_incomplete > 0) return;
   Mark("fill.complete");
   --incomplete_fills_;

@@ -69,6 +69,9 @@ class Fills {
   // Where the map's donors for this fill are; null while the map is behind.
   const Tablet* Lineage(const Fill& fill) const;
 
+  // How far this shard can take a complete copy that it kept from before it was away; 0 if none.
+  Version KeptThrough(const Fill& fill, Slot slot) const;
+
   // Every write to the slot after `since` has been merged.
   void Extend(Fill& fill, Slot slot, Version since);
   // Brings the slots with the most misses to the front of each fill.

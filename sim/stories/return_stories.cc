@@ -1,0 +1,134 @@
+// A member that comes back from a pause while its replacement is still filling.
+
+#include "sim/stories/story.h"
+
+namespace gimbal::sim {
+namespace {
+
+constexpr int kOldRecords = 100;
+constexpr size_t kOldValueBytes = 200;
+
+void WriteOldRecords(Story& s) {
+  for (int i = 0; i < kOldRecords; ++i) {
+    s.See(fmt::format("SET old-{} {}", i, std::string(kOldValueBytes, 'x')), "+OK");
+  }
+}
+
+// Its replacement gets nothing for as long as the result is kept.
+Obstacle SendAway(Story& s, NodeId member) {
+  s.Pause(member);
+  return s.Lose<SlotChunk>([member](const Envelope& envelope) { return envelope.to != member; });
+}
+
+void AwaitRecall(Story& s, NodeId member) {
+  s.faults.EndAll();
+  s.Await("the member to get its seat back",
+          [&] { return Includes(s.tablet().members, member) && s.tablet().started; });
+}
+
+void AwaitCaughtUp(Story& s, NodeId member) {
+  s.Await("the tablet to settle", [&] { return s.tablet().IsSettled(); });
+  Expect(Includes(s.tablet().members, member), "the member has lost its seat again");
+}
+
+template <size_t kMember>
+void OnlyWhatWasMissedIsCopied(Story& s) {
+  WriteOldRecords(s);
+  const NodeId away = s.tablet().members[kMember];
+  const Epoch epoch = s.tablet().epoch;
+  const auto stalled = SendAway(s, away);
+  // It is in flight at the pause.
+  s.BeginAt(s.tablet().Owner(), "DEL old-9");
+  s.AwaitEpochAfter(epoch);
+  s.See("DEL old-0", ":1");
+  s.See("SET old-1 new", "+OK");
+  s.See("SET fresh new", "+OK");
+
+  size_t copied = 0;
+  const auto meter = s.Lose<SlotChunk>([&](const Envelope& envelope) {
+    for (const SlotPart& part : envelope.As<SlotChunk>()->parts) {
+      if (envelope.to == away && part.slot == Story::kSlot) copied += part.records.size();
+    }
+    return false;
+  });
+  AwaitRecall(s, away);
+  AwaitCaughtUp(s, away);
+  s.Saw("copy.folded_into_an_older_one");
+  Expect(copied < 2 * kOldValueBytes, "{} bytes were copied", copied);
+  s.See(s.BeginAt(away, "GET old-0"), Story::kNil);
+  s.See(s.BeginAt(away, "GET old-1"), "new");
+  s.See(s.BeginAt(away, "GET old-2"), "$200");
+  s.See(s.BeginAt(away, "GET fresh"), "new");
+}
+
+void DeleteOldRecords(Story& s) {
+  for (int i = 1; i < kOldRecords; ++i) s.See(fmt::format("DEL old-{}", i), ":1");
+}
+
+void TooManyDeletionsMeanAFullCopy(Story& s) {
+  WriteOldRecords(s);
+  const NodeId away = s.tablet().members[1];
+  const Epoch epoch = s.tablet().epoch;
+  const auto stalled = SendAway(s, away);
+  s.AwaitEpochAfter(epoch);
+  DeleteOldRecords(s);
+  s.Saw("copy.gave_up_its_horizon");
+  AwaitRecall(s, away);
+  AwaitCaughtUp(s, away);
+  s.See(s.BeginAt(away, "GET old-0"), "$200");
+  s.See(s.BeginAt(away, "GET old-1"), Story::kNil);
+}
+
+void ASweepBeginsAgainWhenItsHorizonGoes(Story& s) {
+  s.See("SET untouched " + std::string(300, 'x'), "+OK");
+  WriteOldRecords(s);
+  const NodeId away = s.tablet().members[1];
+  const Epoch epoch = s.tablet().epoch;
+  const auto stalled = SendAway(s, away);
+  s.AwaitEpochAfter(epoch);
+  WriteOldRecords(s);
+  // Slowly, so that the deletions fall between two of the sweep's pulls.
+  bool midway = false;
+  auto held = s.Hold<SlotPull>(200ms, [&](const Envelope& envelope) {
+    const SlotAsk& ask = envelope.As<SlotPull>()->asks.front();
+    const bool goes_on = ask.slot == Story::kSlot && ask.cursor.after != Version{};
+    midway |= goes_on;
+    return goes_on;
+  });
+  s.faults.EndAll();
+  Expect(s.RunUntil([&] { return midway; }, 10s), "no sweep took two pulls");
+  DeleteOldRecords(s);
+  held.Lift();
+  AwaitCaughtUp(s, away);
+  s.See(s.BeginAt(away, "GET untouched"), "$300");
+}
+
+void AMemberThatKeepsLeavingIsRecalledOnce(Story& s) {
+  const NodeId away = s.tablet().members[1];
+  auto stalled = s.Lose<SlotChunk>();
+  const auto leave = [&] {
+    const Epoch epoch = s.tablet().epoch;
+    s.Pause(away);
+    s.AwaitEpochAfter(epoch);
+  };
+  leave();
+  AwaitRecall(s, away);
+  leave();
+  const Epoch epoch = s.tablet().epoch;
+  s.faults.EndAll();
+  s.RunFor(3s);
+  Expect(s.tablet().epoch == epoch, "the members changed again");
+}
+
+}  // namespace
+
+std::vector<Script> ReturnStories() {
+  return {{"an-owner-is-sent-only-what-it-missed", OnlyWhatWasMissedIsCopied<0>},
+          {"a-backup-is-sent-only-what-it-missed", OnlyWhatWasMissedIsCopied<1>},
+          {"a-backup-with-a-disk-is-sent-only-what-it-missed", OnlyWhatWasMissedIsCopied<2>, true},
+          {"too-many-deletions-mean-a-full-copy", TooManyDeletionsMeanAFullCopy},
+          {"a-sweep-begins-again-when-its-horizon-goes", ASweepBeginsAgainWhenItsHorizonGoes},
+          {"a-member-that-keeps-leaving-is-recalled-once", AMemberThatKeepsLeavingIsRecalledOnce}};
+}
+
+}  // namespace gimbal::sim
