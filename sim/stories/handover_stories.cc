@@ -241,23 +241,44 @@ void ExpiryIsTheOwnersDecision(Story& s) {
   Expect(gone, "the key did not expire");
 }
 
+// Between the install and the start, while the paused member's promises run out.
+template <size_t kPaused>
+void ReadsPassTheOwnersOwnWritesInAFailover(Story& s) {
+  s.See("SET k old", "+OK");
+  s.RunFor(200ms);
+  const Tablet before = s.tablet();
+  s.Pause(before.members[kPaused]);
+  Awaited write;
+  if (kPaused != 0) write = s.BeginAt(before.Owner(), "SET k new");
+  s.AwaitMark("owner.waited_for_old_promises");
+  s.RunFor(10ms);
+  if (kPaused == 0) write = s.BeginAt(s.tablet().Owner(), "SET k new");
+  s.RunFor(5ms);
+  s.See(s.BeginAt(s.tablet().Owner(), "GET k"), "old");
+  Expect(!write->has_value(), "the read waited for the write");
+  s.See(write, "+OK");
+}
+
 }  // namespace
 
 std::vector<Script> HandoverStories() {
-  return {{"write-caught-by-a-handover-is-answered", WriteCaughtByAHandoverIsAnswered},
-          {"unreplicated-write-is-never-shown", UnreplicatedWriteIsNeverShown},
-          {"backup-waits-for-a-pending-entry", BackupWaitsForAPendingEntry},
-          {"paused-owner-wakes-to-nothing", PausedOwnerWakesToNothing},
-          {"deaf-owner-is-waited-out", DeafOwnerIsWaitedOut},
-          {"promises-count-from-the-asking", PromisesCountFromTheAsking},
-          {"the-wait-passes-to-the-next-epoch", TheWaitPassesToTheNextEpoch},
-          {"fallback-may-choose-a-shorter-log", FallbackMayChooseAShorterLog},
-          {"inherited-entry-is-not-read-past", InheritedEntryIsNotReadPast},
-          {"expiry-is-the-owners-decision", ExpiryIsTheOwnersDecision},
-          {"an-install-replaces-pending-entries", AnInstallReplacesPendingEntries},
-          {"an-inherited-entry-is-not-pulled", AnInheritedEntryIsNotPulled},
-          {"a-target-that-hears-no-old-member-is-replaced", ATargetThatHearsNoOldMemberIsReplaced},
-          {"a-late-install-meets-the-fence", ALateInstallMeetsTheFence}};
+  return {
+      {"reads-pass-writes-while-an-owner-is-replaced", ReadsPassTheOwnersOwnWritesInAFailover<0>},
+      {"reads-pass-writes-while-a-backup-is-replaced", ReadsPassTheOwnersOwnWritesInAFailover<1>},
+      {"write-caught-by-a-handover-is-answered", WriteCaughtByAHandoverIsAnswered},
+      {"unreplicated-write-is-never-shown", UnreplicatedWriteIsNeverShown},
+      {"backup-waits-for-a-pending-entry", BackupWaitsForAPendingEntry},
+      {"paused-owner-wakes-to-nothing", PausedOwnerWakesToNothing},
+      {"deaf-owner-is-waited-out", DeafOwnerIsWaitedOut},
+      {"promises-count-from-the-asking", PromisesCountFromTheAsking},
+      {"the-wait-passes-to-the-next-epoch", TheWaitPassesToTheNextEpoch},
+      {"fallback-may-choose-a-shorter-log", FallbackMayChooseAShorterLog},
+      {"inherited-entry-is-not-read-past", InheritedEntryIsNotReadPast},
+      {"expiry-is-the-owners-decision", ExpiryIsTheOwnersDecision},
+      {"an-install-replaces-pending-entries", AnInstallReplacesPendingEntries},
+      {"an-inherited-entry-is-not-pulled", AnInheritedEntryIsNotPulled},
+      {"a-target-that-hears-no-old-member-is-replaced", ATargetThatHearsNoOldMemberIsReplaced},
+      {"a-late-install-meets-the-fence", ALateInstallMeetsTheFence}};
 }
 
 }  // namespace gimbal::sim

@@ -87,9 +87,10 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
     return ReplyLost(slot, reply);
   }
 
-  const bool may_skip_pending =
-      replica.IsOwner() ? replica.HasStarted() || Planted("read.skips_inherited_entries")
-                        : Planted("read.backup_skips_pending_entries");
+  const bool may_skip_pending = replica.IsOwner()
+                                    ? replica.HasStarted() || state.copy->sole_owner ||
+                                          Planted("read.skips_inherited_entries")
+                                    : Planted("read.backup_skips_pending_entries");
   const bool latest = call.route.writes || follows_pending || !may_skip_pending;
   Execute(call, args, latest ? View::kLatest : View::kCommitted, out);
   if (!latest && transaction_.wrote()) {

@@ -66,6 +66,10 @@ struct Copy {
   // It was loaded after a crash, so entries that the member acknowledged may be missing.
   bool lacks_tail = false;
 
+  // None of the slot's pending entries can have committed without this shard's knowing: only owners
+  // commit, and it has been the owner ever since they were ordered.
+  bool sole_owner = false;
+
   // Only while sealed.
   std::vector<Entry> pending;
   std::shared_ptr<const GivenPromises> promises;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "base/check.h"
 #include "base/marks.h"
@@ -31,6 +32,8 @@ Replica::Replica(Context& context, SlotTable& slots, const Install& install)
 }
 
 void Replica::Adopt(const LogTail& tail) {
+  std::vector<bool> inherits(tail.slots.Size());
+  for (const Entry& entry : tail.pending) inherits[entry.slot - tail.slots.first] = true;
   for (const Slot slot : tail.slots.Each()) {
     SlotState& state = slots_[slot];
     CHECK(state.replica == nullptr);
@@ -41,6 +44,9 @@ void Replica::Adopt(const LogTail& tail) {
     if (Planted("install.keeps_own_pending_entries")) {
       for (const Entry& entry : copy->pending) log_.Push(entry);
     }
+    // If the chosen log is from this copy's epoch, no epoch in between has served.
+    const bool own_log = copy->sole_owner && copy->installed == tail.installed;
+    copy->sole_owner = IsOwner() && (own_log || !inherits[slot - tail.slots.first]);
     copy->pending = {};
     copy->promises = nullptr;
     copy->RememberDeletions();
@@ -66,6 +72,7 @@ void Replica::Seal() {
     state.replica = nullptr;
     state.copy->through = std::max(state.copy->through, commit_);
     state.copy->promises = promises;
+    state.copy->sole_owner |= IsOwner() && HasStarted();
     state.copy->NoteAdvance();
   }
   while (!log_.empty()) {

@@ -71,6 +71,7 @@ bool SlotTable::FoldIntoOlder(Slot slot) {
   older.Apply(changes, context_.events);
   older.installed = newer.installed;
   older.through = newer.through;
+  older.sole_owner = newer.sole_owner;
   older.pending = {};
   older.promises = nullptr;
   NoteAdopted(older);
