@@ -58,13 +58,14 @@ Instant ShownAt(const Operation& op) { return op.Answered() ? op.completed : op.
 // Follows the reads, or the writes, of one range in order of ShownAt().
 class AvailabilityMeter {
  public:
-  // A client waited in vain from `from` to `to`, and then was `served` or not.
-  void Add(Instant from, Instant to, bool served, Unavailability& longest) {
+  // A client waited in vain from `from` to `to`, and then was `served` or not. It could not
+  // ask again before `free_at`, so the silence until then does not end an outage.
+  void Add(Instant from, Instant to, Instant free_at, bool served, Unavailability& longest) {
     if (to <= last_served_) return;
     from = std::max(from, last_served_);
     if (!waiting_ || from > last_asked_ + kSilenceMax) since_ = from;
     since_ = std::min(since_, from);
-    last_asked_ = std::max(last_asked_, to);
+    last_asked_ = served ? to : std::max(last_asked_, free_at);
     waiting_ = !served;
     if (served) last_served_ = to;
     if (to - since_ > longest.length) longest = {since_, to - since_};
@@ -89,7 +90,8 @@ void JudgeAvailability(std::vector<Operation>& history, const JudgeOptions& opti
     const size_t range = op.slot / kSlotsPerRange;
     present[range] = true;
     auto& longest = op.IsRead() ? verdict.reads_unavailable : verdict.writes_unavailable;
-    meters[range][op.IsRead()].Add(op.invoked, ShownAt(op), op.Answered(), longest[range]);
+    const Instant free_at = Reachable(op, options) ? op.completed : ShownAt(op);
+    meters[range][op.IsRead()].Add(op.invoked, ShownAt(op), free_at, op.Answered(), longest[range]);
   }
   for (size_t range = 0; range < kRangeCount && options.available_within; ++range) {
     const Unavailability worst =

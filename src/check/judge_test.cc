@@ -169,6 +169,16 @@ TEST_F(JudgeTest, WaitingAtADeposedOwnerWhileNobodyElseAsksIsNoUnavailability) {
   EXPECT_EQ(Judge(history_).writes_unavailable[0].length, 1ms);
 }
 
+TEST_F(JudgeTest, RequestsThatAreHeldOneAfterAnotherAreOneOutage) {
+  Set(1);
+  for (int i = 0; i < 3; ++i) {
+    Operation& held = Set(2, "-TRYAGAIN 10 cut off");
+    held.invoked += i * 1500ms;
+    held.completed += (i + 1) * 1500ms;
+  }
+  EXPECT_GE(Judge(history_).writes_unavailable[0].length, 3s);
+}
+
 TEST_F(JudgeTest, MeasuresHowLongWritesWentUnserved) {
   Set(1);
   for (int i = 0; i < 250; ++i) Set(2, "-TRYAGAIN 10 recovering"), Get("1");
