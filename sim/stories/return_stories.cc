@@ -1,5 +1,7 @@
 // A member that comes back from a pause while its replacement is still filling.
 
+#include <set>
+
 #include "sim/stories/story.h"
 
 namespace gimbal::sim {
@@ -44,16 +46,19 @@ void OnlyWhatWasMissedIsCopied(Story& s) {
   s.See("SET old-1 new", "+OK");
   s.See("SET fresh new", "+OK");
 
-  size_t copied = 0;
+  // The simulated links reorder, so some parts are sent several times.
+  std::set<std::string> parts;
   const auto meter = s.Lose<SlotChunk>([&](const Envelope& envelope) {
     for (const SlotPart& part : envelope.As<SlotChunk>()->parts) {
-      if (envelope.to == away && part.slot == Story::kSlot) copied += part.records.size();
+      if (envelope.to == away && part.slot == Story::kSlot) parts.emplace(part.records);
     }
     return false;
   });
   AwaitRecall(s, away);
   AwaitCaughtUp(s, away);
   s.Saw("copy.folded_into_an_older_one");
+  size_t copied = 0;
+  for (const std::string& part : parts) copied += part.size();
   Expect(copied < 2 * kOldValueBytes, "{} bytes were copied", copied);
   s.See(s.BeginAt(away, "GET old-0"), Story::kNil);
   s.See(s.BeginAt(away, "GET old-1"), "new");
