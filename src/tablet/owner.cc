@@ -59,6 +59,10 @@ void Owner::OnRoom(NodeId from, const Room& room) {
   if (Follower* follower = Find(from)) admission_.OnRoom(NumberOf(*follower), room);
 }
 
+void Owner::OnPong(NodeId from, Instant ping_sent_at) {
+  if (Follower* follower = Find(from)) follower->answered_ping_at = ping_sent_at;
+}
+
 void Owner::OnAck(NodeId from, const Ack& ack) {
   Follower* follower = Find(from);
   if (follower == nullptr || ack.through > last() || EpochOf(ack.through) != ref().epoch) return;
@@ -150,8 +154,11 @@ void Owner::Tick(Instant now) {
   admission_.Tick();
   for (Follower& follower : followers_) {
     if (IsUpToDate(follower) || now - follower.waiting_since < kReminderInterval) continue;
+    // An Install can be megabytes. It is lost, and not just slow, if a later ping has got through.
+    const bool installed = follower.acked != Version{};
+    if (!installed && follower.answered_ping_at < follower.waiting_since) continue;
     follower.waiting_since = now;
-    if (follower.acked == Version{}) {
+    if (!installed) {
       context_.outbox.Send(follower.node, *install_);
     } else {
       // Only what is new, so that a slow link is not sent everything twice. The answer tells of any

@@ -27,6 +27,7 @@ class Owner final : public Replica {
 
   void OnAck(NodeId from, const Ack& ack);
   void OnRoom(NodeId from, const Room& room);
+  void OnPong(NodeId from, Instant ping_sent_at);
 
   void Flush() override;
   void Tick(Instant now) override;
@@ -44,6 +45,7 @@ class Owner final : public Replica {
     uint64_t claim_sent = 0;
     // When it last acknowledged something, had nothing to, or was reminded.
     Instant waiting_since;
+    Instant answered_ping_at = Instant::min();
     Instant rewound_at = Instant::min();
   };
 

@@ -94,6 +94,11 @@ void Peers::OnPong(NodeId from, const Pong& pong) {
     if (!held) context_.events.OnChanged(tablet.slots);
     if (Owner* owner = replicas_.FindOwner(tablet)) owner->OnRoom(from, pong.room);
   }
+  for (Replica& replica : replicas_.All()) {
+    if (replica.IsOwner() && !replica.HasStarted()) {
+      static_cast<Owner&>(replica).OnPong(from, pong.ping_sent_at);
+    }
+  }
   if (!peer.needed) peers_.erase(found);
 }
 
