@@ -32,3 +32,9 @@ The pause shows no gain there. One more paused run gave 0.88%, and its timeline 
 the generator itself was sending 4 to 8 ms late, seconds after the failover. With 50 connections for each client it was 0.19%.
 These need repeating on a quiet machine. In both runs most of the rest came 275 to 425 ms after the pause, presumably while the
 successor has taken over but cannot yet commit; why more reads wait then than before is not established.
+
+**The cause, found later, was in the server.** From the install (about 300 ms) until the start (420 ms, when the silent member's
+promises run out), an owner made a read wait for *any* pending entry of its key. That took in the writes that it had ordered itself
+during the outage, which it had been reading past a moment before, and the backlog that clients sent to a new owner. Only entries
+that another owner ordered need the wait. A slot now knows whether it has any (`Copy::sole_owner`), and the stories
+`reads-pass-writes-while-*` hold it to that. The Spin model still has the stricter rule.

@@ -1,0 +1,37 @@
+# A member that comes back
+
+**The problem.** A server that is paused for 300 ms is replaced in all its tablets, and the replacements copy everything it
+held: tens of gigabytes, to make up for some kilobytes of missed writes. Its own copy was useless, because complete copies
+keep no tombstones, so nobody could tell it what had been deleted.
+
+**Options.** Only the last was built.
+
+- *Wait longer before replacing it.* Writes need all three members, so that is an outage.
+- *Keep the log for it.* Grows with every write, and would be a second way to move data.
+- *Compare digests or lists of keys.* Costs in proportion to the data, on both sides.
+- *Keep tombstones, and filter the ordinary sweep by version.* Grows only with deletions. It is the chain of donors that
+  moves already use, with the member's old copy as the last link.
+
+**Choices within it.**
+
+- Tombstones are kept after *every* install, until the tablet settles. Then the absent member frees its copy anyway, so there is
+  no timer, and a shard need not know why the members changed.
+- Survivors start keeping them about 300 ms after the member fell silent, which looks too late. It is not: nothing commits without that
+  member, so it holds everything up to their horizon, if only as pending entries.
+- The small new copy is merged into the large old one, not the other way round, so no memory is doubled. It goes to the disk as one
+  entry. Beyond 2 MB in one slot that would stall the shard, and the slot is pulled whole.
+- Each segment notes its newest version, so a donor passes over old ones unread.
+- A member is recalled once for each repair: if it leaves again it was filling, and so is no absentee.
+
+**Measured** by `tests/faults/test_catch_up.py`, on a busy machine. A server holding 40 MB missed 50 deletions and 50 writes. From
+its return until the cluster was healthy its network interface received 688,647 and 633,215 bytes, once after a pause and once
+after a cut, heartbeats and maps included.
+
+**What went wrong.** That test throttles the replacement to 5 Mbit/s, and at first no write committed for seconds. We blamed the
+bulk pulls, and counted their overrun in the window; it changed nothing, and was taken out. `ss` showed the queue on the
+*replication* connection. The owner repeated its Install, pending entries and all, every 40 ms until it was acknowledged, which was faster
+than the link. Now it repeats it only once a later ping has been answered. Seals are still repeated by the clock, and their
+answers can be as large.
+
+**Limits.** A server that was restarted after a crash is copied whole. So is one that comes back after the repair has settled,
+if the balancer gives it tablets again.
