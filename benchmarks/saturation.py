@@ -16,12 +16,16 @@ SHAPES = {"unpipelined": [], "40-key batches": ["--batch", 40]}
 SYSTEMS = ["gimbal", "redis", "floor"]
 
 
-def define(parser):
+def define_load(parser):
     parser.add_argument("--keys", type=int, default=2_000_000, help="read 8 times for each write")
     parser.add_argument("--seconds", type=float, default=4, help="of each measurement")
-    parser.add_argument("--system", nargs="+", choices=SYSTEMS, default=SYSTEMS, help="which to measure")
     # Few enough shards that the generator, which spends about as much on a request, is not the limit.
     parser.set_defaults(servers=3, generators=22)
+
+
+def define(parser):
+    define_load(parser)
+    parser.add_argument("--system", nargs="+", choices=SYSTEMS, default=SYSTEMS, help="which to measure")
 
 
 @contextlib.contextmanager

@@ -11,6 +11,21 @@
 #include "wire/timing.h"
 
 namespace gimbal {
+namespace {
+
+// A shard at half of its capacity is seldom idle, because small batches cost more for each request.
+// So besides idle time, background work gets this fraction of the time that a turn's requests took,
+// and at least one slice. The pacer holds bulk data back if that is too much.
+constexpr int kBackgroundShare = 2;
+constexpr Duration kBackgroundTimeMax = 50us;
+
+bool IsPartOfAPull(const Message& message) {
+  return LaneOf(message) == Lane::kBulk || std::holds_alternative<KeyPull>(message) ||
+         std::holds_alternative<KeyReply>(message) || std::holds_alternative<Probe>(message) ||
+         std::holds_alternative<Echo>(message);
+}
+
+}  // namespace
 
 ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay)
     : coordinators_(std::move(setup.coordinators)),
@@ -22,6 +37,7 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, Bulk
       shard_(setup.shard, clock_, *this, pool, disk_ == nullptr ? nullptr : disk_->setup()),
       clients_(loop_, std::move(setup.client_listener), setup.credentials.tls, shard_),
       map_log_({setup.shard.server.id, setup.shard.index}),
+      vigil_(setup.has_spare_core),
       thread_(&ShardThread::Run, this, setup.shard.index, setup.cpu) {}
 
 ShardThread::~ShardThread() {
@@ -84,29 +100,39 @@ void ShardThread::CloseDisk() {
   for (const Instant until = clock_.Now() + 2 * kReportInterval; clock_.Now() < until;) Turn();
 }
 
-// Requests first, then one slice of background work: a request waits for at most one slice.
+// Requests first, then a little background work.
 void ShardThread::Turn() {
   const bool busy =
-      shard_.HasWork() || bulk_.HasMessage() || mesh_.HasOwn() || clients_.CanResume();
-  loop_.Poll(busy ? Instant{} : shard_.NextDeadline());
+      shard_.HasWork() || bulk_.HasWork(turn_ended_at_) || mesh_.HasOwn() || clients_.CanResume();
+  loop_.Poll(vigil_.StaysAwake(clock_) || busy ? Instant{} : shard_.NextDeadline());
   mesh_.DeliverOwn();
   clients_.Resume();
   SendAll();
   const Instant sent_at = clock_.Now();
   shard_.meters().NoteTurn(sent_at - loop_.woke_at());
-  if (WorkInBackground()) {
-    shard_.meters().NoteSlice(clock_.Now() - sent_at);
-    SendAll();
-  }
+  if (WorkInBackground(sent_at, sent_at - loop_.woke_at())) SendAll();
   mesh_.Tidy();
   if (shard_.map().version() != map_version_) FollowMap();
   if (map_version_ == 0) map_log_.NoteNoMap(loop_.Now());
 }
 
-bool ShardThread::WorkInBackground() {
+bool ShardThread::WorkInBackground(Instant began, Duration spent_on_requests) {
+  const Instant until = began + std::min(spent_on_requests / kBackgroundShare, kBackgroundTimeMax);
+  Instant now = began;
+  bool worked = false;
+  while (now <= until && WorkOneSlice(now)) {
+    worked = true;
+    now = clock_.Now();
+  }
+  turn_ended_at_ = now;
+  if (worked) shard_.meters().NoteSlice(now - began);
+  return worked;
+}
+
+bool ShardThread::WorkOneSlice(Instant now) {
   const bool has_work = shard_.HasWork();
-  if (bulk_.HasMessage() && (bulk_goes_next_ || !has_work)) {
-    bulk_.DeliverOne(*this);
+  if (bulk_.HasWork(now) && (bulk_goes_next_ || !has_work)) {
+    bulk_.Work(*this, now);
     bulk_goes_next_ = false;
     return true;
   }
@@ -120,6 +146,11 @@ void ShardThread::SendAll() {
   shard_.EndTurn();
   mesh_.Flush();
   clients_.Flush();
+}
+
+void ShardThread::OnMessage(NodeId from, const Message& message) {
+  if (IsPartOfAPull(message)) vigil_.NotePull();
+  shard_.OnMessage(from, message);
 }
 
 void ShardThread::Send(NodeId to, const Message& message) {

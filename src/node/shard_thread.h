@@ -15,6 +15,7 @@
 #include "node/credentials.h"
 #include "node/disk_thread.h"
 #include "node/map_log.h"
+#include "node/vigil.h"
 #include "shard/departure.h"
 #include "shard/shard.h"
 
@@ -31,6 +32,8 @@ class ShardThread final : private Mesh::Node, private Outbox {
     // Their peer ports.
     std::vector<Endpoint> coordinators;
     std::optional<int> cpu;
+    // The server may use more CPUs than it has shards.
+    bool has_spare_core = false;
     // Empty for no disk.
     std::filesystem::path folder;
   };
@@ -54,12 +57,13 @@ class ShardThread final : private Mesh::Node, private Outbox {
   void Turn();
   void FollowDeparture();
   void CloseDisk();
-  bool WorkInBackground();
+  bool WorkInBackground(Instant began, Duration spent_on_requests);
+  bool WorkOneSlice(Instant now);
   void SendAll();
   void FollowMap();
 
   void Send(NodeId to, const Message& message) override;
-  void OnMessage(NodeId from, const Message& message) override { shard_.OnMessage(from, message); }
+  void OnMessage(NodeId from, const Message& message) override;
   std::optional<Address> Locate(NodeId peer) override;
 
   const std::vector<Endpoint> coordinators_;
@@ -73,7 +77,9 @@ class ShardThread final : private Mesh::Node, private Outbox {
   Shard shard_;
   ClientPort clients_;
   MapLog map_log_;
+  Vigil vigil_;
   MapVersion map_version_ = 0;
+  Instant turn_ended_at_;
   bool bulk_goes_next_ = false;
   std::optional<Departure> departure_;
   std::atomic<bool> has_left_ = false;

@@ -14,6 +14,9 @@ constexpr size_t kPrefetchBatch = 16;
 // Of a SlotStore: its index, and the start of its log.
 constexpr size_t kLinesToFind = 3;
 
+constexpr size_t kTombstoneShareMax = 4;
+constexpr size_t kTombstoneBytesFree = 1024;
+
 uint32_t IndexHashOf(uint64_t key_hash) { return static_cast<uint32_t>(key_hash >> 32); }
 uint32_t IndexHashOf(const Key& key) { return IndexHashOf(HashOf(key)); }
 
@@ -103,6 +106,11 @@ void SlotStore::Erase(const Key& key) {
 }
 
 void SlotStore::KeepTombstones(bool keep) { log_.KeepTombstones(keep); }
+
+bool SlotStore::AreTombstonesABurden() const {
+  const size_t tolerated = kTombstoneBytesFree + key_value_bytes_ / kTombstoneShareMax;
+  return log_.TombstoneBytes() > (account_.Pool().Room() == 0 ? 0 : tolerated);
+}
 
 void SlotStore::Expect(size_t records) { index_.Expect(records); }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "base/check.h"
 #include "base/marks.h"
@@ -32,6 +33,8 @@ Replica::Replica(Context& context, SlotTable& slots, const Install& install)
 }
 
 void Replica::Adopt(const LogTail& tail) {
+  std::vector<bool> inherits(tail.slots.Size());
+  for (const Entry& entry : tail.pending) inherits[entry.slot - tail.slots.first] = true;
   for (const Slot slot : tail.slots.Each()) {
     SlotState& state = slots_[slot];
     CHECK(state.replica == nullptr);
@@ -42,8 +45,12 @@ void Replica::Adopt(const LogTail& tail) {
     if (Planted("install.keeps_own_pending_entries")) {
       for (const Entry& entry : copy->pending) log_.Push(entry);
     }
+    // If the chosen log is from this copy's epoch, no epoch in between has served.
+    const bool own_log = copy->sole_owner && copy->installed == tail.installed;
+    copy->sole_owner = IsOwner() && (own_log || !inherits[slot - tail.slots.first]);
     copy->pending = {};
     copy->promises = nullptr;
+    copy->RememberDeletions();
     copy->installed = ref_.epoch;
     slots_.NoteAdopted(*copy);
     state.fence = ref_.epoch;
@@ -66,6 +73,7 @@ void Replica::Seal() {
     state.replica = nullptr;
     state.copy->through = std::max(state.copy->through, commit_);
     state.copy->promises = promises;
+    state.copy->sole_owner |= IsOwner() && HasStarted();
     state.copy->NoteAdvance();
   }
   while (!log_.empty()) {

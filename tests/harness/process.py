@@ -86,7 +86,7 @@ class Process:
         return int(re.search(r"VmRSS:\s+(\d+)", status)[1]) * 1024
 
     def cpu_seconds(self):
-        user, system = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+        user, system = Path(f"/proc/{self.pid}/stat").read_text().split()[13:15]
         return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
 
     def descriptors(self):
