@@ -8,7 +8,7 @@ most 200 µs, then everything gathered is sent (peers before clients), and then 
 Clients that did not fit keep their place; while any are left, the urgent sockets are checked with one `poll()` instead
 of queueing behind them in epoll. A client gets 16 KiB of its pipeline a turn.
 
-Not tried: io_uring, which containers often forbid; edge triggering, which needs a second read to learn that a socket
+io_uring was [tried later](epoll-or-io-uring.md). Not tried: edge triggering, which needs a second read to learn that a socket
 is empty; a nested epoll set for the peers, which costs a call in every turn and not only under overload. The 200 µs
 and the 16 KiB are first guesses, and have not been tuned.
 

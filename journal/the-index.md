@@ -36,7 +36,7 @@ benchmark cannot tell those apart.
 
 The aim was two cache misses a lookup, and **it takes three**: the profile gives 40% to the record,
 about 25% to the table and 20% to the segment's descriptor, which is the price of segments that move.
-`PrefetchIndex` and `PrefetchRecord` exist so that a batch pays for them side by side. Prefetching
+`SlotStore::Prefetch` exists so that a batch pays for them side by side. Prefetching
 the rest of the record inside `Find` changed nothing that we could measure (949 ns) and was dropped.
 
 `MergeRun` aimed at 15 M records a second and **falls short**: 12.5 M into slots of 600 records and 8.2 M
