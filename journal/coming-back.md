@@ -24,14 +24,18 @@ keep no tombstones, so nobody could tell it what had been deleted.
 - A member is recalled once for each repair: if it leaves again it was filling, and so is no absentee.
 
 **Measured** by `tests/faults/test_catch_up.py`, on a busy machine. A server holding 40 MB missed 50 deletions and 50 writes. From
-its return until the cluster was healthy its network interface received 688,647 and 633,215 bytes, once after a pause and once
-after a cut, heartbeats and maps included.
+its return until the cluster was healthy its network interface received between 54,672 and 266,075 bytes in twelve runs, half
+after a pause and half after a cut, heartbeats and maps included.
 
 **What went wrong.** That test throttles the replacement to 5 Mbit/s, and at first no write committed for seconds. We blamed the
 bulk pulls, and counted their overrun in the window; it changed nothing, and was taken out. `ss` showed the queue on the
 *replication* connection. The owner repeated its Install, pending entries and all, every 40 ms until it was acknowledged, which was faster
 than the link. Now it repeats it only once a later ping has been answered. Seals are still repeated by the clock, and their
 answers can be as large.
+
+The test still failed now and then: in 4 of 8 instrumented runs the first write timed out, and in three we saw 0.6 MB on that connection by
+then. The Install was that large because the backups had not yet heard that the last burst of writes had committed. A backup
+with over 32 KB pending now asks for the commit point at once.
 
 **Limits.** A server that was restarted after a crash is copied whole. So is one that comes back after the repair has settled,
 if the balancer gives it tablets again.

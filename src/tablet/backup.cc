@@ -4,6 +4,13 @@
 #include <utility>
 
 namespace gimbal {
+namespace {
+
+// A handover carries all that is not known to be committed, so with more than this the commit point
+// is worth a message of its own.
+constexpr size_t kPendingBytesInDoubtMax = 32 * 1024;
+
+}  // namespace
 
 void Backup::OnAppend(const Append& append) {
   if (append.previous > last()) gap_ = true;
@@ -15,6 +22,7 @@ void Backup::OnAppend(const Append& append) {
   ack_due_ |= !append.entries.empty() || append.commit < append.previous || append.wants_ack;
   CommitThrough(append.commit);
   Reserve(append.claim);
+  if (log().bytes() > kPendingBytesInDoubtMax) AskForCommit();
 }
 
 void Backup::AskForCommit() {
