@@ -1,6 +1,5 @@
 #pragma once
 
-#include <readerwriterqueue/readerwriterqueue.h>
 #include <sys/eventfd.h>
 
 #include <atomic>
@@ -30,7 +29,7 @@ class Conveyor {
 
   // An item to fill, as the receiver left it; null if they are all under way.
   Item* Borrow() {
-    for (Item* item = nullptr; emptied_.try_dequeue(item);) spare_.push_back(item);
+    while (Item* item = emptied_.Pop()) spare_.push_back(item);
     if (spare_.empty()) {
       return items_.size() < items_max_ ? items_.emplace_back(std::make_unique<Item>()).get()
                                         : nullptr;
@@ -42,7 +41,7 @@ class Conveyor {
   }
 
   void Send(Item* item) {
-    full_.enqueue(item);
+    full_.Push(item);
     if (receiver_waits_.exchange(false)) eventfd_write(bell_.get(), 1);
   }
 
@@ -50,13 +49,11 @@ class Conveyor {
 
   // Null if there is none, in which case the next Send() makes bell() readable.
   Item* Receive() {
-    Item* item = nullptr;
-    if (full_.try_dequeue(item) || receiver_waits_.exchange(true)) return item;
-    full_.try_dequeue(item);
-    return item;
+    if (Item* item = full_.Pop()) return item;
+    return receiver_waits_.exchange(true) ? nullptr : full_.Pop();
   }
 
-  void Return(Item* item) { emptied_.enqueue(item); }
+  void Return(Item* item) { emptied_.Push(item); }
 
   int bell() const { return bell_.get(); }
   void Hush() {
@@ -65,9 +62,32 @@ class Conveyor {
   }
 
  private:
+  // One thread pushes and another pops. It has room for every item, so it is never full. The usual
+  // libraries order their queues with fences, which ThreadSanitizer cannot follow.
+  class Ring {
+   public:
+    explicit Ring(size_t size) : places_(size) {}
+
+    void Push(Item* item) {
+      const size_t pushed = pushed_.load(std::memory_order_relaxed);
+      places_[pushed % places_.size()] = item;
+      pushed_.store(pushed + 1, std::memory_order_release);
+    }
+
+    Item* Pop() {
+      if (popped_ == pushed_.load(std::memory_order_acquire)) return nullptr;
+      return places_[popped_++ % places_.size()];
+    }
+
+   private:
+    std::vector<Item*> places_;
+    std::atomic<size_t> pushed_ = 0;
+    size_t popped_ = 0;
+  };
+
   size_t items_max_;
-  moodycamel::ReaderWriterQueue<Item*> full_;
-  moodycamel::ReaderWriterQueue<Item*> emptied_;
+  Ring full_;
+  Ring emptied_;
   std::atomic<bool> receiver_waits_ = true;
   Descriptor bell_;
 
