@@ -1,7 +1,7 @@
 # What the simulator found
 
 The first 300 seeds passed, which proves nothing until the checks are seen to fail. So the planted bugs came next, and
-then more seeds. Six of the bugs below stop a move or a tablet, or crash a coordinator. The seventh loses data.
+then more seeds. The seventh bug below loses data. The others stop a move or a tablet, or crash a coordinator.
 Seeds are those of the time; each bug is kept as a story in `sim/stories`.
 
 ## Bugs
@@ -36,6 +36,17 @@ Seeds are those of the time; each bug is kept as a story in `sim/stories`.
    their chunks differently. Chunks were matched to slots by counting, so the filler took chunk 0 of one and chunk 1 of
    the other. No client saw it in that run: only the comparison of the copies did, one move later. Each part of a chunk
    now names its slot and the cursor that it starts from. Story: `two-sweeps-of-one-pull-are-not-mixed`.
+8. **A shard asked the same deaf peer for the map, for ever.** Seed 45445. A shard that no coordinator reaches learns
+   from pings that it is behind, waits 200 ms, and asks the sender of the next ping. Pings come every 50 ms, so that was
+   always the same peer, and here it was one that could send but not hear. The shard never learnt that it was to own a
+   tablet. A peer that has not answered now goes last. Story: `the-map-is-asked-of-another-peer`, which failed on 7 of
+   40 seeds before and on none after.
+9. **Five waits in a row came to more than 2 s.** Seed 96852: a member that hears nobody, and an active coordinator that
+   no server hears. Nothing was stuck. Blaming the links took 410 ms, counting the servers as deaf about 470, the
+   standby's takeover 500, finding the old member silent 240, and its promises 420. The takeover was the one wait with
+   no reason to be that long: its 500 ms guard against a busy coordinator, and one that reaches under half of the
+   servers is not merely busy. That case now takes 250 ms. Story: `a-deaf-owner-and-an-unheard-coordinator`, which
+   failed on 8 of 40 seeds before and on none after.
 
 ## Where the simulator was wrong
 
@@ -59,6 +70,8 @@ seal and install.
 
 At 09dd2fb a campaign was stopped after 65,000 seeds, of which one failed: bug 7. At 4549336, with that fixed, 12,000 seeds
 and all 1,220 scripted runs passed, and reached every mark: 19.6 million operations, 37,146 moves and 50,907 faults.
+The next 88,000 seeds at that commit had two failures, bugs 8 and 9, and no wrong answer: 136 million operations, 266,985
+moves and 357,711 faults, in 1,025 s on 12 jobs of a busy machine.
 
 ## Cost
 

@@ -55,6 +55,35 @@ void ADeafCoordinatorIsReplaced(Story& s) {
   s.Saw("coordinator.took_over_from_a_deaf_one");
 }
 
+// The slowest recovery known: the broken links are blamed, the coordinator learns that its maps go
+// unheard, a standby takes over, the old owner is found silent, and its promises run out.
+void ADeafOwnerAndAnUnheardCoordinator(Story& s) {
+  const Host unheard = s.cluster.ActiveCoordinator()->host();
+  const Host owner = NumberOf(s.tablet().Owner());
+  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
+    s.faults.Cut(unheard, server, Direction::kOutgoing);
+  }
+  s.faults.Isolate(owner, Direction::kIncoming);
+  ExpectServiceBy(s, s.world.now() + kRecoveryBound);
+}
+
+// Pings are periodic, so the same peer's comes first each time that the shard's patience ends.
+void TheMapIsAskedOfAnotherPeer(Story& s) {
+  const NodeId owner = s.tablet().Owner();
+  const NodeId target = s.tablet().members.back();
+  std::optional<NodeId> asked_first;
+  const auto wishes = s.Lose<MapWanted>([&](const Envelope& envelope) {
+    if (envelope.from == target && !asked_first) asked_first = envelope.to;
+    return envelope.to == asked_first;
+  });
+  const auto maps = s.Lose<MapUpdate>([&](const Envelope& envelope) {
+    return envelope.to == target && envelope.from.IsCoordinator();
+  });
+  s.OrderMove({.slots = Story::kSlots, .to = NameOf(NumberOf(target))});
+  s.Await(
+      "the handover", [&] { return s.tablet().Owner() != owner && s.tablet().started; }, 1s);
+}
+
 void ANameStaysWithItsHolder(Story& s) {
   const Tablet before = s.tablet();
   Process& namesake = s.cluster.StartNamesake(NumberOf(before.Owner()));
@@ -163,6 +192,8 @@ std::vector<Script> CoordinatorStories() {
           {"a-paused-coordinator-ejects-nobody", APausedCoordinatorEjectsNobody},
           {"only-what-is-recorded-is-published", OnlyWhatIsRecordedIsPublished},
           {"a-deaf-coordinator-is-replaced", ADeafCoordinatorIsReplaced},
+          {"a-deaf-owner-and-an-unheard-coordinator", ADeafOwnerAndAnUnheardCoordinator},
+          {"the-map-is-asked-of-another-peer", TheMapIsAskedOfAnotherPeer},
           {"a-name-stays-with-its-holder", ANameStaysWithItsHolder},
           {"a-server-with-no-peers-is-missed", AServerWithNoPeersIsMissed},
           {"an-overtaken-capped-move-still-ends", AnOvertakenCappedMoveStillEnds},

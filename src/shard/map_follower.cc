@@ -15,6 +15,7 @@ constexpr Duration kLagTolerated = 2 * kReportInterval;
 bool MapFollower::Apply(const MapUpdate& update) {
   if (!map_.Apply(update)) return false;
   behind_since_.reset();
+  asked_.clear();
   return true;
 }
 
@@ -22,7 +23,11 @@ void MapFollower::OnPeerVersion(NodeId peer, MapVersion version) {
   if (version <= map_.version()) return;
   const Instant now = clock_.Now();
   if (!behind_since_) behind_since_ = now;
-  if (now - *behind_since_ < kLagTolerated) return;
+  // Pings are periodic, so the same peer's always comes first, and that peer may be deaf.
+  const bool asked_before = Includes(asked_, peer);
+  if (now - *behind_since_ < kLagTolerated + (asked_before ? kPingInterval : 0ms)) return;
+  if (asked_before) asked_.clear();
+  asked_.push_back(peer);
   Mark("map.asked_of_a_peer");
   behind_since_ = now;
   outbox_.Send(peer, MapWanted{map_.version()});

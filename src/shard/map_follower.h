@@ -25,6 +25,8 @@ class MapFollower {
   Outbox& outbox_;
   ClusterMap map_;
   std::optional<Instant> behind_since_;
+  // Those that have not answered.
+  Nodes asked_;
 };
 
 }  // namespace gimbal

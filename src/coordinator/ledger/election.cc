@@ -11,6 +11,8 @@ constexpr Duration kReadInterval = 50ms;
 // Five missed beats. It also gives a new coordinator time to hear the servers before it judges
 // them.
 constexpr Duration kTakeOverAfter = 500ms;
+// A holder that reaches under half as many servers is not merely busy, and a repair may be waiting.
+constexpr Duration kTakeOverFromTheDeafAfter = 250ms;
 
 constexpr std::string_view kUnreachable = "etcd cannot be reached";
 constexpr std::string_view kUnreadable = "what etcd holds cannot be understood";
@@ -95,7 +97,8 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
     Claim(head_.name + " has resigned");
   } else if (unchanged_for_ >= kTakeOverAfter) {
     Claim(head_.term == 0 ? "it is the first" : head_.name + " has stopped beating");
-  } else if (outreached_for_ >= kTakeOverAfter) {
+  } else if (outreached_for_ >=
+             (2 * head_.reach < reach_ ? kTakeOverFromTheDeafAfter : kTakeOverAfter)) {
     Mark("coordinator.took_over_from_a_deaf_one");
     Claim(fmt::format("{} reaches {} servers and it hears {}", head_.name, head_.reach, reach_));
   }
