@@ -1,7 +1,7 @@
 # What the simulator found
 
 The first 300 seeds passed, which proves nothing until the checks are seen to fail. So the planted bugs came next, and
-then more seeds. The seventh bug below loses data. The others stop a move or a tablet, or crash a coordinator.
+then more seeds. Bugs 7 and 11 below can lose data. The others stop a move or a tablet, or crash a coordinator.
 Seeds are those of the time; each bug is kept as a story in `sim/stories`.
 
 ## Bugs
@@ -47,6 +47,19 @@ Seeds are those of the time; each bug is kept as a story in `sim/stories`.
    no reason to be that long: its 500 ms guard against a busy coordinator, and one that reaches under half of the
    servers is not merely busy. That case now takes 250 ms. Story: `a-deaf-owner-and-an-unheard-coordinator`, which
    failed on 8 of 40 seeds before and on none after.
+10. **A read at a backup waited out its 1.5 s, with no fault at all.** Seed 672. It waited for an entry that the backup
+    had inherited, and a second move removed the backup before it heard of any commit. The new owner's outcome lists
+    only entries from its commit point's epoch on, so an older one was passed over. The sealed copy now applies its
+    pending entries up to that commit point, as a donor would. Story:
+    `a-read-of-an-inherited-entry-outlives-the-next-move`.
+11. **A clean stop could leave copies off the disk.** `swarm-of-restarts` seed 84. A stream that has fallen behind stands
+    still, so a copy started meanwhile was queued at the very position where its image was later written. The old
+    place in the queue then passed for the new image, the saver thought that it had caught up, and 1,045 slots behind
+    it were never written. The loader noticed and refused to be an heir; with the two other disks emptied, those slots
+    were gone. An image now carries its run as well. Test: `CopiesStartedWhileBehindAreWrittenBeforeItCountsAsExact`.
+
+Bugs 10 and 11 turned up in the ordinary test run, only because a slip in the first fix for bug 9 let the first
+coordinator start 200 ms early, which gave every seed a new meaning.
 
 ## Where the simulator was wrong
 

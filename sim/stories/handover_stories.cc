@@ -65,6 +65,19 @@ void BackupWaitsForAPendingEntry(Story& s) {
   s.Saw("read.waited_for_a_pending_entry");
 }
 
+// The entry is from two epochs back by the time that the backup hears of any commit.
+void AReadOfAnInheritedEntryOutlivesTheNextMove(Story& s) {
+  const Nodes members = s.tablet().members;
+  const auto acks = s.Lose<Ack>(To(members[0]));
+  s.SeeWaiting(s.Begin("SET k new"));
+  const auto appends = s.Lose<Append>(To(members[1]));
+  s.MoveTo(s.Outsider());
+  const Awaited read = s.BeginAt(members[1], "GET k");
+  s.SeeWaiting(read);
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  s.See(read, "new");
+}
+
 void PausedOwnerWakesToNothing(Story& s) {
   s.See("SET k old", "+OK");
   const Tablet before = s.tablet();
@@ -268,6 +281,8 @@ std::vector<Script> HandoverStories() {
       {"write-caught-by-a-handover-is-answered", WriteCaughtByAHandoverIsAnswered},
       {"unreplicated-write-is-never-shown", UnreplicatedWriteIsNeverShown},
       {"backup-waits-for-a-pending-entry", BackupWaitsForAPendingEntry},
+      {"a-read-of-an-inherited-entry-outlives-the-next-move",
+       AReadOfAnInheritedEntryOutlivesTheNextMove},
       {"paused-owner-wakes-to-nothing", PausedOwnerWakesToNothing},
       {"deaf-owner-is-waited-out", DeafOwnerIsWaitedOut},
       {"promises-count-from-the-asking", PromisesCountFromTheAsking},

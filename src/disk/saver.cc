@@ -27,7 +27,7 @@ Saver::Saver(Context& context, SlotTable& slots, StreamWriter& stream, const Dis
       complete_from_(kSlotCount, kNever) {
   for (Copy* copy : images) {
     if (copy->saved.run != 0) copy->saved.run = stream_.run();
-    images_.push_back({NameOf(*copy), copy->saved.image_at});
+    images_.push_back({NameOf(*copy), copy->saved.image_at, copy->saved.run});
     if (copy->IsComplete() && slots_[copy->slot].copy.get() == copy) complete_from_[copy->slot] = 0;
   }
   ForgetReplacedImages();
@@ -42,11 +42,11 @@ Copy* Saver::Find(const CopyName& name) const {
 bool Saver::Follows(const Copy& copy) const {
   const uint64_t run = stream_.run();
   return run != 0 && (copy.saved.run == run ||
-                      (sweep_ && sweep_->run == run && sweep_->image.copy.id == copy.id));
+                      (sweep_ && sweep_->image.run == run && sweep_->image.copy.id == copy.id));
 }
 
 void Saver::AddImage(const Copy& copy, bool swept) {
-  images_.push_back({NameOf(copy), stream_.position()});
+  images_.push_back({NameOf(copy), stream_.position(), stream_.run()});
   const SlotState& state = slots_[copy.slot];
   const bool is_members = state.replica != nullptr && state.copy.get() == &copy;
   stream_.Add(item::Image{
@@ -60,14 +60,13 @@ void Saver::AddImage(const Copy& copy, bool swept) {
 
 void Saver::OnStarted(Copy& copy) {
   complete_from_[copy.slot] = kNever;
-  const uint64_t run = stream_.run();
-  if (run == 0) {
-    copy.saved.image_at = stream_.position();
-    images_.push_back({NameOf(copy), copy.saved.image_at});
+  if (stream_.run() == 0) {
+    copy.saved = {.run = 0, .image_at = stream_.position()};
+    images_.push_back({NameOf(copy), copy.saved.image_at, 0});
     return;
   }
   AddImage(copy, false);
-  FinishImage(copy, images_.back().at, run);
+  FinishImage(copy, images_.back());
 }
 
 void Saver::OnApplied(const Copy& copy, const Entry& entry) {
@@ -112,8 +111,8 @@ bool Saver::HasWork() const {
 }
 
 void Saver::BeginSweep(const Copy& copy) {
-  sweep_ = {{NameOf(copy), stream_.position()}, stream_.run(), copy.since};
   AddImage(copy, true);
+  sweep_ = {images_.back(), copy.since};
 }
 
 void Saver::Work() {
@@ -124,7 +123,7 @@ void Saver::Work() {
   }
   Copy* copy = Find(sweep_->image.copy);
   // A copy that became complete has let go of tombstones that the image would need.
-  if (copy == nullptr || sweep_->run != stream_.run() || copy->since != sweep_->since) {
+  if (copy == nullptr || sweep_->image.run != stream_.run() || copy->since != sweep_->since) {
     Mark("disk.abandoned_a_sweep");
     sweep_.reset();
     return;
@@ -139,25 +138,27 @@ void Saver::Work() {
 
   const Sweep sweep = *std::exchange(sweep_, std::nullopt);
   if (!completed_.empty() && completed_.front() == NameOf(*copy)) completed_.pop_front();
-  FinishImage(*copy, sweep.image.at, sweep.run);
+  FinishImage(*copy, sweep.image);
   // So a restart needs room for two copies of only a few slots at a time.
   if (copy->IsComplete()) slots_.FreeLoadedBefore(*copy);
 }
 
-void Saver::FinishImage(Copy& copy, StreamPosition at, uint64_t run) {
-  copy.saved = {.run = run, .image_at = at};
+void Saver::FinishImage(Copy& copy, Image image) {
+  copy.saved = {.run = image.run, .image_at = image.at};
   if (copy.IsComplete() && slots_[copy.slot].copy.get() == &copy) {
     complete_from_[copy.slot] = std::min(complete_from_[copy.slot], stream_.position());
   }
   ForgetReplacedImages();
 }
 
+bool Saver::IsReplaced(const Image& image) const {
+  const Copy* copy = Find(image.copy);
+  return copy == nullptr || copy->saved.image_at > image.at ||
+         (copy->saved.image_at == image.at && copy->saved.run != image.run);
+}
+
 void Saver::ForgetReplacedImages() {
-  while (!images_.empty()) {
-    const Copy* copy = Find(images_.front().copy);
-    if (copy != nullptr && copy->saved.image_at <= images_.front().at) break;
-    images_.pop_front();
-  }
+  while (!images_.empty() && IsReplaced(images_.front())) images_.pop_front();
   keeps_everything_ = keeps_everything_ && IsCatchingUp();
   if (!keeps_everything_) needed_from_ = images_.empty() ? stream_.position() : images_.front().at;
   stream_.SetNeededFrom(keeps_everything_ ? 0 : needed_from_);

@@ -47,10 +47,12 @@ class Saver final : public CopyWatcher {
   struct Image {
     CopyName copy;
     StreamPosition at;
+    // A stream that has fallen behind stands still, so the position alone does not tell an image
+    // that was never written from the one that makes up for it.
+    uint64_t run;
   };
   struct Sweep {
     Image image;
-    uint64_t run;
     Version since;
     LogCursor cursor{};
   };
@@ -60,7 +62,8 @@ class Saver final : public CopyWatcher {
   bool Follows(const Copy& copy) const;
   void AddImage(const Copy& copy, bool swept);
   void BeginSweep(const Copy& copy);
-  void FinishImage(Copy& copy, StreamPosition at, uint64_t run);
+  void FinishImage(Copy& copy, Image image);
+  bool IsReplaced(const Image& image) const;
   void ForgetReplacedImages();
 
   Context& context_;

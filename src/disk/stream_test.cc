@@ -150,6 +150,16 @@ TEST_F(StreamTest, AHungDiskCostsBoundedMemoryAndIsCaughtUpWith) {
   EXPECT_EQ(CountLatest(folder_), kSlots);
 }
 
+TEST_F(StreamTest, CopiesStartedWhileBehindAreWrittenBeforeItCountsAsExact) {
+  Run(2000, /*disk_runs=*/false);
+  slots_.StartCopy(kSlots, Version{1});
+  slots_.StartCopy(kSlots + 1, Version{});
+  // So it is swept first, at the very position where the stream stood when it was started.
+  slots_[kSlots].copy->Extend(Version{});
+  while (!saver_.IsExact()) Run(1);
+  EXPECT_EQ(LoadFolder(folder_, {"s1"}, store_).copies.size(), kSlots + 2);
+}
+
 TEST_F(StreamTest, AFailureAtAnyMomentCostsNoCopyItsOlderImage) {
   Run(50);
   for (uint64_t changes = 0; changes < 60; ++changes) {

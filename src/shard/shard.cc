@@ -58,6 +58,16 @@ void Shard::On(NodeId from, const Ping& ping) {
   tablets_.On(from, ping);
 }
 
+void Shard::On(NodeId /*from*/, const Outcome& outcome) {
+  // The list leaves out entries from before the commit point's epoch, but a copy that was installed
+  // in that epoch knows them.
+  for (const Slot slot : waitlist_.OnOutcome(outcome)) {
+    SlotState& state = tablets_.slots()[slot];
+    if (state.replica != nullptr || state.copy == nullptr) continue;
+    state.copy->CatchUp(outcome.commit, *this);
+  }
+}
+
 void Shard::Stop() {
   if (std::exchange(stopped_, true)) return;
   tablets_.SealAll();

@@ -77,7 +77,7 @@ class Shard : private TabletEvents, private NodeView {
 
   void On(NodeId from, const MapUpdate& update);
   void On(NodeId from, const MapWanted& wanted) { map_follower_.OnWanted(from, wanted); }
-  void On(NodeId /*from*/, const Outcome& outcome) { waitlist_.OnOutcome(outcome); }
+  void On(NodeId from, const Outcome& outcome);
   void On(NodeId from, const Ping& ping);
 
   void OnCommitted(Slot slot, Version version) override { waitlist_.OnCommitted(slot, version); }

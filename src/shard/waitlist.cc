@@ -66,7 +66,7 @@ void Waitlist::OnChanged(SlotRange slots) {
   }
 }
 
-void Waitlist::OnOutcome(const Outcome& outcome) {
+std::vector<Slot> Waitlist::OnOutcome(const Outcome& outcome) {
   const SlotRange slots = outcome.tablet.slots;
   const Wait last{Wait::For::kCommit, slots.last, kAnyValue};
   std::vector<Request*> waiting;
@@ -76,10 +76,12 @@ void Waitlist::OnOutcome(const Outcome& outcome) {
   }
   std::vector<Version> inherited = outcome.inherited;
   std::ranges::sort(inherited);
+  std::vector<Slot> older;
   for (Request* request : waiting) {
     const Version version{request->wait.value};
     // It speaks of the epochs from that of its commit point up to its own.
     const Epoch epoch = EpochOf(version);
+    if (epoch < EpochOf(outcome.commit)) older.push_back(request->wait.slot);
     if (epoch < EpochOf(outcome.commit) || epoch >= outcome.tablet.epoch) continue;
     if (version <= outcome.commit || std::ranges::binary_search(inherited, version)) {
       Mark("request.answered_after_handover");
@@ -91,6 +93,7 @@ void Waitlist::OnOutcome(const Outcome& outcome) {
       request->session->GiveUp(*request, "the tablet changed hands");
     }
   }
+  return older;
 }
 
 void Waitlist::Expire(Instant now) {

@@ -29,7 +29,8 @@ class Waitlist {
   void OnCommitted(Slot slot, Version version);
   void OnKeyPulled(Slot slot, uint64_t key_hash);
   void OnChanged(SlotRange slots);
-  void OnOutcome(const Outcome& outcome);
+  // Returns the slots where requests wait for entries older than it speaks of.
+  std::vector<Slot> OnOutcome(const Outcome& outcome);
   void Expire(Instant now);
 
   // Lets the sessions whose requests were woken go on.

@@ -89,6 +89,8 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
   head_bytes_ = bytes;
   head_ = *head;
 
+  const Duration outreach_patience =
+      2 * head_.reach < reach_ ? kTakeOverFromTheDeafAfter : kTakeOverAfter;
   if (IsUnusedClaim(head_)) {
     Load();
   } else if (head_.term > 0 && head_.holder == config_.seed) {
@@ -97,8 +99,7 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
     Claim(head_.name + " has resigned");
   } else if (unchanged_for_ >= kTakeOverAfter) {
     Claim(head_.term == 0 ? "it is the first" : head_.name + " has stopped beating");
-  } else if (outreached_for_ >=
-             (2 * head_.reach < reach_ ? kTakeOverFromTheDeafAfter : kTakeOverAfter)) {
+  } else if (watched_for_ >= kTakeOverAfter && outreached_for_ >= outreach_patience) {
     Mark("coordinator.took_over_from_a_deaf_one");
     Claim(fmt::format("{} reaches {} servers and it hears {}", head_.name, head_.reach, reach_));
   }
