@@ -38,3 +38,8 @@ promises run out), an owner made a read wait for *any* pending entry of its key.
 during the outage, which it had been reading past a moment before, and the backlog that clients sent to a new owner. Only entries
 that another owner ordered need the wait. A slot now knows whether it has any (`Copy::sole_owner`), and the stories
 `reads-pass-writes-while-*` hold it to that. The Spin model still has the stricter rule.
+
+One run of each afterwards (five one-thread servers of 100 MB, 38,000 keys a second, unpinned, load average 76): after a pause, 0 of
+4,313 auctions were late; after a kill 1.13%, against 4.63% just before it. Three earlier paused runs, at twice the share of saturation and during a
+build, gave 12 to 35%, and 12 to 21% without the change; in the one that we read, the generator itself was sending 100 ms late. So
+the gain is shown in the simulator, and not yet on a quiet machine.

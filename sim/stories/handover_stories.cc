@@ -193,14 +193,20 @@ void ALateInstallMeetsTheFence(Story& s) {
       [&](const Envelope& e) {
         const bool log =
             e.As<Install>() != nullptr || e.As<Append>() != nullptr || e.As<Ack>() != nullptr;
-        return !log && (e.from == late.Owner() || e.to == late.Owner());
+        // It repeats the install only to those that answer its pings.
+        if (e.from == late.Owner()) return !log && e.As<Ping>() == nullptr;
+        return !log && e.to == late.Owner() && e.As<Pong>() == nullptr;
       },
       Duration{});
   const auto answers = s.Hold<Sealed>(150ms);
   s.Await("its successor", [&] { return s.tablet().epoch > late.epoch; });
   s.RunFor(5ms);
+  // A repeated seal would end the late epoch before its write.
+  auto seals = s.Lose<Seal>();
   installs.Lift();
   const Awaited write = s.BeginAt(late.Owner(), "SET k new");
+  s.RunFor(140ms);
+  seals.Lift();
   s.AwaitEpochAfter(late.epoch);
   s.See("GET k", *write == "+OK\r\n" ? "new" : "old");
   s.Saw("handover.fell_back");
