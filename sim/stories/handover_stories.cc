@@ -68,10 +68,11 @@ void BackupWaitsForAPendingEntry(Story& s) {
 // The entry is from two epochs back by the time that the backup hears of any commit.
 void AReadOfAnInheritedEntryOutlivesTheNextMove(Story& s) {
   const Nodes members = s.tablet().members;
-  const auto acks = s.Lose<Ack>(To(members[0]));
+  auto acks = s.Lose<Ack>(To(members[0]));
   s.SeeWaiting(s.Begin("SET k new"));
   const auto appends = s.Lose<Append>(To(members[1]));
   s.MoveTo(s.Outsider());
+  acks.Lift();
   const Awaited read = s.BeginAt(members[1], "GET k");
   s.SeeWaiting(read);
   s.MoveTo(s.Outsider(), /*new_backups=*/true);
