@@ -1,7 +1,7 @@
 # What the simulator found
 
 The first 300 seeds passed, which proves nothing until the checks are seen to fail. So the planted bugs came next, and
-then more seeds. Six of the bugs below stop a move or a tablet, or crash a coordinator. The seventh loses data.
+then more seeds. Bugs 7 and 11 below can lose data. The others stop a move or a tablet, or crash a coordinator.
 Seeds are those of the time; each bug is kept as a story in `sim/stories`.
 
 ## Bugs
@@ -36,6 +36,30 @@ Seeds are those of the time; each bug is kept as a story in `sim/stories`.
    their chunks differently. Chunks were matched to slots by counting, so the filler took chunk 0 of one and chunk 1 of
    the other. No client saw it in that run: only the comparison of the copies did, one move later. Each part of a chunk
    now names its slot and the cursor that it starts from. Story: `two-sweeps-of-one-pull-are-not-mixed`.
+8. **A shard asked the same deaf peer for the map, for ever.** Seed 45445. A shard that no coordinator reaches learns
+   from pings that it is behind, waits 200 ms, and asks the sender of the next ping. Pings come every 50 ms, so that was
+   always the same peer, and here it was one that could send but not hear. The shard never learnt that it was to own a
+   tablet. A peer that has not answered now goes last. Story: `the-map-is-asked-of-another-peer`, which failed on 7 of
+   40 seeds before and on none after.
+9. **Five waits in a row came to more than 2 s.** Seed 96852: a member that hears nobody, and an active coordinator that
+   no server hears. Nothing was stuck. Blaming the links took 410 ms, counting the servers as deaf about 470, the
+   standby's takeover 500, finding the old member silent 240, and its promises 420. The takeover was the one wait with
+   no reason to be that long: its 500 ms guard against a busy coordinator, and one that reaches under half of the
+   servers is not merely busy. That case now takes 250 ms. Story: `a-deaf-owner-and-an-unheard-coordinator`, which
+   failed on 8 of 40 seeds before and on none after.
+10. **A read at a backup waited out its 1.5 s, with no fault at all.** Seed 672. It waited for an entry that the backup
+    had inherited, and a second move removed the backup before it heard of any commit. The new owner's outcome lists
+    only entries from its commit point's epoch on, so an older one was passed over. The sealed copy now applies its
+    pending entries up to that commit point, as a donor would. Story:
+    `a-read-of-an-inherited-entry-outlives-the-next-move`.
+11. **A clean stop could leave copies off the disk.** `swarm-of-restarts` seed 84. A stream that has fallen behind stands
+    still, so a copy started meanwhile was queued at the very position where its image was later written. The old
+    place in the queue then passed for the new image, the saver thought that it had caught up, and 1,045 slots behind
+    it were never written. The loader noticed and refused to be an heir; with the two other disks emptied, those slots
+    were gone. An image now carries its run as well. Test: `CopiesStartedWhileBehindAreWrittenBeforeItCountsAsExact`.
+
+Bugs 10 and 11 turned up in the ordinary test run, only because a slip in the first fix for bug 9 let the first
+coordinator start 200 ms early, which gave every seed a new meaning.
 
 ## Where the simulator was wrong
 
@@ -59,6 +83,8 @@ seal and install.
 
 At 09dd2fb a campaign was stopped after 65,000 seeds, of which one failed: bug 7. At 4549336, with that fixed, 12,000 seeds
 and all 1,220 scripted runs passed, and reached every mark: 19.6 million operations, 37,146 moves and 50,907 faults.
+The next 88,000 seeds at that commit had two failures, bugs 8 and 9, and no wrong answer: 136 million operations, 266,985
+moves and 357,711 faults, in 1,025 s on 12 jobs of a busy machine.
 
 ## Cost
 

@@ -65,6 +65,20 @@ void BackupWaitsForAPendingEntry(Story& s) {
   s.Saw("read.waited_for_a_pending_entry");
 }
 
+// The entry is from two epochs back by the time that the backup hears of any commit.
+void AReadOfAnInheritedEntryOutlivesTheNextMove(Story& s) {
+  const Nodes members = s.tablet().members;
+  auto acks = s.Lose<Ack>(To(members[0]));
+  s.SeeWaiting(s.Begin("SET k new"));
+  const auto appends = s.Lose<Append>(To(members[1]));
+  s.MoveTo(s.Outsider());
+  acks.Lift();
+  const Awaited read = s.BeginAt(members[1], "GET k");
+  s.SeeWaiting(read);
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  s.See(read, "new");
+}
+
 void PausedOwnerWakesToNothing(Story& s) {
   s.See("SET k old", "+OK");
   const Tablet before = s.tablet();
@@ -180,14 +194,20 @@ void ALateInstallMeetsTheFence(Story& s) {
       [&](const Envelope& e) {
         const bool log =
             e.As<Install>() != nullptr || e.As<Append>() != nullptr || e.As<Ack>() != nullptr;
-        return !log && (e.from == late.Owner() || e.to == late.Owner());
+        // It repeats the install only to those that answer its pings.
+        if (e.from == late.Owner()) return !log && e.As<Ping>() == nullptr;
+        return !log && e.to == late.Owner() && e.As<Pong>() == nullptr;
       },
       Duration{});
   const auto answers = s.Hold<Sealed>(150ms);
   s.Await("its successor", [&] { return s.tablet().epoch > late.epoch; });
   s.RunFor(5ms);
+  // A repeated seal would end the late epoch before its write.
+  auto seals = s.Lose<Seal>();
   installs.Lift();
   const Awaited write = s.BeginAt(late.Owner(), "SET k new");
+  s.RunFor(140ms);
+  seals.Lift();
   s.AwaitEpochAfter(late.epoch);
   s.See("GET k", *write == "+OK\r\n" ? "new" : "old");
   s.Saw("handover.fell_back");
@@ -268,6 +288,8 @@ std::vector<Script> HandoverStories() {
       {"write-caught-by-a-handover-is-answered", WriteCaughtByAHandoverIsAnswered},
       {"unreplicated-write-is-never-shown", UnreplicatedWriteIsNeverShown},
       {"backup-waits-for-a-pending-entry", BackupWaitsForAPendingEntry},
+      {"a-read-of-an-inherited-entry-outlives-the-next-move",
+       AReadOfAnInheritedEntryOutlivesTheNextMove},
       {"paused-owner-wakes-to-nothing", PausedOwnerWakesToNothing},
       {"deaf-owner-is-waited-out", DeafOwnerIsWaitedOut},
       {"promises-count-from-the-asking", PromisesCountFromTheAsking},

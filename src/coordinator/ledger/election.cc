@@ -11,6 +11,8 @@ constexpr Duration kReadInterval = 50ms;
 // Five missed beats. It also gives a new coordinator time to hear the servers before it judges
 // them.
 constexpr Duration kTakeOverAfter = 500ms;
+// A holder that reaches under half as many servers is not merely busy, and a repair may be waiting.
+constexpr Duration kTakeOverFromTheDeafAfter = 250ms;
 
 constexpr std::string_view kUnreachable = "etcd cannot be reached";
 constexpr std::string_view kUnreadable = "what etcd holds cannot be understood";
@@ -87,6 +89,8 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
   head_bytes_ = bytes;
   head_ = *head;
 
+  const Duration outreach_patience =
+      2 * head_.reach < reach_ ? kTakeOverFromTheDeafAfter : kTakeOverAfter;
   if (IsUnusedClaim(head_)) {
     Load();
   } else if (head_.term > 0 && head_.holder == config_.seed) {
@@ -95,7 +99,7 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
     Claim(head_.name + " has resigned");
   } else if (unchanged_for_ >= kTakeOverAfter) {
     Claim(head_.term == 0 ? "it is the first" : head_.name + " has stopped beating");
-  } else if (outreached_for_ >= kTakeOverAfter) {
+  } else if (watched_for_ >= kTakeOverAfter && outreached_for_ >= outreach_patience) {
     Mark("coordinator.took_over_from_a_deaf_one");
     Claim(fmt::format("{} reaches {} servers and it hears {}", head_.name, head_.reach, reach_));
   }
