@@ -18,17 +18,21 @@ void CrashEveryServer(Story& s) {
   }
 }
 
-void ShutDown(Story& s) {
-  s.losses = Losses::kBeyondPromise;
-  s.Await("a shutdown", [&] {
-    return s.Insist([](Admin& admin, Admin::Done done) { admin.ShutDown(false, done); }).ok();
-  });
+void StopEveryServer(Story& s) {
   for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
     s.faults.Stop(s.cluster.server(server));
   }
   for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
     s.Await("the servers to exit", [&] { return !s.cluster.server(server).alive(); });
   }
+}
+
+void ShutDown(Story& s) {
+  s.losses = Losses::kBeyondPromise;
+  s.Await("a shutdown", [&] {
+    return s.Insist([](Admin& admin, Admin::Done done) { admin.ShutDown(false, done); }).ok();
+  });
+  StopEveryServer(s);
 }
 
 // A loss of power takes the last moments' writes, so the history must have none.
@@ -59,6 +63,39 @@ void AShutdownLosesNothing(Story& s) {
   s.Saw("coordinator.seated_an_heir");
   s.See("GET before", "1");
   s.See("GET during", "2");
+}
+
+// The coordinator seats the heirs, but they are stopped again before they learn of it.
+void HeirsThatNeverSawAMapHaveHeirs(Story& s) {
+  s.See("SET k kept", "+OK");
+  ShutDown(s);
+  const Epoch epoch = s.tablet().epoch;
+  auto maps = s.Lose<MapUpdate>();
+  s.faults.EndAll();
+  s.Await("the heirs to be seated", [&] { return s.tablet().epoch > epoch; });
+  s.RunFor(200ms);
+  StopEveryServer(s);
+  maps.Lift();
+  s.faults.EndAll();
+  s.AwaitSettled();
+  s.See("GET k", "kept");
+}
+
+// The disks are from before the settled epoch, which is what a shard otherwise frees.
+void OldDisksLastUntilTheyArePulled(Story& s) {
+  s.See("SET k kept", "+OK");
+  LetTheDisksCatchUp(s);
+  std::vector<Disk> old;
+  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
+    old.push_back(s.cluster.disk(server));
+  }
+  s.MoveTo(NumberOf(s.tablet().members[1]));
+  s.AwaitSettled();
+  CrashEveryServer(s);
+  for (ServerNumber server = 0; server < old.size(); ++server) s.cluster.disk(server) = old[server];
+  const auto slow = s.Hold<SlotPull>(100ms);
+  Recover(s);
+  s.See("GET k", "kept");
 }
 
 void ARestartLeavesNoFourthMember(Story& s) {
@@ -200,6 +237,8 @@ void AnotherClustersDiskIsSetAside(Story& s) {
 std::vector<Script> DiskStories() {
   std::vector<Script> scripts{
       {"a-shutdown-loses-nothing", AShutdownLosesNothing},
+      {"heirs-that-never-saw-a-map-have-heirs", HeirsThatNeverSawAMapHaveHeirs},
+      {"old-disks-last-until-they-are-pulled", OldDisksLastUntilTheyArePulled},
       {"a-restart-leaves-no-fourth-member", ARestartLeavesNoFourthMember},
       {"a-damaged-disk-is-no-heir", ADamagedDiskIsNoHeir},
       {"pulled-records-outlive-a-loss-of-power", PulledRecordsOutliveALossOfPower},

@@ -107,7 +107,7 @@ bool NeedsRecovery(const absl::StatusOr<Json>& status) {
          std::ranges::all_of((*status)["servers"],
                              [](const Json& s) { return s["state"] == "up"; }) &&
          std::ranges::any_of((*status)["tablets"],
-                             [](const Json& t) { return t["state"] == "unavailable"; });
+                             [](const Json& t) { return !t["disks"].empty(); });
 }
 
 AdminLogin LoginFor(const fs::path& dir, const LocalOptions& options) {

@@ -17,7 +17,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kStopPatience = 3s;
+// Outlasts a server's wait to hand its tablets over and its wait for a stuck disk. Killed before it
+// has closed its disk, it would lose its last writes.
+constexpr Duration kStopPatience = 60s;
 constexpr const char* kScriptMark = "# Written by `gimbal local up`.";
 
 std::string Script(const std::vector<std::string>& command) {

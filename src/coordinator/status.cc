@@ -15,10 +15,20 @@ bool IsPresent(const Context& context, const Roster& roster, NodeId member) {
   return context.IsRunning(member.server) && !roster.IsMissing(member.server);
 }
 
+// With fewer, a tablet that has lost a member cannot get another, and so cannot serve.
+bool HasEnoughServers(const Context& context, const Roster& roster) {
+  size_t present = 0;
+  for (const auto& [id, server] : context.map().servers()) {
+    if (IsPresent(context, roster, {id}) && ++present == kCopies) return true;
+  }
+  return false;
+}
+
 TabletState StateOf(const Context& context, const Roster& roster, const Tablet& tablet) {
   const size_t missing = std::ranges::count_if(
       tablet.members, [&](NodeId member) { return !IsPresent(context, roster, member); });
-  if (missing == tablet.members.size() || context.IsUnavailable(tablet)) {
+  if (missing == tablet.members.size() || context.IsUnavailable(tablet) ||
+      (missing > 0 && !HasEnoughServers(context, roster))) {
     return TabletState::kUnavailable;
   }
   if (missing > 0 || context.links.AnyBroken(tablet.members)) return TabletState::kRepairing;
@@ -102,7 +112,7 @@ TabletStatus DescribeTablet(const Context& context, const Roster& roster, const 
       .traffic = usage.traffic,
       .records = usage.records,
       .key_value_bytes = usage.key_value_bytes};
-  if (status.state != TabletState::kUnavailable) return status;
+  if (!context.IsUnavailable(tablet)) return status;
   for (const Holder& holder : HoldersOf(context, tablet.slots)) {
     status.disks.push_back(
         {context.Server(holder.node.server).name, holder.holding, holder.saved_at});

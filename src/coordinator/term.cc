@@ -85,7 +85,7 @@ void Term::NoteUnavailable() {
   const size_t count = CountUnavailable(context_, roster_);
   if (std::exchange(unavailable_, count) == count) return;
   if (count == 0) return context_.events.Add("repair", "no tablet is unavailable any more");
-  context_.events.Add("loss", "{} tablets are unavailable: none of their copies is in reach",
+  context_.events.Add("loss", "{} tablets are unavailable: too few copies or servers are in reach",
                       count);
 }
 

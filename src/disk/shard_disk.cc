@@ -24,6 +24,7 @@ constexpr int kClosingFailuresMax = 3;
 // These keep a report small.
 constexpr size_t kComplaintsMax = 8;
 constexpr size_t kAncestorsMax = 8;
+constexpr size_t kAncestorsWithoutMapMax = 2 * kAncestorsMax;
 
 Loaded Load(const Context& context, const std::string& server, Folder& folder) {
   const StreamOwner owner{server, context.self.shard};
@@ -131,7 +132,7 @@ void ShardDisk::Advance(Instant now) {
   } else if (stream_.done() > done) {
     progressed_at_ = now;
   }
-  if (closing_ && IsWriting() && saver_.IsExact()) WriteClosed();
+  if (closing_ && IsWriting() && saver_.IsExact()) WriteClosed(kAncestorsMax);
   if (now - flushed_at_ >= kFlushInterval || closing_) {
     stream_.Flush();
     flushed_at_ = now;
@@ -147,8 +148,16 @@ void ShardDisk::Close() {
   closing_ = true;
   failures_while_closing_ = 0;
   progressed_at_ = next_beat_ = context_.clock.Now();
-  // The folder has not been touched, and is as good as it was.
-  if (awaits_map_) closed_at_ = 0;
+  if (!awaits_map_) return;
+  // Nothing has changed since the load. But a map that has not come yet may already have this
+  // incarnation in its ancestor's place, so the next must be the heir of both.
+  closed_at_ = 0;
+  if (status_.heir_of.empty() || status_.heir_of.size() >= kAncestorsWithoutMapMax ||
+      Planted("disk.forgets_a_short_life")) {
+    return;
+  }
+  stream_.KeepLoadedStamp();
+  WriteClosed(kAncestorsWithoutMapMax);
 }
 
 bool ShardDisk::HasGivenUp() const {
@@ -156,10 +165,10 @@ bool ShardDisk::HasGivenUp() const {
          context_.clock.Now() - progressed_at_ > kClosingPatience;
 }
 
-void ShardDisk::WriteClosed() {
+void ShardDisk::WriteClosed(size_t ancestors_max) {
   item::Closed closed{.incarnations = status_.heir_of};
   closed.incarnations.insert(closed.incarnations.begin(), context_.self.server);
-  closed.incarnations.resize(std::min(closed.incarnations.size(), kAncestorsMax));
+  closed.incarnations.resize(std::min(closed.incarnations.size(), ancestors_max));
   for (const Slot slot : kAllSlots.Each()) {
     const Copy* copy = tablets_.slots()[slot].copy.get();
     for (; copy != nullptr; copy = copy->older.get()) {

@@ -48,7 +48,7 @@ class ShardDisk {
   bool IsWriting() const { return !awaits_map_ && !closed_at_; }
   std::string Trouble() const;
   void DisownLoadedCopies();
-  void WriteClosed();
+  void WriteClosed(size_t ancestors_max);
 
   Context& context_;
   Tablets& tablets_;

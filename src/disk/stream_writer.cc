@@ -36,9 +36,11 @@ uint64_t StreamWriter::NewId() {
 
 void StreamWriter::BeginBlock() {
   next_.run = run_;
-  next_.cluster = context_.map.cluster();
-  next_.map_version = context_.map.version();
-  next_.written_at = context_.clock.WallNow();
+  if (!keeps_stamp_) {
+    next_.cluster = context_.map.cluster();
+    next_.map_version = context_.map.version();
+    next_.written_at = context_.clock.WallNow();
+  }
   Encode(next_, payload_);
 }
 

@@ -50,6 +50,8 @@ class StreamWriter {
 
   // The files so far belong to another cluster.
   void BeginNewStream();
+  // Blocks go on naming the cluster, map and time of the last one that was loaded.
+  void KeepLoadedStamp() { keeps_stamp_ = true; }
 
  private:
   struct Handed {
@@ -65,6 +67,7 @@ class StreamWriter {
   const DiskLimits limits_;
   // Of the block being gathered.
   BlockHead next_;
+  bool keeps_stamp_ = false;
   std::string payload_;
   StreamPosition needed_from_ = 0;
 

@@ -142,38 +142,36 @@ void SlotTable::FreeSome() {
   }
   for (const Tablet& tablet : context_.map.Overlapping(slice)) {
     const bool early = Planted("donor.frees_before_lineage_ends") && tablet.started;
-    const bool in_the_way = AreLoadedCopiesInTheWay(tablet);
+    const Epoch settled = early ? tablet.epoch : tablet.settled;
+    const bool may_free_loaded = MayFreeLoaded(tablet);
+    const bool in_the_way = may_free_loaded && AreLoadedCopiesInTheWay(tablet);
     for (const Slot slot : slice.Intersect(tablet.slots).Each()) {
-      FreeOlderThan(early ? tablet.epoch : tablet.settled, slots_[slot]);
-      if (!in_the_way) continue;
-      FreeIf(slots_[slot].copy, [&](const Copy& copy) { return copy.loaded; });
+      SlotState& state = slots_[slot];
+      CHECK(state.replica == nullptr || state.copy->installed >= settled);
+      // Whoever was away frees its copy now too.
+      if (state.copy != nullptr && state.copy->installed <= settled) state.copy->ForgetDeletions();
+      FreeIf(state.copy, [&](const Copy& copy) {
+        const bool is_old = copy.installed < settled;
+        return copy.loaded ? in_the_way || (is_old && may_free_loaded) : is_old;
+      });
     }
   }
 }
 
-void SlotTable::FreeOlderThan(Epoch settled, SlotState& state) {
-  CHECK(state.replica == nullptr || state.copy->installed >= settled);
-  // Whoever was away frees its copy now too.
-  if (state.copy != nullptr && state.copy->installed <= settled) state.copy->ForgetDeletions();
-  // After a loss of power even an old disk may be the best that is left.
-  const bool may_free_loaded = MayFreeLoaded();
-  FreeIf(state.copy, [&](const Copy& copy) {
-    return copy.installed < settled && (!copy.loaded || may_free_loaded);
-  });
-}
-
-bool SlotTable::MayFreeLoaded() const {
+bool SlotTable::MayFreeLoaded(const Tablet& tablet) const {
+  if (Includes(tablet.donors, context_.self) && !Planted("disk.frees_what_a_recovery_needs")) {
+    return false;
+  }
   const ServerInfo* server = context_.map.FindServer(context_.self.server);
   return server != nullptr && server->may_free_loaded;
 }
 
 bool SlotTable::AreLoadedCopiesInTheWay(const Tablet& tablet) const {
-  if (loaded_count_ == 0 || !MayFreeLoaded() || !tablet.started) return false;
+  if (loaded_count_ == 0 || !tablet.started) return false;
   const auto complete = std::ranges::count_if(tablet.members, [&](NodeId member) {
     return context_.map.IsLive(member.server) && !Includes(tablet.filling, member);
   });
-  return complete >= 2 && !Includes(tablet.donors, context_.self) &&
-         context_.pool.Room() < context_.pool.Budget() / 2;
+  return complete >= 2 && context_.pool.Room() < context_.pool.Budget() / 2;
 }
 
 void SlotTable::FreeLoadedBefore(Copy& copy) {

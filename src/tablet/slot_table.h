@@ -70,8 +70,9 @@ class SlotTable {
   void FreeAllLoaded();
 
  private:
-  void FreeOlderThan(Epoch settled, SlotState& state);
-  bool MayFreeLoaded() const;
+  // After a loss even a disk from before the settled epoch may be the best that is left, and then
+  // it is a donor like any other.
+  bool MayFreeLoaded(const Tablet& tablet) const;
   // Old copies from the disk are normally kept until the tablet settles, but may hold the very
   // memory that its repair needs. They go early if two live members have it all.
   bool AreLoadedCopiesInTheWay(const Tablet& tablet) const;

@@ -56,6 +56,10 @@ class Process:
         self._popen.send_signal(how)
         return self.wait()
 
+    def terminate(self):
+        """Does not wait."""
+        self._popen.terminate()
+
     def wait(self):
         """For one that was told to end. Returns its exit code."""
         self._ended_by_test = True

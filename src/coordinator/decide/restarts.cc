@@ -52,8 +52,11 @@ bool Substitute(const Heirs& heirs, Nodes& nodes) {
   return any;
 }
 
+// Members that are all filling have yet to find out whether their donors have the slots.
 bool IsServed(const Context& context, const Tablet& tablet) {
-  return context.IsSound(tablet) && !context.IsUnavailable(tablet) &&
+  const bool any_complete =
+      tablet.filling.size() < tablet.members.size() || Planted("disk.frees_what_a_recovery_needs");
+  return any_complete && context.IsSound(tablet) && !context.IsUnavailable(tablet) &&
          std::ranges::all_of(tablet.members,
                              [&](NodeId member) { return context.reports.Hears(member.server); });
 }
