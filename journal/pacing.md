@@ -1,0 +1,35 @@
+# Pacing
+
+**Problem.** A bulk stream that fills a link or a core queues requests behind it, and the safe rate changes from minute to minute
+([the founding choices](founding-choices.md)). The first filler kept four pulls of 128 KB in flight, whatever the link. On a
+20 Mbit/s link in the fault tests a request then took 1.2 s.
+
+**The signal.** The filler sends a probe every millisecond on the *urgent* connection to a donor. It crosses the same links and waits
+in the same two event loops as a priority pull or a write, so one number covers the network and both ends' queues. The pacer turns
+that into a window of bytes in flight, between 4 KB and 4 MB (`src/tablet/fill/pacer.cc`).
+
+**What is normal** is measured. LEDBAT takes the least delay ever seen, but our round trips are mostly scheduling noise (1.2 ms
+median and 4.5 ms p99 between cloud machines), so the minimum says little. Instead the stream stops for eight probes once a second,
+which costs about 1% of it. All shards stop at the same wall-clock moment, so none takes another's queue for the normal state.
+That is also how a server's shards share one budget: they see the same queue, and each backs off from it.
+
+## What went wrong
+
+| commit | rule | result |
+|---|---|---|
+| 5bff363 | Hold the 75th percentile at the quiet one plus a fifth. Quiet probes back to back. | The window sat at its floor: 5 MB/s on a busy machine. On a quiet one, four moves of 1 GB did not end in two minutes. |
+| 5c4826b | Quiet probes spaced like the others; delay that a trickle does not cure counts as normal. | Better, but on noisy cloud machines the window still wandered between 4 and 60 KB: 35 MB/s. |
+| 836adbc, d571a03 | Hold the *median* at the quiet 75th percentile plus a tenth; cut hard only after two very late probes running. | The window stays open on loopback, and the unit test's link still keeps its queue under half a round trip. |
+
+The first rule had a bias that we did not see on paper. Probes sent back to back find the donor awake, and probes a millisecond
+apart have to wake it, so the stream was blamed for the cost of waking up. The second still compared like with like too exactly: a
+percentile estimated from eight samples is too low half of the time, and a controller that believes it shrinks until the next stop.
+The target needs a margin that is as wide as the noise.
+
+Those first runs had a second cause, which the pacer hid. An unsigned underflow (fixed in 83d6867) put every slot of a tablet
+into one pull, so that only one pull a tablet was ever in flight. It was in the baseline too. Printing the window showed it at once;
+a quarter of an hour of benchmark runs that only timed out had shown nothing.
+
+**Hot slots first.** Every 10 ms the sixteen slots that have caused the most priority pulls go to the front. Hot keys need no rule:
+they are asked for first, and so arrive first. We did not send a hot set along with the ownership, as Shadowfax does: it does nothing
+for uniform keys, which are the hard case. Neither has been measured by itself.
