@@ -14,9 +14,9 @@ namespace gimbal {
 namespace {
 
 // A shard at half of its capacity is seldom idle, because small batches cost more for each request.
-// So besides idle time, background work gets this fraction of the time that a turn's requests took,
-// and at least one slice. The pacer holds bulk data back if that is too much.
-constexpr int kBackgroundShare = 2;
+// So besides idle time, background work gets one slice in each turn, and after a long turn up to
+// this fraction of it. A half was too much; see journal/slices-or-threads.md.
+constexpr int kBackgroundShare = 8;
 constexpr Duration kBackgroundTimeMax = 50us;
 
 bool IsPartOfAPull(const Message& message) {
