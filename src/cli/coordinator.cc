@@ -10,12 +10,14 @@ struct Flags {
   CoordinatorOptions options;
   std::string etcd;
   TlsFiles etcd_tls;
+  int grace_ms = 0;
 };
 
 absl::Status Run(Flags flags) {
   const auto etcd = EtcdCluster::Parse(flags.etcd, flags.etcd_tls);
   if (!etcd.ok()) return etcd.status();
   flags.options.etcd = *etcd;
+  flags.options.grace = std::chrono::milliseconds(flags.grace_ms);
   return RunUntilStopped<CoordinatorService>(flags.options);
 }
 
@@ -30,6 +32,10 @@ Action Define(CLI::App& app) {
           ->type_name("FILE");
   certificate->needs(
       app.add_option("--etcd-key", flags->etcd_tls.key, "Its key")->type_name("FILE"));
+  app.add_option("--grace-ms", flags->grace_ms,
+                 "Extra silence to sit out before a failover, for machines that stall")
+      ->check(CLI::Range(0, 60'000))
+      ->capture_default_str();
   app.footer(
       "Run three: one is active and the others stand by. Admin commands and the HTTP API use\n"
       "--port, and servers --port + 1. For quick failover, start etcd with\n"

@@ -24,7 +24,7 @@ class Coordinator::Parts {
       : config(std::move(config)),
         outbox(outbox),
         store(store),
-        senses(clock),
+        senses(clock, this->config.grace),
         election(this->config, senses.clock, store, senses.events),
         next_round(clock.Now()) {}
 

@@ -25,6 +25,8 @@ struct CoordinatorConfig {
   std::string key_prefix = "gimbal/";
   // How many tablets each shard owns after init; fewer in a large cluster.
   size_t tablets_per_shard = 4;
+  // How much longer than usual a server or a link may be silent. See journal/what-scale-broke.md.
+  Duration grace{};
 };
 
 // Who is in charge, as far as this coordinator knows.

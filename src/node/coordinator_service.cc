@@ -102,7 +102,8 @@ CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket
   const Identity& identity = options.identity;
   const CoordinatorConfig config{.name = identity.name,
                                  .address = Endpoint{identity.host, identity.port}.ToString(),
-                                 .seed = DrawIncarnation()};
+                                 .seed = DrawIncarnation(),
+                                 .grace = options.grace};
   coordinator_ = std::make_unique<CoordinatorThread>(config, std::move(peer_listener),
                                                      identity.credentials.ForPeers(), options.etcd);
   for (const AdminRoute& route : AdminRoutes()) {

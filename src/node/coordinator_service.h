@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <chrono>
 #include <memory>
 #include <vector>
 
@@ -16,6 +17,7 @@ class HttpServer;
 struct CoordinatorOptions {
   Identity identity{.port = 7400};
   EtcdCluster etcd;
+  std::chrono::milliseconds grace{};
 };
 
 inline constexpr int kCoordinatorPortCount = 2;

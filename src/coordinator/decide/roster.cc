@@ -24,7 +24,8 @@ constexpr Duration kRemovalInterval = 500ms;
 
 }  // namespace
 
-Roster::Roster(const Context& context, const Notes& notes) : context_(context) {
+Roster::Roster(const Context& context, const Notes& notes, Duration grace)
+    : context_(context), grace_(grace) {
   if (const auto note = notes.find(kDrainingNote); note != notes.end()) {
     const auto ids = FromStored<std::vector<ServerId>>(note->second);
     if (ids) draining_.insert(ids->begin(), ids->end());
@@ -63,7 +64,7 @@ void Roster::FindTheMissing() {
     ++live;
     if (context_.reports.Hears(id)) {
       ++heard;
-    } else if (context_.reports.Unheard(id) >= kLongUnheard) {
+    } else if (context_.reports.Unheard(id) >= kLongUnheard + grace_) {
       missing_.insert(id);
     }
   }
@@ -94,7 +95,7 @@ void Roster::AwaitTheStopped() {
 
 void Roster::EjectTheSilent() {
   const Instant now = context_.clock.Now();
-  const Duration patience = hears_most_since_ ? kUnheard : kLongUnheard;
+  const Duration patience = (hears_most_since_ ? kUnheard : kLongUnheard) + grace_;
   const bool in_touch = hears_most_since_ && now - *hears_most_since_ >= kReconnectTime;
 
   std::vector<std::pair<ServerId, std::string_view>> verdicts;

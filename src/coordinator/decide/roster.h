@@ -13,7 +13,7 @@ namespace gimbal::coordination {
 // Decides which servers are in the map, and which of them are up. See journal/who-is-down.md.
 class Roster {
  public:
-  Roster(const Context& context, const Notes& notes);
+  Roster(const Context& context, const Notes& notes, Duration grace);
 
   void Review();
 
@@ -36,6 +36,7 @@ class Roster {
   void RemoveTheForgotten();
 
   const Context& context_;
+  const Duration grace_;
   std::set<ServerId> draining_;
   std::set<ServerId> missing_;
   // Servers whose refusal is already logged.

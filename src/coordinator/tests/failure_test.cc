@@ -162,6 +162,26 @@ TEST_F(Failure, AServerCutOffFromItsPeersIsTheEndThatGoes) {
   EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); }, 1s));
 }
 
+TEST_F(Failure, AGraceSitsOutAStallAndDelaysAFailoverByNoMore) {
+  grace_ = 1s;
+  Form(5);
+  server("s1").running = false;
+  ExpectNoChangeFor(1100ms);
+  server("s1").running = true;
+  ExpectNoChangeFor(2s);
+
+  server("s1").running = false;
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); }, 1400ms));
+}
+
+TEST_F(Failure, AGraceAppliesToLinksToo) {
+  grace_ = 1s;
+  Form(5);
+  for (const char* peer : {"s2", "s3", "s4", "s5"}) Cut("s1", peer);
+  ExpectNoChangeFor(1100ms);
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); }, 900ms));
+}
+
 TEST_F(Failure, ThreeLostCopiesWaitForAnOperator) {
   Form(7);
   for (const NodeId member : map().FindTablet(0)->members) servers_[member.server].running = false;

@@ -88,6 +88,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   absl::StatusOr<MoveId> StartMove(const MoveRequest& request);
   MoveStatus EndOf(MoveId id);
 
+  // For the coordinators yet to be added.
+  Duration grace_{};
   // For the servers yet to be added.
   uint16_t shards_ = 1;
   size_t zones_ = 0;

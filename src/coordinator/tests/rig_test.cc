@@ -56,7 +56,8 @@ Rig::Process& Rig::AddCoordinator() {
   Process& process = *processes_.emplace_back(std::make_unique<Process>());
   process.rig = this;
   const CoordinatorConfig config{.name = fmt::format("c{}", processes_.size()),
-                                 .seed = processes_.size() * 1000};
+                                 .seed = processes_.size() * 1000,
+                                 .grace = grace_};
   process.coordinator = std::make_unique<Coordinator>(config, *this, *this, process);
   return process;
 }

@@ -50,7 +50,7 @@ bool Links::BlamesTheLink(ServerId accuser, ServerId accused, const Complaint& c
   if (accuser == accused || !reports_.Hears(accuser) || !reports_.Hears(accused)) return false;
   const Instant from = std::max({complaint.first_at, reports_.Find(accuser)->steady_since,
                                  reports_.Find(accused)->steady_since});
-  return std::min(complaint.last_at, reports_.HeardAt(accused)) - from >= kBrokenAfter;
+  return std::min(complaint.last_at, reports_.HeardAt(accused)) - from >= kBrokenAfter + grace_;
 }
 
 bool Links::AnyBroken(const Nodes& nodes) const {

@@ -13,7 +13,8 @@ namespace gimbal::coordination {
 // What shards say of each other's silence. If the silent one still reports, the link is at fault.
 class Links {
  public:
-  Links(const Clock& clock, const Reports& reports) : clock_(clock), reports_(reports) {}
+  Links(const Clock& clock, const Reports& reports, Duration grace)
+      : clock_(clock), reports_(reports), grace_(grace) {}
 
   void Take(NodeId from, const std::vector<ServerId>& silent);
   // Brings the answers below up to date.
@@ -37,6 +38,7 @@ class Links {
 
   const Clock& clock_;
   const Reports& reports_;
+  const Duration grace_;
   std::map<NodeId, std::map<ServerId, Complaint>> complaints_;
 
   std::set<ServerId> accused_;

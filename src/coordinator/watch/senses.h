@@ -11,12 +11,13 @@ namespace gimbal::coordination {
 
 // What a coordinator gathers whether it is active or not.
 struct Senses {
-  explicit Senses(const Clock& real) : real_clock(real), clock(real) {}
+  Senses(const Clock& real, Duration grace)
+      : real_clock(real), clock(real), links(clock, reports, grace) {}
 
   const Clock& real_clock;
   AwakeClock clock;
   Reports reports{clock};
-  Links links{clock, reports};
+  Links links;
   Load load;
   Pulse pulse{clock};
   EventLog events{clock};
