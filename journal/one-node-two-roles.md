@@ -15,12 +15,17 @@ and `FLUSHALL` over the cluster, and get it wrong without a word. Feast cleans u
 2. Give each shard a second port for its role as a backup. This is the clean model, and would fix clients that we have not tried.
    It doubles every client's connections and changes the layout of ports. Not built.
 3. Leave backups out for everyone. Then no stock client could read from them.
-4. **Chosen** (commit 416d629): the standard reply, except for the libraries known to need another. redis-py records an entry's
+4. Built, and later removed (commit 416d629): the standard reply, except for the libraries known to need another. redis-py records an entry's
    primary at once but its replicas only inside its loop over the slots, so it is first sent one empty range for each owner, and
    keeps its reads from backups. node-redis and GLIDE are sent owners only, and lose them.
 
-Libraries name themselves with `CLIENT SETINFO`. Debian's redis-py 4.3.4 does not, and is known by the bare `INFO` that it sends
-before `CLUSTER SLOTS`. That is a fingerprint, and ugly; any other nameless client that does the same gets the empty ranges too.
+5. **Chosen**: the standard reply for everyone, and [documents](../docs/clients.md) that say how to reach every node.
 
-**Not solved.** Jedis, Lettuce and go-redis have not been run. redis-py 4.3.4 keeps a node's role when it reloads the map, so a
-server that it first saw with backups only stays a replica until a `MOVED` names it. If more clients turn up, build option 2.
+**Why 4 went.** Libraries name themselves with `CLIENT SETINFO`, but Debian's redis-py 4.3.4 does not, and was known by the bare
+`INFO` that it sends before `CLUSTER SLOTS`. So any tool that did the same was sent ranges that end before they begin. A map must not
+depend on a guess at who is asking.
+
+**What 5 costs.** On five servers of two shards redis-py sees two primaries, and its plain `scan_iter()` found 45 keys of 200; with
+`target_nodes="all"`, all of them. That is a real trap, and only option 2 removes it. It is the next thing to build for stock clients.
+
+Jedis, Lettuce and go-redis have not been run.

@@ -32,8 +32,6 @@ struct ClientState {
   std::string name;
   std::string library_name;
   std::string library_version;
-  // Has sent a bare INFO since its last CLUSTER SLOTS, which is how old redis-py shows itself.
-  bool asked_info = false;
   MultiState multi;
   // Left by a command instead of a reply, for the shard to run and then reset.
   std::unique_ptr<Procedure> procedure;

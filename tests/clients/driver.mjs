@@ -7,6 +7,7 @@ const [library, port] = [process.argv[2], Number(process.argv[3])];
 const host = "127.0.0.1";
 
 // With default settings, but for GLIDE's 250 ms timeout, which is shorter than a failover.
+// Each lists the keys as docs/clients.md advises.
 const connect = {
   async ioredis() {
     const client = new (await import("ioredis")).Cluster([{ host, port }]);
@@ -20,27 +21,33 @@ const connect = {
   async "node-redis"() {
     const client = (await import("redis")).createCluster({ rootNodes: [{ socket: { host, port } }] });
     await client.on("error", () => {}).connect();
-    const keysOf = async (master) => {
+    const keysOf = async (node) => {
       const keys = [];
-      for await (const some of (await client.nodeClient(master)).scanIterator()) keys.push(...some);
+      for await (const some of (await client.nodeClient(node)).scanIterator()) keys.push(...some);
       return keys;
     };
     return {
       client,
       swap: async (key, value) => (await client.multi().get(key).set(key, value).exec())[0],
-      keys: async () => (await Promise.all(client.masters.map(keysOf))).flat(),
+      keys: async () => (await Promise.all([...client.nodeByAddress.values()].map(keysOf))).flat(),
     };
   },
   async "valkey-glide"() {
     const glide = await import("@valkey/valkey-glide");
     glide.Logger.init("off");
     const client = await glide.GlideClusterClient.createClient({ addresses: [{ host, port }], requestTimeout: 60000 });
-    const keys = async () => {
-      const found = [];
-      for (let cursor = new glide.ClusterScanCursor(), some; !cursor.isFinished(); found.push(...some)) {
-        [cursor, some] = await client.scan(cursor);
-      }
+    const keysOf = async ([, address]) => {
+      const [found, route] = [[], { type: "routeByAddress", host: address }];
+      let cursor = "0", some;
+      do {
+        [cursor, some] = await client.customCommand(["SCAN", cursor], { route });
+        found.push(...some);
+      } while (cursor !== "0");
       return found;
+    };
+    const keys = async () => {
+      const nodes = await client.customCommand(["CLUSTER", "NODES"], { route: "randomNode" });
+      return (await Promise.all([...nodes.matchAll(/ (\S+)@/g)].map(keysOf))).flat();
     };
     return {
       client,

@@ -50,7 +50,8 @@ class RedisPy:
         redis = RedisCluster("127.0.0.1", port, decode_responses=True)
         self.close = redis.close
         # This release has no transactions on a cluster.
-        self._methods = {"get": redis.get, "swap": redis.getset, "keys": lambda: list(redis.scan_iter())}
+        self._methods = {"get": redis.get, "swap": redis.getset,
+                         "keys": lambda: list(redis.scan_iter(target_nodes="all"))}
 
     def run(self, calls):
         return [self._call(*call) for call in calls]

@@ -41,14 +41,14 @@ def test_redis_benchmark(cluster):
 
 def test_redis_py(cluster):
     with RedisCluster("127.0.0.1", cluster["s1"].port, decode_responses=True) as redis:
-        assert len(redis.get_primaries()) == 10
+        assert len(redis.get_nodes()) == 10
         pipeline = redis.pipeline()
         for i in range(300):
             pipeline.hset(f"user:{i}", mapping={"age": i, "city": "Oslo"}).expire(f"user:{i}", 600)
         assert pipeline.execute() == [2, True] * 300
         assert redis.hmget("user:7", "age", "height") == ["7", None]
-        assert sorted(redis.scan_iter("user:*")) == sorted(f"user:{i}" for i in range(300))
-        assert redis.flushall() and list(redis.scan_iter()) == []
+        assert sorted(redis.scan_iter("user:*", target_nodes="all")) == sorted(f"user:{i}" for i in range(300))
+        assert redis.flushall(target_nodes="all") and redis.dbsize(target_nodes="all") == 0
 
     with RedisCluster("127.0.0.1", cluster["s1"].port, read_from_replicas=True) as redis:
         for i in range(1, 100):

@@ -6,29 +6,9 @@
 
 namespace gimbal::handlers {
 
-namespace {
-
 using Kind = MapReplies::Kind;
 
-// A shard owns some slots and backs up others, which no Redis node does. Some libraries give a node
-// only one role, and would leave slots out of a SCAN or FLUSHALL of the cluster without a word.
-// See journal/one-node-two-roles.md.
-Kind SlotsFormFor(const ClientState& client) {
-  const std::string_view library = client.library_name;
-  if (library.starts_with("node-redis") || library.starts_with("Glide"))
-    return Kind::kSlotsOwnersOnly;
-  const bool redis_py = library.empty()
-                            ? client.asked_info
-                            : library.starts_with("redis-py") || library.starts_with("valkey-py");
-  return redis_py ? Kind::kSlotsOwnersFirst : Kind::kSlots;
-}
-
-}  // namespace
-
-void ClusterSlots(NodeCall& call) {
-  call.map_replies.Write(SlotsFormFor(call.client), call.reply);
-  call.client.asked_info = false;
-}
+void ClusterSlots(NodeCall& call) { call.map_replies.Write(Kind::kSlots, call.reply); }
 
 void ClusterShards(NodeCall& call) { call.map_replies.Write(Kind::kShards, call.reply); }
 

@@ -75,45 +75,20 @@ void WriteAddress(const Endpoint& endpoint, Reply& reply) {
   reply.Integer(endpoint.Port());
 }
 
-void WriteSlotsEntry(SlotRange slots, std::span<const Endpoint> members, Reply& reply) {
-  reply.Array(2 + members.size());
-  WriteRange(slots, reply);
-  for (const Endpoint& member : members) {
-    reply.Array(4);
-    WriteAddress(member, reply);
-    reply.Bulk(ClientNodeId(member.id));
-    reply.Map(0);
-  }
-}
-
-void WriteSlotsAfter(const std::map<NodeId, const Tablet*>& introductions, const NodeView& node,
-                     Reply& reply) {
-  reply.Array(introductions.size() + node.Map().tablets().size());
-  for (const auto& [owner, tablet] : introductions) {
-    const SlotRange empty{tablet->slots.first, static_cast<Slot>(tablet->slots.first - 1)};
-    WriteSlotsEntry(empty, ShownMembers(*tablet, node), reply);
-  }
-  for (const Tablet& tablet : node.Map().tablets()) {
-    WriteSlotsEntry(tablet.slots, ShownMembers(tablet, node), reply);
-  }
-}
-
-void WriteSlots(const NodeView& node, Reply& reply) { WriteSlotsAfter({}, node, reply); }
-
-void WriteSlotsOwnersFirst(const NodeView& node, Reply& reply) {
-  std::map<NodeId, const Tablet*> introductions;
-  for (const Tablet& tablet : node.Map().tablets()) {
-    // The first tablet's owner comes first anyway.
-    if (tablet.slots.first > 0)
-      introductions.emplace(ShownMembers(tablet, node).front().id, &tablet);
-  }
-  WriteSlotsAfter(introductions, node, reply);
-}
-
-void WriteSlotsOwnersOnly(const NodeView& node, Reply& reply) {
+// A shard owns some slots and backs up others, which no Redis node does. For what that means to
+// clients, see journal/one-node-two-roles.md.
+void WriteSlots(const NodeView& node, Reply& reply) {
   reply.Array(node.Map().tablets().size());
   for (const Tablet& tablet : node.Map().tablets()) {
-    WriteSlotsEntry(tablet.slots, {{ShownMembers(tablet, node).front()}}, reply);
+    const Endpoints members = ShownMembers(tablet, node);
+    reply.Array(2 + members.size());
+    WriteRange(tablet.slots, reply);
+    for (const Endpoint& member : members) {
+      reply.Array(4);
+      WriteAddress(member, reply);
+      reply.Bulk(ClientNodeId(member.id));
+      reply.Map(0);
+    }
   }
 }
 
@@ -203,9 +178,7 @@ void WriteGimbalMap(const NodeView& node, Reply& reply) {
 }
 
 // In the order of MapReplies::Kind.
-constexpr std::array kWriters{
-    WriteSlots, WriteSlotsOwnersFirst, WriteSlotsOwnersOnly, WriteShards, WriteNodes,
-    WriteInfo,  WriteGimbalMap};
+constexpr std::array kWriters{WriteSlots, WriteShards, WriteNodes, WriteInfo, WriteGimbalMap};
 static_assert(kWriters.size() == static_cast<size_t>(MapReplies::Kind::kCount));
 
 }  // namespace

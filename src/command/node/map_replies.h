@@ -17,9 +17,6 @@ class MapReplies {
  public:
   enum class Kind : uint8_t {
     kSlots,
-    // Before the real entries, each owner once with an empty range.
-    kSlotsOwnersFirst,
-    kSlotsOwnersOnly,
     kShards,
     kNodes,
     kInfo,

@@ -63,15 +63,13 @@ TEST_F(MapRepliesTest, SlotsWithNoLiveMemberStayCovered) {
   EXPECT_EQ(ClientNodeId(Node(1)).size(), 40);
 }
 
-TEST_F(MapRepliesTest, OnlyTheLibrariesThatNeedItGetAnotherFormOfSlots) {
+TEST_F(MapRepliesTest, EveryClientGetsTheSameSlots) {
   const std::string plain = node_("cluster slots");
-  node_("info");
-  EXPECT_THAT(node_("cluster slots"), testing::StartsWith("*3\r\n*5\r\n:100\r\n:99\r\n"));
-  EXPECT_EQ(node_("cluster slots"), plain);
-  node_("client setinfo lib-name ioredis\ninfo");
-  EXPECT_EQ(node_("cluster slots"), plain);
-  node_("client setinfo lib-name node-redis");
-  EXPECT_THAT(node_("cluster slots"), Not(HasSubstr("h3")));
+  EXPECT_THAT(plain, testing::StartsWith("*2\r\n*5\r\n:0\r\n:99\r\n"));
+  for (const char* before : {"info", "client setinfo lib-name node-redis"}) {
+    node_(before);
+    EXPECT_EQ(node_("cluster slots"), plain) << before;
+  }
 }
 
 TEST_F(MapRepliesTest, GimbalMapSaysWhoIsFilling) {

@@ -77,7 +77,6 @@ class CountLater final : public Procedure {
 
 void Info(NodeCall& call) {
   const Args wanted = call.args.subspan(1);
-  call.client.asked_info = wanted.empty();
   const auto wants = [&](std::string_view name) {
     return std::ranges::any_of(wanted, [&](std::string_view word) { return IsWord(word, name); });
   };
