@@ -11,8 +11,13 @@ namespace {
 // A handover that takes longer is not going well.
 constexpr Duration kHandoverMax = 500ms;
 
+// A loss is shown as soon as it is known; what is done about it, only when that is recorded.
+bool IsLost(const Context& context, const Roster& roster, ServerId id) {
+  return roster.IsMissing(id) || !context.draft.map().IsLive(id);
+}
+
 bool IsPresent(const Context& context, const Roster& roster, NodeId member) {
-  return context.IsRunning(member.server) && !roster.IsMissing(member.server);
+  return context.IsRunning(member.server) && !IsLost(context, roster, member.server);
 }
 
 // With fewer, a tablet that has lost a member cannot get another, and so cannot serve.
@@ -87,7 +92,7 @@ ServerDisk DescribeDisk(const ServerInfo& info, const Reports::Server& server) {
 
 ServerStatus DescribeServer(const Context& context, const Roster& roster, const ServerInfo& info) {
   ServerStatus status{.info = info};
-  if (roster.IsMissing(info.id)) status.info.state = ServerState::kDown;
+  if (IsLost(context, roster, info.id)) status.info.state = ServerState::kDown;
   const Reports::Server* heard = context.reports.Find(info.id);
   if (heard != nullptr) status.disk = DescribeDisk(info, *heard);
   if (heard == nullptr || status.info.state == ServerState::kDown) return status;
@@ -135,7 +140,7 @@ ClusterStatus DescribeCluster(const Context& context, const Roster& roster) {
     return context.reports.Find(entry.first) != nullptr;
   });
   ClusterStatus status{.healthy = !map.tablets().empty() && hears_any,
-                       .map_version = context.draft.version(),
+                       .map_version = map.version(),
                        .balancer_on = map.balancer_on()};
 
   std::map<std::string, ServerStatus> servers;

@@ -135,7 +135,9 @@ void Term::Abandon() {
 }
 
 ClusterStatus Term::Status() const {
-  ClusterStatus status = DescribeCluster(context_, roster_);
+  Context recorded = context_;
+  recorded.viewed = &ledger_.map();
+  ClusterStatus status = DescribeCluster(recorded, roster_);
   status.coordinator = config_.name;
   return status;
 }

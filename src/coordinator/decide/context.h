@@ -22,8 +22,10 @@ struct Context {
   const Load& load;
   Draft& draft;
   EventLog& events;
+  // Decisions are made on the draft; only the status is told from what is recorded.
+  const ClusterMap* viewed = &draft.map();
 
-  const ClusterMap& map() const { return draft.map(); }
+  const ClusterMap& map() const { return *viewed; }
   // Every server that a tablet mentions is in the map.
   const ServerInfo& Server(ServerId id) const { return map().servers().at(id); }
   // The live incarnation, if there is one.

@@ -58,6 +58,18 @@ TEST_F(Leadership, PublishesNothingWhileTheStoreIsAwayAndRecoversAfterwards) {
   EXPECT_EQ(StatusOf("s1").copies, 0);
 }
 
+TEST_F(Leadership, TheStatusShowsOnlyWhatIsRecorded) {
+  Form(5);
+  const std::string owner = TabletAt(0).owner;
+  processes_[0]->reaches_store = false;
+  admin().StartMove({{0, 99}, Outsider(0)}, [](auto) {});
+  Run(500ms);
+  EXPECT_EQ(TabletAt(0).owner, owner);
+  EXPECT_EQ(admin().Status().map_version, map().version());
+  processes_[0]->reaches_store = true;
+  EXPECT_TRUE(RunUntil([&] { return TabletAt(0).owner != owner; }));
+}
+
 TEST_F(Leadership, OneThatHearsTheServersReplacesOneThatDoesNot) {
   Form(5, 2);
   const MapVersion version = map().version();
