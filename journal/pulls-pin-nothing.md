@@ -14,3 +14,9 @@ writes to that one slot.
 
 **A wrong first draft** had one slot in each pull. An empty or small cluster would have spent a round trip on each of
 10,000 slots. A pull now names several slots, and a chunk holds as many of them as fit.
+
+**A later mistake.** So that a capped move ends under heavy writes, sweeps came to leave out versions after the filler's `since`
+(commit 3890e12). In memory that is safe, as the log brings them. But a backup could then be complete while a rewritten key was only
+among its pending entries, which are not logged. If the power went and that disk was the newest, the key vanished, however old it was.
+No campaign had found this; it came from trying to write the invariant down, and a story then showed it in 3 runs of 3. The disk now
+waits for those entries. [A narrower case](../docs/disk.md#limits) remains.

@@ -142,6 +142,29 @@ void PulledRecordsOutliveALossOfPower(Story& s) {
   s.See("GET k", "kept");
 }
 
+// The new backup's pull leaves k out, and it never hears that the entry for k has committed. Its
+// disk is the only one that has the new epoch.
+void AKeyRewrittenDuringAFillOutlivesALossOfPower(Story& s) {
+  s.See("SET k value", "+OK");
+  LetTheDisksCatchUp(s);
+  const Tablet before = s.tablet();
+  for (const NodeId member : before.members) {
+    s.cluster.disk(NumberOf(member)).front().health = FakeFolder::Health::kFailing;
+  }
+  auto bulk = s.Lose<SlotPull>();
+  s.Crash(before.members[2]);
+  s.AwaitEpochAfter(before.epoch);
+  s.See("SET k value", "+OK");
+  auto commits = s.Lose<Append>(To(s.tablet().filling.front()));
+  bulk.Lift();
+  s.RunFor(4s);
+  CrashEveryServer(s);
+  commits.Lift();
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
+  Recover(s);
+  s.See("GET k", "value");
+}
+
 void TheMapIsRebuiltFromTheDisks(Story& s) {
   const int64_t version = IntegerIn(s.Do("SETV k kept"));
   LetTheDisksCatchUp(s);
@@ -242,6 +265,8 @@ std::vector<Script> DiskStories() {
       {"a-restart-leaves-no-fourth-member", ARestartLeavesNoFourthMember},
       {"a-damaged-disk-is-no-heir", ADamagedDiskIsNoHeir},
       {"pulled-records-outlive-a-loss-of-power", PulledRecordsOutliveALossOfPower},
+      {"a-key-rewritten-during-a-fill-outlives-a-loss-of-power",
+       AKeyRewrittenDuringAFillOutlivesALossOfPower},
       {"the-map-is-rebuilt-from-the-disks", TheMapIsRebuiltFromTheDisks},
       {"donors-wait-for-the-new-members-disks", DonorsWaitForTheNewMembersDisks},
       {"old-files-outlive-a-failure", OldFilesOutliveAFailure},

@@ -81,7 +81,17 @@ void Saver::OnAdvanced(const Copy& copy) {
 }
 
 void Saver::OnCompleted(const Copy& copy) {
-  if (!Planted("disk.forgets_pulled_records")) completed_.push_back(NameOf(copy));
+  if (Planted("disk.forgets_pulled_records")) return;
+  const Replica* replica = slots_[copy.slot].replica;
+  completed_.push_back({NameOf(copy), replica == nullptr ? Version{} : replica->last()});
+}
+
+// Pulls leave out the keys that entries in the log have rewritten, and pending entries are not
+// logged. An image made before they commit would pass for complete, and lack those keys.
+bool Saver::AwaitsCommit(const Completed& completed) const {
+  const Replica* replica = slots_[completed.copy.slot].replica;
+  if (replica == nullptr || Planted("disk.saves_a_copy_ahead_of_its_log")) return false;
+  return !replica->log().empty() && replica->log().entries().front().version <= completed.last;
 }
 
 void Saver::OnDropped(const Copy& copy) {
@@ -97,6 +107,7 @@ bool Saver::IsCatchingUp() const {
 
 bool Saver::WantsToSweep() const {
   if (stream_.run() == 0 || images_.empty()) return false;
+  if (!sweep_ && !completed_.empty() && AwaitsCommit(completed_.front())) return false;
   if (sweep_ || !completed_.empty() || IsCatchingUp()) return true;
   // Under steady writes the stream settles at twice what it holds. The second limit is for data
   // that has gone away.
@@ -117,7 +128,7 @@ void Saver::BeginSweep(const Copy& copy) {
 
 void Saver::Work() {
   if (!sweep_) {
-    const Copy* next = Find(completed_.empty() ? images_.front().copy : completed_.front());
+    const Copy* next = Find(completed_.empty() ? images_.front().copy : completed_.front().copy);
     if (next == nullptr) return completed_.pop_front();
     BeginSweep(*next);
   }
@@ -137,7 +148,7 @@ void Saver::Work() {
   if (!last) return;
 
   const Sweep sweep = *std::exchange(sweep_, std::nullopt);
-  if (!completed_.empty() && completed_.front() == NameOf(*copy)) completed_.pop_front();
+  if (!completed_.empty() && completed_.front().copy == NameOf(*copy)) completed_.pop_front();
   FinishImage(*copy, sweep.image);
   // So a restart needs room for two copies of only a few slots at a time.
   if (copy->IsComplete()) slots_.FreeLoadedBefore(*copy);
