@@ -22,6 +22,7 @@ def define(parser):
     add("--size", nargs="+", type=size, default=[size("100M"), size("5G")], help="held by each server")
     add("--keys", nargs="+", choices=["uniform", "zipf"], default=["uniform"], help="their popularity")
     add("--load", type=float, default=0.5, help="as a share of saturation, scaled down to the survivors")
+    parser.set_defaults(background_cpus=1)
 
 
 def offered_rate(args, generator, name, workload, victims):

@@ -15,7 +15,7 @@ def define(parser):
     parser.add_argument("--size", nargs="+", type=size, default=[size("10M"), size("5G")], help="of the range")
     parser.add_argument("--moves", type=int, default=10, help="an even number")
     parser.add_argument("--rate", type=int, default=50_000, help="keys a second")
-    parser.set_defaults(generators=4)
+    parser.set_defaults(generators=4, background_cpus=1)
 
 
 def spread(values):

@@ -36,6 +36,7 @@ def define(parser):
     add("--maps", type=int, default=56, help="independent clients")
     add("--memory", help="of each server; by default enough")
     add("--move-flags", default="", help="added to every gimbal move's")
+    parser.set_defaults(background_cpus=1)
 
 
 @dataclasses.dataclass

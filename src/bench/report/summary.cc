@@ -127,6 +127,18 @@ Summary WorstSecond(const Recording& recording, Series series) {
   return json;
 }
 
+// The p99 of every window, for those who draw their own pictures.
+Summary DescribeWindows(const Recording& recording) {
+  Summary json = {{"window_seconds", Seconds(recording.window)}};
+  for (const Tally& window : recording.windows) {
+    for (const Series series : {kAll, kMoving}) {
+      json[kSeriesNames[series]].push_back(
+          Rounded(Microseconds(window.series[series].Quantile(0.99))));
+    }
+  }
+  return json;
+}
+
 }  // namespace
 
 Summary Summarize(const Recording& recording) {
@@ -138,6 +150,7 @@ Summary Summarize(const Recording& recording) {
           {"p99_ratios_across_events", CompareEvents(events)},
           {"worst_second",
            {{"all", WorstSecond(recording, kAll)}, {"moving", WorstSecond(recording, kMoving)}}},
+          {"timeline", DescribeWindows(recording)},
           {"events", events}};
 }
 
