@@ -8,7 +8,7 @@
 namespace gimbal {
 namespace {
 
-constexpr Duration kSealReminderInterval = 40ms;
+constexpr Duration kSealPatience = 10ms;
 
 }  // namespace
 
@@ -32,10 +32,15 @@ void Handover::OnSealed(NodeId from, const Sealed& sealed) {
   if (Includes(earlier_, from)) answers_.emplace(from, sealed.tails);
 }
 
+// An answer can be megabytes. It is lost, and not just slow, if a later ping's has got through.
 void Handover::SendSeals(Instant now) {
-  seals_sent_at_ = now;
   for (const NodeId member : earlier_) {
-    if (!answers_.contains(member)) context_.outbox.Send(member, Seal{ref()});
+    if (answers_.contains(member)) continue;
+    const auto [sent, first] = seals_sent_at_.emplace(member, now);
+    const Instant overdue = sent->second + kSealPatience;
+    if (!first && (now < overdue || !peers_.HasAnswered(member, overdue))) continue;
+    sent->second = now;
+    context_.outbox.Send(member, Seal{ref()});
   }
 }
 
@@ -52,10 +57,8 @@ std::optional<Install> Handover::Advance(Instant now) {
     if (!std::ranges::all_of(proposal_.members, answered)) return std::nullopt;
     Mark("handover.sealing");
     sealing_began_ = now;
-    SendSeals(now);
-  } else if (now - seals_sent_at_ >= kSealReminderInterval) {
-    SendSeals(now);
   }
+  SendSeals(now);
   if (std::ranges::any_of(earlier_, [&](NodeId member) { return WorthWaitingFor(member); })) {
     return std::nullopt;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -35,7 +36,7 @@ class Handover {
   Nodes earlier_;
   Instant began_;
   std::optional<Instant> sealing_began_;
-  Instant seals_sent_at_;
+  std::map<NodeId, Instant> seals_sent_at_;
   SealAnswers answers_;
 };
 
