@@ -15,7 +15,7 @@ def define(parser):
     parser.add_argument("--keys", type=int, default=50_000_000, help="about 13 GB on each of three servers")
     parser.add_argument("--rate", type=int, default=225_000, help="unpipelined, 8 reads for each write")
     parser.add_argument("--seconds", type=float, default=10, help="of the measurement")
-    parser.set_defaults(servers=3, threads=3, background_cpus=1, generators=12)
+    parser.set_defaults(servers=3, threads=6, background_cpus=1, generators=8)
 
 
 def run(args, folder):

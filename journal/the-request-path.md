@@ -30,3 +30,34 @@ commit, so most batches took two or more sends to each client. With one, `send` 
 replies that were ready, so it is done only within 1 ms of the loop's having been behind, and for at most 2 ms.
 
 The clock read for each read's promise was a suspect too. All clock reads together are 1.4%, so the rule stays as simple as it was.
+
+## Where it stands
+
+`./dev bench saturation --threads 1 --seconds 1.5`, old (0e0b1f2) and new (731a0b1) in turn, on that machine. Runs this short end
+before the cleaner has much to do; in a longer profile on a busy machine it took 16%.
+
+| thousands of keys a second | unpipelined | 40-key batches |
+|---|---|---|
+| old | 135, 163, 185 | 558, 577, 663 |
+| new | 173, 200, 227 | 857, 862, 834 |
+| old, then new, without disks; one run | 164, 189 | 579, 983 |
+| Redis, without persistence | 161, 152, 129 | 600, 608, 622 |
+| **new over Redis** | 1.07, 1.32, 1.76 | 1.43, 1.42, 1.34 |
+| the floor: no store, no writes; one run | 254 | 2,614 |
+
+**Both goals are missed.** Batches gained half. The unpipelined ranges overlap, so that gain rests on the table above. Unpipelined,
+even the floor is only 1.7 times Redis, since the kernel's cost for a packet is nearly everything. In batches there is room: the
+kernel's sends and receives take 35%, requests 32% and applying commits 15%, and prefetching, within those two, is 14%. Every write
+is applied three times, and its batch waits for a round trip to both backups, for which Redis does not wait.
+
+Also measured there, and also short of their goals:
+
+- **Reads' p99 at 90,000 a second**, about 40% of saturation: 207, 207 and 206 µs, over the floor's 123, 132 and 128. That is 1.6
+  times; the goal is 1.5. The floor has no writes, and no disk threads on its CPUs. A fourth run, while the host was taking the CPUs
+  away, gave 1,420 over 4,560.
+- **4,000 connections** (`./dev bench connections --rate 30000`): p99 of 591, 632 and 636 µs, against 327, 275 and 342 with 100. That
+  is 1.9 times; the goal is 1.5. The generator has as many connections, and we have not separated its part. An idle connection costs
+  2 KB of resident memory (3.7 KB on another machine), well within 32.
+- **One server's share** (`./dev bench share --keys 15000000 --threads 3`, so not the full 50 M): three shards served the 225,000
+  requests a second, but saturated, with a median of 3.0 ms and p99 of 11 ms. The owner used 2.9 CPUs and each backup 0.4. So three
+  are too few. The default is now six, which should be half loaded; that has not been run.
