@@ -20,12 +20,8 @@ enable_testing()
 
 # Each layer may use only those listed before it.
 foreach(layer base crypto store wire tablet disk command shard coordinator io client transfer check bench node cli)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
-    add_subdirectory(src/${layer})
-  endif()
+  add_subdirectory(src/${layer})
 endforeach()
-if(EXISTS ${PROJECT_SOURCE_DIR}/sim/CMakeLists.txt)
-  add_subdirectory(sim)
-endif()
+add_subdirectory(sim)
 
 include(cmake/Packaging.cmake)

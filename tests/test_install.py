@@ -74,3 +74,10 @@ def test_every_command_has_an_example_made_of_real_flags():
         flags = {flag for example in examples for flag in re.findall(r"--[\w-]+", re.sub("'.*'", "", example))}
         known = "".join(page.partition("Example")[0] for key, page in pages.items() if key[:1] == command[:1])
         assert not command or all(flag in known for flag in flags), command
+
+
+def test_a_command_ignores_the_environment_variables_of_the_others(tmp_path):
+    stale = {"GIMBAL_AT": "junk", "GIMBAL_TOKEN_FILE": str(tmp_path / "gone")}
+    result = run_gimbal("local", "down", "--dir", tmp_path, env=stale)
+    assert result.returncode == 1 and "no cluster was started" in result.stderr
+    assert run_gimbal("status", env=stale).returncode == 2

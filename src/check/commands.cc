@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <optional>
 
-#include "absl/strings/numbers.h"
-#include "absl/strings/str_split.h"
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include "client/resp_reader.h"
 
 namespace gimbal::check {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
-#include "absl/container/flat_hash_map.h"
-#include "absl/container/inlined_vector.h"
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include "check/timeline.h"
 
 namespace gimbal::check {

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "absl/numeric/int128.h"
+#include <absl/numeric/int128.h>
 #include "check/operation.h"
 
 namespace gimbal::check {

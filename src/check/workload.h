@@ -13,8 +13,8 @@
 #include <string_view>
 #include <vector>
 
-#include "absl/container/btree_map.h"
-#include "absl/container/flat_hash_map.h"
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include "check/operation.h"
 
 namespace gimbal::check {

@@ -19,24 +19,26 @@ int Main(int argc, char** argv) {
       "  gimbal local up --dir /tmp/gimbal && redis-cli -c -p 7000 set greeting hello\n\n"
       "Exit codes: 0 success, 1 failure, 2 bad usage.");
 
-  std::map<std::string, Action> actions;
+  // CLI11 would read and judge the environment variables of the other subcommands too.
+  const std::string chosen = argc > 1 ? argv[1] : "";
+  Action action;
   for (const auto& [name, subcommand] : Subcommand::All()) {
-    actions[name] = subcommand->define(*app.add_subcommand(name, subcommand->summary)->footer(""));
+    CLI::App& command = *app.add_subcommand(name, subcommand->summary)->footer("");
+    if (name == chosen) action = subcommand->define(command);
   }
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kExitBadUsage;
   }
-  if (app.get_subcommands().empty()) {
+  if (!action) {
     fmt::print(stderr, "{}", app.help());
     return kExitBadUsage;
   }
 
-  const std::string& name = app.get_subcommands().front()->get_name();
-  const absl::Status status = actions.at(name)();
+  const absl::Status status = action();
   if (status.ok()) return 0;
-  fmt::print(stderr, "gimbal {}: {}\n", name, std::string(status.message()));
+  fmt::print(stderr, "gimbal {}: {}\n", chosen, std::string(status.message()));
   return absl::IsInvalidArgument(status) ? kExitBadUsage : kExitFailure;
 }
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "absl/status/status.h"
+#include <absl/status/status.h>
 #include "check/workload.h"
 #include "gimbal/client.h"
 #include "io/address.h"

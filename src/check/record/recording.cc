@@ -5,7 +5,7 @@
 #include <set>
 #include <type_traits>
 
-#include "absl/functional/function_ref.h"
+#include <absl/functional/function_ref.h>
 
 namespace gimbal::check {
 namespace {

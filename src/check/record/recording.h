@@ -6,7 +6,7 @@
 #include <span>
 #include <string>
 
-#include "absl/status/statusor.h"
+#include <absl/status/statusor.h>
 #include "check/judge.h"
 #include "check/workload.h"
 
