@@ -23,7 +23,7 @@ and trade parcels with it through queues without locks.
 We had assumed that a shard at half of its saturation rate is idle half of the time, and that a low-priority thread could live in that half.
 It is not so. At saturation requests come in batches; at half of it each pays for its own wake-up and system calls. A profile of the
 target in a move showed it never idle, with 64% of its time in the kernel and under 15% merging. A thread in the idle class starves, and one
-in any other class holds the core for a time slice: on smaller machines p99 went from 0.2 to 3 ms.
+in any other class holds the core for a time slice: on smaller machines p99 went from 0.2 to 3 ms (with disks on, whose thread is in that class too).
 
 **3. Both** (dca9a8d, kept). With a core to spare the relay has a thread. Without, the shards take turns to run the same code as a background
 slice: 230 MB/s at a ratio of 2.5. What limits that is page faults, since the thread that takes them starves too. Letting the shards take their
