@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import signal
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -138,6 +139,16 @@ def test_a_taken_port_is_an_error_and_sigterm_is_a_clean_exit(new_cluster):
         twin = run_gimbal(*process.command[1:])
         assert twin.returncode == 1 and "Address already in use" in twin.stderr
         assert process.kill(signal.SIGTERM) == 0
+
+
+def test_a_server_waits_for_its_dying_predecessors_ports(new_cluster):
+    cluster = new_cluster(servers=3, init=False)
+    server = cluster["s1"]
+    server.kill()
+    with socket.create_server(("127.0.0.1", server.port)):
+        server.start()
+        time.sleep(0.5)
+    cluster.admin("init", "--servers", 3)
 
 
 def test_a_drained_server_holds_nothing(cluster):

@@ -18,8 +18,9 @@ constexpr int kKeepAliveSeconds = 10;
 constexpr rlim_t kDescriptorsExpectedMax = 131072;
 
 absl::Status LastError(std::string_view doing) {
-  return absl::UnavailableError(
-      fmt::format("cannot {}: {}", doing, std::generic_category().message(errno)));
+  const int error = errno;
+  return {error == EADDRINUSE ? absl::StatusCode::kAlreadyExists : absl::StatusCode::kUnavailable,
+          fmt::format("cannot {}: {}", doing, std::generic_category().message(error))};
 }
 
 void SetOption(int fd, int level, int name, int value) {

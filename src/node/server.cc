@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <thread>
 
 #include "node/monitor/server_checkup.h"
 #include "node/shard_thread.h"
@@ -13,6 +14,19 @@ namespace {
 
 // For a scrape and a probe at once, beside a few connections that say nothing.
 constexpr size_t kHttpThreads = 4;
+
+// A server that was killed keeps its ports until its last thread has had a CPU to exit on, and the
+// pager's threads get one only when the machine is otherwise idle.
+void AwaitPredecessor(const ServerOptions& options) {
+  const auto deadline = std::chrono::steady_clock::now() + 5s;
+  for (int i = 0; i < ServerPortCount(options.threads); ++i) {
+    const Endpoint port = options.identity.Bound(options.identity.port + i);
+    while (absl::IsAlreadyExists(Socket::Listen(port).status()) &&
+           std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+}
 
 absl::Status CheckCpus(const ServerOptions& options) {
   if (!options.cpus.empty() && options.cpus.size() != options.threads) {
@@ -74,6 +88,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   absl::Status valid = options.identity.Check(ServerPortCount(options.threads));
   valid.Update(CheckCpus(options));
   if (!valid.ok()) return valid;
+  AwaitPredecessor(options);
   const bool has_spare_core = UsableCpus().size() > options.threads;
   LeaveCpusToShards(options.cpus);
   const size_t descriptors = RaiseDescriptorLimit();
