@@ -125,6 +125,7 @@ def test_shutdown_under_load_in_mid_move_loses_nothing(cluster):
     cluster.assert_copies_identical()
 
 
+@pytest.mark.sanitized
 def test_a_clean_restart_keeps_every_copy_where_it_was(cluster):
     write(cluster, "v")
     layout = lambda: [(t["slots"], t["owner"], t["backups"]) for t in cluster.wait_settled()["tablets"]]

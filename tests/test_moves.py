@@ -1,12 +1,15 @@
 """Every way to move slots, under writes and deletes whose answers are checked."""
 
+import os
+import random
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
-from harness import GIMBAL, Traffic, assert_holds, load, wait_until
+from harness import GIMBAL, Cluster, Traffic, assert_holds, load, wait_until
 
 # Inside the first tablet, so that a move must split it at both ends.
 SLOTS = (10, 209)
@@ -43,6 +46,31 @@ def test_a_move_under_traffic(new_cluster, flags):
         kept = set() if "--new-backups" in flags else set(before["backups"])
         assert members(tablet) & members(before) == kept
     assert cluster.tablet(SLOTS[0] - 1)["owner"] == cluster.tablet(SLOTS[1] + 1)["owner"] == before["owner"]
+
+
+class WithoutSpareCores(Cluster):
+    """Each server sees one core as it starts, and so gives its bulk I/O no thread. Then it gets them all."""
+
+    def add_server(self):
+        cores = os.sched_getaffinity(0)
+        os.sched_setaffinity(0, [random.choice(list(cores))])
+        server = super().add_server()
+        os.sched_setaffinity(0, cores)
+        wait_until(lambda: "serving at" in server.log(), "the server to start")
+        subprocess.run(["taskset", "--all-tasks", "-cp", ",".join(map(str, cores)), str(server.pid)],
+                       stdout=subprocess.DEVNULL)
+
+
+@pytest.mark.sanitized
+def test_shards_share_the_bulk_io_when_no_core_is_spare(new_cluster):
+    cluster = new_cluster(threads=2, kind=WithoutSpareCores)
+    target = cluster.outsiders(cluster.tablet(SLOTS[0]))[0]
+    records = load(cluster.client(), SLOTS, RECORDS)
+    with Traffic(cluster.client(), records):
+        assert cluster.admin("move", RANGE, "--to", target)["records"] > 0
+    assert_moved(cluster, records, SLOTS, target)
+    threads = Path(f"/proc/{cluster[target].pid}/task").glob("*/comm")
+    assert "bulk\n" not in [name.read_text() for name in threads]
 
 
 def test_a_move_to_a_backup_copies_nothing(cluster):
