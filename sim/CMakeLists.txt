@@ -8,8 +8,10 @@ target_link_libraries(gimbal-sim PRIVATE gimbal_sim CLI11::CLI11)
 
 include(ProcessorCount)
 ProcessorCount(cores)
-if(cores GREATER 16)
-  set(cores 16)
+# More cores run more seeds, up to a point; beyond it they only finish sooner.
+set(scale ${cores})
+if(scale GREATER 16)
+  set(scale 16)
 endif()
 
 # sim_test(NAME flags...) runs the simulator on all the cores that the tests may use.
@@ -23,12 +25,12 @@ if(GIMBAL_PLANTED_BUGS)
   sim_test(unplanted --cases story/ --script-seeds 3)
   sim_test(planted --cases story/ --script-seeds 3 --bugs-in ${PROJECT_SOURCE_DIR}/src)
 elseif(GIMBAL_SANITIZE)
-  math(EXPR seeds "10 * ${cores}")
+  math(EXPR seeds "10 * ${scale}")
   sim_test(campaign --cases story/,swarm --seeds ${seeds})
 else()
-  math(EXPR seeds "1000 + 125 * ${cores}")
+  math(EXPR seeds "1000 + 125 * ${scale}")
   sim_test(campaign --cases story/,aimed/,swarm --seeds ${seeds} --marks-in ${PROJECT_SOURCE_DIR}/src)
-  math(EXPR seeds "10 * ${cores}")
+  math(EXPR seeds "10 * ${scale}")
   sim_test(disks --cases swarm-with-disks,swarm-of-restarts --seeds ${seeds})
   add_test(NAME sim.large COMMAND gimbal-sim --cases large)
   add_test(NAME sim.determinism
