@@ -7,6 +7,7 @@ import socket
 import ssl
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -208,11 +209,14 @@ def test_the_tools_work_over_tls_and_no_secret_is_shown(secure, foreign, tmp_pat
     assert secure.admin("move", "0-500", "--to", secure.outsiders(tablet)[0])["bytes"] > 20000
 
     by_name = address.replace("127.0.0.1", "localhost")
-    for flags, complaint in (([address, *login[:2]], "NOAUTH"), ([by_name, *login], "hostname mismatch"),
-                             ([address, "--tls-ca", foreign["ca.pem"], *login[2:]], "certificate verify failed")):
-        for tool in (bench, ["backup", tmp_path / "refused"]):
-            result = run_gimbal(*tool, "--servers", *flags)
-            assert result.returncode == 1 and complaint in result.stderr
+    mistakes = {"NOAUTH": [address, *login[:2]], "hostname mismatch": [by_name, *login],
+                "certificate verify failed": [address, "--tls-ca", foreign["ca.pem"], *login[2:]]}
+    with ThreadPoolExecutor(2 * len(mistakes)) as pool:  # Each goes on trying for some seconds.
+        attempts = [(complaint, pool.submit(run_gimbal, *tool, "--servers", *flags))
+                    for n, (complaint, flags) in enumerate(mistakes.items())
+                    for tool in (bench, ["backup", tmp_path / f"refused{n}"])]
+    for complaint, attempt in attempts:
+        assert attempt.result().returncode == 1 and complaint in attempt.result().stderr
 
     shown = json.dumps(secure.status()) + "".join(
         process.log() + Path(f"/proc/{process.pid}/cmdline").read_text() for process in secure.processes)

@@ -7,8 +7,8 @@ const COPIES = 3;
 function verdict({healthy, servers, tablets}) {
   const inState = (state) => tablets.filter((tablet) => tablet.state === state).length;
   if (tablets.length === 0) return ['repairing', 'Waiting for gimbal init'];
-  if (inState('unavailable') > 0) return ['unavailable', `${inState('unavailable')} of ${tablets.length} tablets unavailable`];
   if (servers.filter(({state}) => state !== 'down').length < COPIES) return ['unavailable', 'Too few servers to serve'];
+  if (inState('unavailable') > 0) return ['unavailable', `${inState('unavailable')} of ${tablets.length} tablets unavailable`];
   if (inState('repairing') > 0) return ['repairing', 'Repairing'];
   if (inState('moving') > 0) return ['moving', 'Moving'];
   return healthy ? ['ok', 'Healthy'] : ['repairing', 'Waiting to hear from the servers'];
