@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/marks.h"
+#include "store/prefetch.h"
 #include "wire/codec.h"
 
 namespace gimbal {
@@ -16,6 +17,9 @@ constexpr uint32_t kRecordsExpectedMax = 1 << 20;
 // With every slot in one shard, the batches take 64 MiB while it loads.
 constexpr size_t kBatchBytes = 4096;
 
+// Items are decoded in groups, so that their cache misses overlap.
+constexpr size_t kItemsAhead = 32;
+
 bool Is(const Copy* copy, const CopyName& name) {
   return copy != nullptr && CopyName{copy->slot, copy->id} == name;
 }
@@ -24,17 +28,41 @@ bool Is(const Copy* copy, const CopyName& name) {
 
 bool Replay::Take(std::string_view items, StreamPosition position) {
   const StreamPosition end = position + items.size();
-  Item item;
-  while (!items.empty()) {
-    item_position_ = end - items.size();
-    closed_.reset();
-    if (!Decode(items, item) || !std::visit([&](const auto& body) { return On(body); }, item)) {
-      Gap();
-      return false;
+  bool sound = true;
+  while (sound && !items.empty()) {
+    ahead_.clear();
+    while (sound && !items.empty() && ahead_.size() < kItemsAhead) {
+      sound = Decode(items, ahead_.emplace_back(end - items.size(), Item{}).second);
+      if (!sound) ahead_.pop_back();
     }
+    sound = ReplayAhead() && sound;
+  }
+  if (!sound) {
+    closed_.reset();
+    Gap();
+    return false;
   }
   while (store_.HasWork()) store_.Work();
   return true;
+}
+
+bool Replay::ReplayAhead() {
+  const auto each_batch = [this](auto visit) {
+    for (const auto& [position, item] : ahead_) {
+      if (const auto* applied = std::get_if<item::Applied>(&item)) {
+        visit(batches_[applied->copy.slot]);
+      }
+    }
+  };
+  each_batch([](const Batch& batch) { PrefetchObject(batch); });
+  each_batch([](const Batch& batch) {
+    PrefetchLines(batch.records.data() + batch.records.size(), kLinesPerRecord + 1);
+  });
+  return std::ranges::all_of(ahead_, [this](const auto& next) {
+    item_position_ = next.first;
+    closed_.reset();
+    return std::visit([this](const auto& body) { return On(body); }, next.second);
+  });
 }
 
 void Replay::Gap() {
@@ -116,6 +144,8 @@ void Replay::MergeBatch(Slot slot) {
   Batch& batch = batches_[slot];
   if (batch.copy == 0) return;
   const CopyName name{slot, std::exchange(batch.copy, 0)};
+  PrefetchLines(batch.records.data(),
+                std::min(batch.records.size(), kBatchBytes) / kCacheLineBytes);
   for (Copy* copy : {Following(name), BeingSwept(name)}) {
     if (copy == nullptr) continue;
     CHECK(copy->records->MergeRun(batch.records));

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "disk/log_format.h"
@@ -40,6 +41,7 @@ class Replay {
     std::string records;
   };
 
+  bool ReplayAhead();
   void MergeBatch(Slot slot);
   void MergeBatches();
 
@@ -60,6 +62,7 @@ class Replay {
   Store& store_;
   std::vector<Copies> slots_;
   std::vector<Batch> batches_;
+  std::vector<std::pair<StreamPosition, Item>> ahead_;
   std::unique_ptr<Copy> sweep_;
   StreamPosition item_position_ = 0;
   // Counts the gaps, from 1.
