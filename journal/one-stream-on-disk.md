@@ -32,6 +32,23 @@ each, and any two of those chunks out of order ended the pull. With `Export` res
 
 Under ASan and UBSan for ten minutes each, the fuzzers found nothing: 0.5 M inputs to the log's loader, 18 M to the backup's reader.
 
+## What was freed too soon
+
+A test in which old disks are recovered began to read nil for every key. We suspected the two newest changes, to memory and to
+SIGTERM, but the fault was in the first rule for freeing loaded copies. Once the recovery's epoch had *started*, the coordinator
+took its slots for served and let the servers free whatever was from before the settled epoch. Those copies were the only donors,
+so it was a race between that map and the pulls. With CPUs to spare the test passed 9 times of 9; four at a time on one CPU it failed 12 of 12, and
+after the fix passed 12 of 12. `gimbal recover` had the same hole, for a disk that had missed an epoch. Now a donor keeps its
+loaded copies until the tablet settles, and "served" needs a complete member.
+
+Reading every other way to stop a server found two more, both of which turned a clean stop into a crash:
+
+- `gimbal local down` killed what had not ended in 3 s, and a server with no coordinator waits 2 s before it begins to close its disk.
+- An heir that was stopped before its first map left its folder untouched. But the coordinator may have seated it already, and
+  then the next incarnation was the heir of someone who had left the map.
+
+`tests/test_stopping.py` tries seven ways of stopping, under load and in mid-move, with three orders of starting. It found no fourth.
+
 ## Figures
 
 All from a machine of 32 CPUs at a load average of 50 to 85, nothing pinned; three servers of one shard, each with 2 M records of
@@ -46,6 +63,19 @@ All from a machine of 32 CPUs at a load average of 50 to 85, nothing pinned; thr
 The aim of 3 M a second **is missed**. Entries come in no order of slots, and each missed the cache in the copy, its index and its
 log; batches cut the user time from 2.6 s to 1.2 s. The largest item left is the kernel clearing pages.
 
+A second look used one server alone, the same data in the page cache, and five alternating runs at a load average of about 50:
+
+| loading one shard | seconds | user CPU, median | all CPU | records a second | for each second of CPU |
+|---|---|---|---|---|---|
+| from entries, as before | 1.50 to 2.24 | 1.20 | 1.54 to 2.57 | 0.9 to 1.3 M | 0.8 to 1.3 M |
+| from entries, decoded 32 at a time and prefetched | 1.28 to 1.65 | 1.04 | 1.41 to 1.87 | 1.2 to 1.6 M | 1.1 to 1.4 M |
+| from images, which that does not change | 0.42 to 0.63 | 0.27 | 0.55 to 1.20 | 3.2 to 4.8 M | 1.7 to 3.6 M |
+
+So images meet the aim by the clock, helped by the threads that fault pages in, and only at best for each core. Entries **still
+miss it**. Clearing pages was 24% to 48% of the CPU in three profiles, and the kernel's time varied more than fivefold between like runs. The
+rest is spread thin: with 16,384 slots in one shard a batch has 17 records, and each merge finds its index and log cold. Debian's
+xxHash with vectors chosen at run time was tried and taken out: user time for images went from 0.3 s to 0.6 s.
+
 `./dev bench disk --threads 1 --no-pin` at 99d4309 gave 0.85 and 0.83 of the diskless throughput, for one write in nine and for half
 writes, and 1.17 and 1.92 times its p99. A second run, at 54f2829, gave 0.42 and 0.65, and 24 and 0.31 times, while the
 diskless figures themselves changed up to fourteenfold; in it the three servers, loading side by side, managed 0.4 to 0.5 M records a
@@ -53,3 +83,4 @@ second each. So the aims of 0.9 and 1.2 are **not shown**, and need a quiet mach
 2.7% in the disk's thread.
 
 `gimbal recover` took 8 s to bring those servers back to three copies. It pulls every slot again, even from the shard's own disk copy.
+That is what makes a mix of disks safe: for each slot the owner asks every disk how far it goes, and takes the furthest.

@@ -219,6 +219,33 @@ def test_recover_takes_the_newest_of_an_old_an_older_and_an_empty_disk(new_clust
     cluster.assert_copies_identical()
 
 
+def test_recover_prefers_a_newer_crashed_disk_to_older_ones_of_any_kind(new_cluster):
+    """Each server owns some tablets, so the newest disk is an owner's for some and a backup's for others."""
+    cluster = new_cluster(servers=3)
+    write(cluster, "clean-value")
+    shut_down(cluster)
+    keep(cluster, "s1", "then")
+    start(cluster.servers)
+    cluster.wait_settled()
+    write(cluster, "older-value")
+    wait_on_disk(cluster, "older-value")
+    keep(cluster, "s2", "then")
+    cluster.client().pipeline([("DEL", f"k{i}") for i in range(0, KEYS, 2)])
+    write(cluster, "newer-value", range(1, KEYS, 2))
+    write(cluster, "marker-value", range(KEYS, 2 * KEYS))
+    wait_on_disk(cluster, "marker-value")
+    crash(cluster.servers)
+    put_back(cluster, "s1", "then")
+    put_back(cluster, "s2", "then")
+
+    start(cluster.servers)
+    wait_unavailable(cluster)
+    recover(cluster)
+    assert values(cluster, range(0, KEYS, 2)) == {None}
+    assert values(cluster, range(1, KEYS, 2)) == {"newer-value"}
+    cluster.assert_copies_identical()
+
+
 def test_disks_of_an_earlier_clean_stop_are_kept_but_never_served_unasked(new_cluster):
     cluster = new_cluster(servers=3)
     write(cluster, "old")

@@ -1,9 +1,11 @@
 """gimbal local up and down."""
 
+import contextlib
 import os
 import signal
 import socket
 import subprocess
+import time
 
 import pytest
 
@@ -39,6 +41,31 @@ def test_up_serves_down_leaves_nothing_running_and_up_resumes(tmp_path, port):
 
         assert run_gimbal("local", "down", "--dir", tmp_path).returncode == 0
         assert_ports_free(port, port + 499)
+
+
+def test_down_waits_for_slow_servers_to_save(tmp_path, port):
+    """Without c1 it has only signals to stop them by."""
+    assert up(tmp_path, port).returncode == 0
+    with contextlib.closing(Client(port)) as client:
+        assert client.call("SET", "k", "kept") == "OK"
+    os.kill(int((tmp_path / "c1/pid").read_text()), signal.SIGKILL)
+    servers = [int(file.read_text()) for file in tmp_path.glob("s*/pid")]
+    down = subprocess.Popen([GIMBAL, "local", "down", "--dir", tmp_path])
+    deadline = time.monotonic() + 5
+    with contextlib.suppress(ProcessLookupError):
+        while time.monotonic() < deadline:
+            for pid in servers:
+                os.kill(pid, signal.SIGSTOP)
+            time.sleep(0.001)
+    for pid in servers:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGCONT)
+    assert down.wait() == 0
+
+    result = up(tmp_path, port)
+    assert result.returncode == 0, result.stderr
+    with contextlib.closing(Client(port)) as client:
+        assert client.call("GET", "k") == "kept"
 
 
 def test_up_after_a_crash_leaves_the_recovery_to_the_operator(tmp_path, port):

@@ -1,0 +1,114 @@
+"""Every way of stopping servers short of killing them, and of starting them again, keeps every write."""
+
+import signal
+import time
+
+import pytest
+
+from harness import wait_until
+from test_disk import Counters, shut_down, start, values, write
+
+
+def terminate(processes, gap=0):
+    for process in processes:
+        process.terminate()
+        time.sleep(gap)
+    for process in processes:
+        process.wait()
+
+
+def all_servers_at_once(cluster):
+    terminate(cluster.servers)
+
+
+def the_whole_machine(cluster):
+    terminate(cluster.processes)
+
+
+def the_coordinators_first(cluster):
+    terminate(cluster.etcd + cluster.coordinators)
+    terminate(cluster.servers)
+
+
+def in_quick_succession(cluster):
+    terminate(cluster.servers, gap=0.02)
+
+
+def in_slow_succession(cluster):
+    terminate(cluster.servers, gap=0.25)
+
+
+def each_after_the_last_has_gone(cluster):
+    for server in reversed(cluster.servers):
+        assert server.kill(signal.SIGTERM) == 0
+
+
+def stop_in_mid_move(cluster, stop):
+    """Returns a check of all that was acknowledged."""
+    write(cluster, "x" * 200)
+    counters = Counters(cluster)
+    cluster.admin("move", "0-4000", "--to", "s5", "--new-backups", "--max-rate", "20K", "--no-wait")
+    stop(cluster)
+
+    def check():
+        cluster.wait_settled()
+        for now, acknowledged in zip(counters.read(cluster), acknowledged_before):
+            assert now >= acknowledged
+        assert values(cluster) == {"x" * 200}
+        cluster.assert_copies_identical()
+    acknowledged_before = counters.acknowledged()
+    return check
+
+
+def start_control(cluster):
+    start([process for process in cluster.etcd + cluster.coordinators if not process.running()])
+
+
+@pytest.mark.parametrize("order", ["together", *(pytest.param(order, marks=pytest.mark.exhaustive)
+                                                for order in ("forwards", "backwards"))])
+@pytest.mark.parametrize("stop", [shut_down, all_servers_at_once, the_whole_machine, the_coordinators_first,
+                                  in_quick_succession, in_slow_succession, each_after_the_last_has_gone])
+def test_stopping_and_starting_needs_no_recovery(new_cluster, stop, order):
+    cluster = new_cluster(servers=6)
+    check = stop_in_mid_move(cluster, stop)
+    start_control(cluster)
+    for server in cluster.servers[::-1 if order == "backwards" else 1]:
+        server.start()
+        time.sleep(0 if order == "together" else 0.8)
+    check()
+
+
+@pytest.mark.exhaustive
+def test_servers_that_return_after_the_wait_for_them_has_ended(new_cluster):
+    cluster = new_cluster(servers=6)
+    check = stop_in_mid_move(cluster, shut_down)
+    start(cluster.servers[3:])
+    cluster.wait_for(lambda status: "it has not been started again" in cluster["c1"].log(), "the wait to end")
+    for server in cluster.servers[:3]:
+        time.sleep(1)
+        server.start()
+    check()
+
+
+def test_stopping_again_at_every_stage_of_a_restart(new_cluster):
+    cluster = new_cluster(servers=6)
+    check = stop_in_mid_move(cluster, all_servers_at_once)
+    for life in (0, 0.02, 0.05, 0.1, 0.2, 0.4):
+        loads = [server.log().count(" loaded ") for server in cluster.servers]
+        start(cluster.servers)
+        wait_until(lambda: all(s.log().count(" loaded ") > n for s, n in zip(cluster.servers, loads)), "the loads")
+        time.sleep(life)
+        terminate(cluster.servers)
+    start(cluster.servers)
+    check()
+
+
+def test_two_live_servers_are_unavailable(new_cluster):
+    cluster = new_cluster(servers=3)
+    write(cluster, "v")
+    cluster["s3"].kill()
+    cluster.wait_for(lambda status: {t["state"] for t in status["tablets"]} == {"unavailable"}, "the alarm")
+    assert cluster.connect("s1").call("SET", "k1", 1).code in ("TRYAGAIN", "MOVED", "UNCERTAIN")
+    assert "gimbal recover" not in cluster.gimbal("status").stdout
+    cluster["s3"].start()
+    cluster.wait_settled()
