@@ -17,7 +17,7 @@ tail is that, and how much is the bulk data? `--copy-first` moves the same bytes
 saturated, which lengthens every queue and leaves less time for merging, so the hop also halves the speed.
 
 **Staying awake.** Waking another thread was the largest single item in the target's profile, at 10%. A shard now polls instead of sleeping for 3 ms
-after any pull message, at both ends (`src/node/vigil.cc`). It does so only with a spare core, and stops for a while if it finds itself being
+after any pull message, at both ends (`src/node/server/vigil.cc`). It does so only with a spare core, and stops for a while if it finds itself being
 preempted. The evidence is suggestive, not conclusive: the two best ownership-first runs had it on, but while other costs dominated (a relay that
 yielded, a background share of a half) runs with it were no better, and some were worse.
 

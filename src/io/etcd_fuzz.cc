@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "coordinator/ledger/schema.h"
-#include "io/etcd_replies.h"
+#include "io/etcd/etcd_replies.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace gimbal;

@@ -1,8 +1,8 @@
 // Feeds bytes to what reads a peer's connection.
 
 #include "base/check.h"
-#include "io/frame.h"
-#include "io/handshake.h"
+#include "io/peer/frame.h"
+#include "io/peer/handshake.h"
 
 namespace gimbal {
 namespace {

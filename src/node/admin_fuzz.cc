@@ -2,7 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
-#include "node/admin_routes.h"
+#include "node/coordinator/admin_routes.h"
 #include "node/fuzz_rig.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

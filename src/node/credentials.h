@@ -7,7 +7,7 @@
 
 #include "command/users.h"
 #include "crypto/tls.h"
-#include "io/peer_link.h"
+#include "io/peer/peer_link.h"
 
 namespace gimbal {
 

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "node/coordinator_thread.h"
+#include "node/coordinator/coordinator_thread.h"
 #include "node/monitor/monitor.h"
 
 namespace gimbal {

@@ -3,7 +3,7 @@
 #include <span>
 #include <string_view>
 
-#include "node/http_server.h"
+#include "node/http/http_server.h"
 
 namespace gimbal {
 

@@ -1,6 +1,6 @@
 #include "node/monitor/monitor.h"
 
-#include "node/http_status.h"
+#include "node/http/http_status.h"
 
 namespace gimbal {
 namespace {

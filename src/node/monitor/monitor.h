@@ -7,7 +7,7 @@
 #include <functional>
 #include <string>
 
-#include "node/http_server.h"
+#include "node/http/http_server.h"
 #include "node/monitor/metrics.h"
 
 namespace gimbal {

@@ -1,0 +1,95 @@
+#include "cli/admin/admin_client.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "io/http_client.h"
+#include "io/system_clock.h"
+#include "node/http/http_status.h"
+
+namespace gimbal {
+namespace {
+
+// A paused coordinator accepts connections and says nothing. Two of them must leave time to ask a
+// third within the 3 s that `status` is allowed.
+constexpr Duration kQueryTimeout = 700ms;
+constexpr Duration kChangeTimeout = 6s;
+constexpr Duration kRetryGap = 20ms;
+
+}  // namespace
+
+absl::StatusOr<Json> AdminClient::Get(const std::string& path, Duration patience) {
+  return Call(path, nullptr, patience);
+}
+
+absl::StatusOr<Json> AdminClient::Post(const std::string& path, const Json& body,
+                                       Duration patience) {
+  return Call(path, &body, patience);
+}
+
+absl::StatusOr<Json> AdminClient::Call(const std::string& path, const Json* body,
+                                       Duration patience) {
+  const SystemClock clock;
+  const Instant deadline = clock.Now() + patience;
+  last_refusal_.clear();
+  for (Duration left = patience; left > 0s; left = deadline - clock.Now()) {
+    // A change is sent only where it will be read now, not by a paused process an hour later.
+    if (body != nullptr && !found_active_) {
+      Attempt("/v1/active", nullptr, std::min(left, kQueryTimeout)).IgnoreError();
+    }
+    if (body == nullptr || found_active_) {
+      auto reply =
+          Attempt(path, body, body != nullptr ? kChangeTimeout : std::min(left, kQueryTimeout));
+      if (!absl::IsUnavailable(reply.status())) return reply;
+    }
+    std::this_thread::sleep_for(kRetryGap);
+  }
+  if (!last_refusal_.empty()) return absl::UnavailableError(last_refusal_);
+  const auto name = [](std::string* out, const Endpoint& at) { *out += at.ToString(); };
+  return absl::UnavailableError(
+      fmt::format("no coordinator answers at {}; name others with --at or GIMBAL_AT, and give "
+                  "--tls-ca if they use TLS",
+                  absl::StrJoin(known_, ", ", name)));
+}
+
+absl::StatusOr<Json> AdminClient::Attempt(const std::string& path, const Json* body,
+                                          Duration timeout) {
+  const Endpoint at = known_[current_];
+  const std::string& ca = login_.tls_ca_file;
+  const auto client = MakeHttpClient(at, ca.empty() ? std::nullopt : std::optional(TlsFiles{ca}));
+  httplib::Client& http = *client;
+  http.set_default_headers({{kNotABrowserHeader, "1"}});
+  if (!login_.token.empty()) http.set_bearer_token_auth(login_.token);
+  http.set_write_timeout(timeout);
+  http.set_connection_timeout(std::min(timeout, kQueryTimeout));
+  http.set_read_timeout(timeout);
+  const httplib::Result result =
+      body != nullptr ? http.Post(path, body->dump(), "application/json") : http.Get(path);
+  if (result.error() == httplib::Error::SSLServerVerification) {
+    last_refusal_ = fmt::format("{}: {}", at.ToString(), WhyNoAnswer(result.error()));
+  }
+  Json reply = Json::parse(result ? result->body : "", nullptr, /*allow_exceptions=*/false);
+
+  const int status = reply.is_object() ? result->status : kHttpUnavailable;
+  found_active_ = status != kHttpUnavailable && status != kHttpRedirect;
+  if (status == kHttpOk) return reply;
+  if (found_active_) return absl::FailedPreconditionError(reply.value("error", "refused"));
+
+  current_ = (current_ + 1) % known_.size();
+  if (reply.is_object()) {
+    last_refusal_ = reply.value("error", "");
+    TurnTo(reply.value("active", ""));
+  }
+  return absl::UnavailableError("");
+}
+
+void AdminClient::TurnTo(const std::string& address) {
+  const auto active = Endpoint::Parse(address);
+  if (!active.ok()) return;
+  current_ = std::ranges::find(known_, *active) - known_.begin();
+  if (current_ == known_.size()) known_.push_back(*active);
+}
+
+}  // namespace gimbal

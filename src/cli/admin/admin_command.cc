@@ -1,0 +1,74 @@
+#include "cli/admin/admin_command.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <regex>
+#include <thread>
+
+#include "cli/flags.h"
+#include "io/system_clock.h"
+
+namespace gimbal {
+namespace {
+
+// Short work is seen to end at once; long work is not pestered.
+constexpr Duration kFollowGapMin = 5ms;
+constexpr Duration kFollowGapMax = 100ms;
+
+std::string interruption_note;
+
+void OnInterrupt(int /*signal*/) {
+  [[maybe_unused]] const ssize_t written =
+      write(STDERR_FILENO, interruption_note.data(), interruption_note.size());
+  _exit(1);
+}
+
+}  // namespace
+
+void AdminFlags::AddTo(CLI::App& app) {
+  AddAtFlag(app, at);
+  AddAdminLoginFlags(app, login);
+  app.add_flag("--json", json, "Print the result as JSON; progress goes to standard error");
+}
+
+absl::Status AdminFlags::Print(const absl::StatusOr<Json>& result,
+                               const std::function<std::string(const Json&)>& describe) const {
+  if (result.ok()) fmt::print("{}\n", json ? result->dump() : describe(*result));
+  return result.status();
+}
+
+CLI::Option* AddSlotsArgument(CLI::App& app, SlotRange& slots, const std::string& help) {
+  const auto parse = [&slots](const std::string& text) {
+    std::smatch parts;
+    if (std::regex_match(text, parts, std::regex(R"((\d{1,5})(?:-(\d{1,5}))?)"))) {
+      const size_t first = std::stoul(parts[1]);
+      const size_t last = parts[2].matched ? std::stoul(parts[2]) : first;
+      slots = {static_cast<Slot>(first), static_cast<Slot>(last)};
+      if (first <= last && last < kSlotCount) return;
+    }
+    throw CLI::ValidationError(fmt::format("'{}' is not FIRST-LAST, within 0-16383", text));
+  };
+  return app.add_option_function<std::string>("slots", parse, help)->type_name("FIRST-LAST");
+}
+
+absl::StatusOr<Json> Follow(AdminClient& client, const std::string& path,
+                            const std::function<bool(const Json&)>& finished) {
+  const SystemClock clock;
+  const Instant start = clock.Now();
+  while (true) {
+    auto answer = client.Get(path);
+    if (!answer.ok() || finished(*answer)) return answer;
+    std::this_thread::sleep_for(
+        std::clamp((clock.Now() - start) / 50, kFollowGapMin, kFollowGapMax));
+  }
+}
+
+void SayIfInterrupted(const std::string& note) {
+  interruption_note = "\n" + note + "\n";
+  std::signal(SIGINT, OnInterrupt);
+  std::signal(SIGTERM, OnInterrupt);
+}
+
+}  // namespace gimbal

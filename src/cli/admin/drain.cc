@@ -1,0 +1,66 @@
+#include <fmt/format.h>
+
+#include "cli/admin/admin_command.h"
+#include "cli/display.h"
+#include "cli/subcommand.h"
+
+namespace gimbal {
+namespace {
+
+struct Flags : AdminFlags {
+  std::string server;
+  bool cancel = false;
+  bool no_wait = false;
+};
+
+Json ServerIn(const Json& status, const std::string& name) {
+  for (const Json& server : status["servers"]) {
+    if (server["name"] == name) return server;
+  }
+  return {{"name", name}, {"state", NameOf(ServerState::kDown)}, {"copies", 0}};
+}
+
+absl::StatusOr<Json> AwaitEmpty(AdminClient& client, const std::string& name) {
+  SayIfInterrupted(
+      fmt::format("Interrupted. The drain goes on; `gimbal drain {} --cancel` ends it.", name));
+  ProgressLine line;
+  double most = 1;
+  Json server;
+  const auto status = Follow(client, "/v1/status", [&](const Json& now) {
+    server = ServerIn(now, name);
+    const double copies = server["copies"];
+    most = std::max(most, copies);
+    line.Show(1 - copies / most, fmt::format("{} tablets left on {}", ShowCount(copies), name));
+    return copies == 0 || server["state"] == NameOf(ServerState::kUp);
+  });
+  if (!status.ok()) return status.status();
+  if (server["copies"] != 0) return absl::AbortedError("the drain was cancelled");
+  return server;
+}
+
+absl::Status Run(const Flags& flags) {
+  AdminClient client = flags.Client();
+  auto result = client.Post("/v1/drain", {{"server", flags.server}, {"cancel", flags.cancel}});
+  const char* outcome = flags.cancel ? "is no longer draining" : "is draining";
+  if (result.ok() && !flags.cancel && !flags.no_wait) {
+    result = AwaitEmpty(client, flags.server);
+    outcome = "holds nothing, and can be stopped";
+  }
+  return flags.Print(result,
+                     [&](const Json&) { return fmt::format("{} {}.", flags.server, outcome); });
+}
+
+Action Define(CLI::App& app) {
+  auto flags = std::make_shared<Flags>();
+  app.add_option("server", flags->server, "Its name")->required();
+  app.add_flag("--cancel", flags->cancel, "Stop draining, and let it take data again");
+  app.add_flag("--no-wait", flags->no_wait, "Return without waiting for it to be empty");
+  flags->AddTo(app);
+  app.footer("Example:\n  gimbal drain s3");
+  return [flags] { return Run(*flags); };
+}
+
+const Subcommand kDrain("drain", "Move everything off a server, so that it can be stopped", Define);
+
+}  // namespace
+}  // namespace gimbal

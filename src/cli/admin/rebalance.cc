@@ -1,0 +1,70 @@
+#include <fmt/format.h>
+
+#include "cli/admin/admin_command.h"
+#include "cli/display.h"
+#include "cli/subcommand.h"
+
+namespace gimbal {
+namespace {
+
+// Under shifting load there may always be something to gain.
+constexpr int kRoundsMax = 100;
+
+struct Flags : AdminFlags {
+  bool dry_run = false;
+};
+
+std::string Describe(const Json& result) {
+  if (result["moves"].empty()) return "The cluster is balanced: nothing to move.";
+  std::vector<std::vector<std::string>> rows = {{"SLOTS", "FROM", "TO", "SIZE", "REASON"}};
+  for (const Json& move : result["moves"]) {
+    rows.push_back({ShowSlots(move["slots"]), ShowNames(move["from"]), ShowNames(move["to"]),
+                    ShowBytes(move["bytes"]), move["reason"]});
+  }
+  return ShowTable(rows);
+}
+
+absl::Status AwaitMoves(AdminClient& client, ProgressLine& line, size_t begun) {
+  const auto status = Follow(client, "/v1/status", [&](const Json& now) {
+    const auto moving = std::ranges::count_if(now["tablets"], [](const Json& tablet) {
+      return tablet["state"] == NameOf(TabletState::kMoving);
+    });
+    line.Show(1 - static_cast<double>(moving) / static_cast<double>(begun),
+              fmt::format("{} moves begun, {} running", begun, moving));
+    return moving == 0;
+  });
+  return status.status();
+}
+
+absl::StatusOr<Json> Rebalance(const Flags& flags) {
+  AdminClient client = flags.Client();
+  const Json request = Json::object({{"dry_run", flags.dry_run}});
+  if (flags.dry_run) return client.Post("/v1/rebalance", request);
+
+  SayIfInterrupted("Interrupted. The moves that have begun go on; see `gimbal status`.");
+  ProgressLine line;
+  Json moves = Json::array();
+  for (int round = 0; round < kRoundsMax; ++round) {
+    const auto begun = client.Post("/v1/rebalance", request);
+    if (!begun.ok()) return begun.status();
+    if (begun->at("moves").empty()) break;
+    for (const Json& move : begun->at("moves")) moves.push_back(move);
+    if (absl::Status ended = AwaitMoves(client, line, moves.size()); !ended.ok()) return ended;
+  }
+  return Json::object({{"moves", moves}});
+}
+
+Action Define(CLI::App& app) {
+  auto flags = std::make_shared<Flags>();
+  app.add_flag("--dry-run", flags->dry_run, "Only show the first round of moves");
+  flags->AddTo(app);
+  app.footer(
+      "Makes the balancer's moves now, even if it is off, and returns when they are done.\n\n"
+      "Examples:\n  gimbal rebalance --dry-run\n  gimbal rebalance");
+  return [flags] { return flags->Print(Rebalance(*flags), Describe); };
+}
+
+const Subcommand kRebalance("rebalance", "Even out load and memory now", Define);
+
+}  // namespace
+}  // namespace gimbal

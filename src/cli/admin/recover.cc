@@ -1,0 +1,59 @@
+#include <fmt/format.h>
+
+#include "cli/admin/admin_command.h"
+#include "cli/display.h"
+#include "cli/subcommand.h"
+
+namespace gimbal {
+namespace {
+
+absl::StatusOr<Json> Recover(AdminClient& client) {
+  auto begun = client.Post("/v1/recover", Json::object());
+  if (!begun.ok()) return begun;
+  SayIfInterrupted("The recovery goes on; see `gimbal status`.");
+  ProgressLine progress;
+  bool lost_again = false;
+  const auto status = Follow(client, "/v1/status", [&](const Json& now) {
+    const Json& tablets = now["tablets"];
+    const auto count = [&](TabletState state) {
+      return std::ranges::count_if(tablets,
+                                   [&](const Json& t) { return t["state"] == NameOf(state); });
+    };
+    const size_t done = tablets.size() - count(TabletState::kRepairing);
+    progress.Show(static_cast<double>(done) / static_cast<double>(tablets.size()),
+                  fmt::format("{} of {} tablets have three copies", done, tablets.size()));
+    lost_again = count(TabletState::kUnavailable) > 0;
+    return now["healthy"] || lost_again;
+  });
+  if (!status.ok()) return status;
+  if (lost_again)
+    return absl::AbortedError("some slots are unavailable again; see `gimbal status`");
+  return begun;
+}
+
+std::string Describe(const Json& result) {
+  size_t slots = 0;
+  for (const Json& range : result["slots"]) slots += range.get<SlotRange>().Size();
+  return fmt::format("{} slots serve again, with the newest state that any disk had.",
+                     ShowCount(slots));
+}
+
+Action Define(CLI::App& app) {
+  auto flags = std::make_shared<AdminFlags>();
+  flags->AddTo(app);
+  app.footer(
+      "After a power cut, start every server and look at `gimbal status` first. The writes of\n"
+      "about the last second before the cut may be gone, which is why this is never automatic.\n"
+      "It also makes a new map from the disks if etcd has lost its own.\n\n"
+      "Example:\n  gimbal recover --at 127.0.0.1:7400");
+  return [flags] {
+    AdminClient client = flags->Client();
+    return flags->Print(Recover(client), Describe);
+  };
+}
+
+const Subcommand kRecover("recover", "Bring unavailable slots back from the servers' disks",
+                          Define);
+
+}  // namespace
+}  // namespace gimbal

@@ -1,0 +1,97 @@
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include "cli/admin/admin_command.h"
+#include "cli/display.h"
+#include "cli/subcommand.h"
+
+namespace gimbal {
+namespace {
+
+// It promises an answer or a failure within 3 s.
+constexpr Duration kPatience = 2400ms;
+
+std::string ShowServers(const Json& servers) {
+  std::vector<std::vector<std::string>> rows = {
+      {"SERVER", "ADDRESS", "STATE", "SLOTS", "RECORDS", "MEMORY", "READS/S", "WRITES/S"}};
+  for (const Json& server : servers) {
+    rows.push_back({server["name"], server["address"], server["state"],
+                    ShowCount(server["slots_owned"]), ShowCount(server["records"]),
+                    ShowBytes(server["memory_used"]) + " of " + ShowBytes(server["memory_budget"]),
+                    ShowCount(server["reads_per_second"]), ShowCount(server["writes_per_second"])});
+  }
+  return ShowTable(rows);
+}
+
+std::string ShowTablets(const Json& tablets) {
+  std::vector<std::vector<std::string>> rows = {{"SLOTS", "EPOCH", "STATE", "OWNER", "BACKUPS",
+                                                 "FILLING", "DONORS", "RECORDS", "READS/S",
+                                                 "WRITES/S"}};
+  for (const Json& tablet : tablets) {
+    rows.push_back({ShowSlots(tablet["slots"]), tablet["epoch"].dump(), tablet["state"],
+                    tablet["owner"], ShowNames(tablet["backups"]), ShowNames(tablet["filling"]),
+                    ShowNames(tablet["donors"]), ShowCount(tablet["records"]),
+                    ShowCount(tablet["reads_per_second"]), ShowCount(tablet["writes_per_second"])});
+  }
+  return ShowTable(rows);
+}
+
+std::string ShowTime(WallMs at) {
+  return fmt::format("{:%Y-%m-%d %H:%M:%S}.{:03} UTC", fmt::gmtime(at / 1000), at % 1000);
+}
+
+// Only what an operator should act on.
+std::string ShowDisks(const Json& status) {
+  std::vector<std::vector<std::string>> rows = {
+      {"UNAVAILABLE", "ON THE DISK OF", "EPOCH", "COPY", "LAST WRITTEN"}};
+  for (const Json& tablet : status["tablets"]) {
+    for (const Json& copy : tablet["disks"]) {
+      rows.push_back({ShowSlots(copy["slots"]), copy["server"], copy["epoch"].dump(),
+                      copy["complete"] ? "complete" : "partial", ShowTime(copy["saved_at_ms"])});
+    }
+  }
+  std::string text;
+  if (rows.size() > 1)
+    text = ShowTable(rows) + "\n`gimbal recover` restores the newest of these.\n";
+  for (const Json& server : status["servers"]) {
+    for (const Json& alarm : server["disk"]["alarms"]) {
+      text += fmt::format("ALARM {}: {}\n", server["name"].get<std::string>(),
+                          alarm.get<std::string>());
+    }
+  }
+  return text.empty() ? text : text + "\n";
+}
+
+std::string Verdict(const Json& status) {
+  if (status["tablets"].empty()) return "Not initialised: run `gimbal init --servers N`";
+  std::map<std::string, int> states;
+  for (const Json& tablet : status["tablets"]) ++states[tablet["state"]];
+  std::vector<std::string> counts;
+  counts.reserve(states.size());
+  for (const auto& [state, count] : states) counts.push_back(fmt::format("{} {}", count, state));
+  return fmt::format("{}. Tablets: {}", status["healthy"] ? "Healthy" : "Not healthy",
+                     fmt::join(counts, ", "));
+}
+
+std::string Describe(const Json& status) {
+  std::string text = ShowServers(status["servers"]) + "\n\n";
+  if (!status["tablets"].empty()) text += ShowTablets(status["tablets"]) + "\n\n";
+  text += ShowDisks(status);
+  return text + fmt::format("{}. Coordinator {} is active; the balancer is {}.", Verdict(status),
+                            status["coordinator"].get<std::string>(),
+                            status["balancer"] ? "on" : "off");
+}
+
+Action Define(CLI::App& app) {
+  auto flags = std::make_shared<AdminFlags>();
+  flags->AddTo(app);
+  app.footer(
+      "Healthy means that every tablet has three complete copies on live servers.\n\n"
+      "Examples:\n  gimbal status --at 127.0.0.1:7400\n  gimbal status --json | jq .healthy");
+  return [flags] { return flags->Print(flags->Client().Get("/v1/status", kPatience), Describe); };
+}
+
+const Subcommand kStatus("status", "Show the servers and the tablets", Define);
+
+}  // namespace
+}  // namespace gimbal

@@ -1,0 +1,53 @@
+#include "cli/daemon/daemon.h"
+#include "cli/subcommand.h"
+#include "io/etcd/etcd_gateway.h"
+#include "node/coordinator/coordinator_service.h"
+
+namespace gimbal {
+namespace {
+
+struct Flags {
+  CoordinatorOptions options;
+  std::string etcd;
+  TlsFiles etcd_tls;
+  int grace_ms = 0;
+};
+
+absl::Status Run(Flags flags) {
+  const auto etcd = EtcdCluster::Parse(flags.etcd, flags.etcd_tls);
+  if (!etcd.ok()) return etcd.status();
+  flags.options.etcd = *etcd;
+  flags.options.grace = std::chrono::milliseconds(flags.grace_ms);
+  return RunUntilStopped<CoordinatorService>(flags.options);
+}
+
+Action Define(CLI::App& app) {
+  auto flags = std::make_shared<Flags>();
+  AddIdentityFlags(app, flags->options.identity);
+  app.add_option("--etcd", flags->etcd, "Every member of etcd")->type_name("URL[,...]")->required();
+  app.add_option("--etcd-ca", flags->etcd_tls.ca, "For https: who signed etcd's certificate")
+      ->type_name("FILE");
+  CLI::Option* certificate =
+      app.add_option("--etcd-cert", flags->etcd_tls.certificate, "The certificate to show to etcd")
+          ->type_name("FILE");
+  certificate->needs(
+      app.add_option("--etcd-key", flags->etcd_tls.key, "Its key")->type_name("FILE"));
+  app.add_option("--grace-ms", flags->grace_ms,
+                 "Extra silence to sit out before a failover, for machines that stall")
+      ->check(CLI::Range(0, 60'000))
+      ->capture_default_str();
+  app.footer(
+      "Run three: one is active and the others stand by. Admin commands and the HTTP API use\n"
+      "--port, and servers --port + 1. For quick failover, start etcd with\n"
+      "--heartbeat-interval 30 --election-timeout 300.\n\n"
+      "Examples:\n"
+      "  gimbal coordinator --name c1 --port 7400 --etcd http://127.0.0.1:2379\n"
+      "  gimbal coordinator --config /etc/gimbal/coordinator.conf");
+  return [flags] { return Run(*flags); };
+}
+
+const Subcommand kCoordinator("coordinator", "Run a coordinator, which decides where data lives",
+                              Define);
+
+}  // namespace
+}  // namespace gimbal

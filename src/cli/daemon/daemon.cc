@@ -1,0 +1,86 @@
+#include "cli/daemon/daemon.h"
+
+#include <absl/strings/ascii.h>
+#include <spdlog/async.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <climits>
+#include <csignal>
+#include <locale>
+
+#include "cli/credential_flags.h"
+#include "cli/daemon/config_file.h"
+
+namespace gimbal {
+namespace {
+
+// If standard error blocks, the oldest lines beyond these are lost; a shard never waits for it.
+constexpr size_t kLogLinesQueuedMax = 4096;
+
+sigset_t StopSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  return signals;
+}
+
+// libstdc++ fills this cache without a lock when it compiles a regular expression, which the HTTP
+// library does on several threads.
+void FillNarrowingCache() {
+  const auto& characters = std::use_facet<std::ctype<char>>(std::locale());
+  for (int c = 0; c <= UCHAR_MAX; ++c) characters.narrow(static_cast<char>(c), '\0');
+}
+
+std::string CheckName(const std::string& name) {
+  const bool plain = std::ranges::all_of(
+      name, [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.'; });
+  return plain && !name.empty() && name.size() <= 64 ? "" : "use 1 to 64 letters, digits or -_.";
+}
+
+}  // namespace
+
+void AddIdentityFlags(CLI::App& app, Identity& identity) {
+  AddConfigFlag(app);
+  app.add_option("--name", identity.name, "Unique in the cluster, and kept across restarts")
+      ->required()
+      ->check(CheckName);
+  app.add_option("--host", identity.host, "The address or name that others are told")
+      ->capture_default_str();
+  app.add_option("--bind", identity.bind, "The address to listen on [the host]");
+  app.add_option("--port", identity.port, "The first of its ports")
+      ->capture_default_str()
+      ->check(CLI::Range(1, UINT16_MAX).description(""));
+  AddCredentialFlags(app, identity.credentials);
+  app.add_flag("--insecure", identity.insecure, "Listen beyond loopback without credentials");
+}
+
+void BeginDaemon(const std::string& name) {
+  const sigset_t signals = StopSignals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  FillNarrowingCache();
+  // A limit on file sizes is a full disk: an alarm, not the end.
+  std::signal(SIGXFSZ, SIG_IGN);
+  spdlog::init_thread_pool(kLogLinesQueuedMax, 1,
+                           [] { pthread_setname_np(pthread_self(), "log"); });
+  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(name));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
+}
+
+void AwaitStop() {
+  const sigset_t signals = StopSignals();
+  int signal = 0;
+  sigwait(&signals, &signal);
+  spdlog::info("stopping on SIG{}", sigabbrev_np(signal));
+}
+
+void AwaitDeparture(const std::function<bool()>& has_left) {
+  const sigset_t signals = StopSignals();
+  const timespec gap{.tv_nsec = Duration(5ms).count()};
+  while (!has_left()) {
+    if (sigtimedwait(&signals, nullptr, &gap) > 0) return spdlog::warn("stopping at once");
+  }
+}
+
+}  // namespace gimbal

@@ -1,0 +1,52 @@
+#include "node/server/server.h"
+
+#include "cli/credential_flags.h"
+#include "cli/daemon/daemon.h"
+#include "cli/flags.h"
+#include "cli/subcommand.h"
+
+namespace gimbal {
+namespace {
+
+constexpr int kThreadsMax = 128;
+constexpr uint64_t kMemoryMin = uint64_t{16} << 20;
+
+// The other half is for the kernel's network work, which costs about as much as ours.
+uint16_t DefaultThreads() { return std::clamp<size_t>(UsableCpus().size() / 2, 1, 16); }
+
+absl::Status Run(ServerOptions options) {
+  if (options.memory_bytes < kMemoryMin) {
+    return absl::InvalidArgumentError("--memory must be at least 16M");
+  }
+  if (options.threads == 0) {
+    options.threads = options.cpus.empty() ? DefaultThreads() : options.cpus.size();
+  }
+  return RunUntilStopped<Server>(options);
+}
+
+Action Define(CLI::App& app) {
+  auto options = std::make_shared<ServerOptions>(ServerOptions{.threads = 0});
+  AddIdentityFlags(app, options->identity);
+  AddUsersFlag(app, options->identity.credentials);
+  AddEndpointsFlag(app, "--coordinators", options->coordinators, "Every coordinator")->required();
+  app.add_option("--threads", options->threads, "Shards, one thread each [half the CPUs, up to 16]")
+      ->check(CLI::Range(1, kThreadsMax));
+  AddCpusFlag(app, options->cpus, "Pin the shards to these CPUs, as in 2,3,4,5");
+  AddSizeFlag(app, "--memory", options->memory_bytes, "The most that its data may take [4G]");
+  app.add_option("--zone", options->zone, "A tablet's copies go to different zones if they can");
+  app.add_option("--data-dir", options->data_dir,
+                 "Where it keeps its data on disk [only in memory]")
+      ->type_name("DIR");
+  app.footer(
+      "It uses the ports from --port to --port + 2 * threads + 1. Clients start at --port;\n"
+      "/metrics, /healthz and /readyz are at --port + 2 * threads.\n\n"
+      "Examples:\n"
+      "  gimbal server --name s1 --port 7000 --coordinators 127.0.0.1:7400 --memory 8G\n"
+      "  gimbal server --config /etc/gimbal/server.conf");
+  return [options] { return Run(*options); };
+}
+
+const Subcommand kServer("server", "Run a server, which holds data and answers clients", Define);
+
+}  // namespace
+}  // namespace gimbal

@@ -1,0 +1,249 @@
+#include <fmt/format.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "cli/admin/init.h"
+#include "cli/admin/shutdown.h"
+#include "cli/flags.h"
+#include "cli/local/local_plan.h"
+#include "cli/local/local_process.h"
+#include "cli/local/local_secrets.h"
+#include "cli/subcommand.h"
+#include "io/socket.h"
+#include "io/system_clock.h"
+#include "node/server/server.h"
+
+namespace gimbal {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalOptions, servers, coordinators, etcd_members, threads,
+                                   memory_bytes, port, secure)
+
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kStartPatience = 60s;
+// Written once a cluster with disks has served; the folder is resumed from then on.
+constexpr const char* kShapeFile = "cluster.json";
+
+struct Flags {
+  std::string dir;
+  LocalOptions options;
+  bool json = false;
+};
+
+volatile std::sig_atomic_t interrupted = 0;
+
+absl::Status CheckFree(const fs::path& dir, const LocalPlan& plan) {
+  for (const LocalProcess& process : LocalProcess::In(dir)) {
+    if (!process.RunningPid()) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "a cluster is running there; stop it with `gimbal local down --dir {}`", dir.string()));
+  }
+  for (const LocalPlan::Process& process : plan.processes) {
+    for (int i = 0; i < process.port_count; ++i) {
+      const auto probe =
+          Socket::Listen({kLocalHost, static_cast<uint16_t>(process.first_port + i)});
+      if (probe.ok()) continue;
+      return absl::UnavailableError(std::string(probe.status().message()) +
+                                    "; choose another --port");
+    }
+  }
+  return absl::OkStatus();
+}
+
+std::optional<LocalOptions> ReadShape(const fs::path& dir) try {
+  return nlohmann::json::parse(std::ifstream(dir / kShapeFile)).get<LocalOptions>();
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+}
+
+// The folder's, with any new --memory.
+absl::StatusOr<LocalOptions> ShapeToResume(const fs::path& dir, const CLI::App& up,
+                                           const LocalOptions& given) {
+  std::optional<LocalOptions> shape = ReadShape(dir);
+  if (!shape) return absl::DataLossError((dir / kShapeFile).string() + " cannot be read");
+  for (const auto& [flag, field] :
+       {std::pair("--servers", &LocalOptions::servers),
+        std::pair("--threads", &LocalOptions::threads), std::pair("--port", &LocalOptions::port),
+        std::pair("--etcd-members", &LocalOptions::etcd_members),
+        std::pair("--coordinators", &LocalOptions::coordinators)}) {
+    if (up.count(flag) == 0 || given.*field == *shape.*field) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "the cluster there has {} {}; remove the folder to start a new one", flag, *shape.*field));
+  }
+  if (given.secure && !shape->secure) {
+    return absl::FailedPreconditionError(
+        "the cluster there is not --secure; remove the folder to start a new one");
+  }
+  if (up.count("--memory") > 0) shape->memory_bytes = given.memory_bytes;
+  return *shape;
+}
+
+// Its data went with its servers, so its map would describe only losses.
+absl::Status ClearEarlierCluster(const fs::path& dir, const LocalPlan& plan) {
+  std::error_code error;
+  for (const LocalProcess& process : LocalProcess::In(dir)) fs::remove_all(process.folder(), error);
+  for (const LocalPlan::Process& process : plan.processes) {
+    if (!fs::exists(dir / process.name, error)) continue;
+    return absl::FailedPreconditionError((dir / process.name).string() + " is in the way");
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckAlive(const fs::path& dir) {
+  if (interrupted != 0) return absl::CancelledError("interrupted");
+  for (const LocalProcess& process : LocalProcess::In(dir)) {
+    if (process.RunningPid()) continue;
+    return absl::AbortedError(fmt::format("{} has stopped; its log ends: {}",
+                                          process.folder().string(), process.LastLogLine()));
+  }
+  return absl::OkStatus();
+}
+
+bool NeedsRecovery(const absl::StatusOr<Json>& status) {
+  return status.ok() &&
+         std::ranges::all_of((*status)["servers"],
+                             [](const Json& s) { return s["state"] == "up"; }) &&
+         std::ranges::any_of((*status)["tablets"],
+                             [](const Json& t) { return !t["disks"].empty(); });
+}
+
+AdminLogin LoginFor(const fs::path& dir, const LocalOptions& options) {
+  return options.secure ? LocalSecrets(dir).Login() : AdminLogin{};
+}
+
+absl::Status StartAndInit(const fs::path& dir, const LocalPlan& plan, const LocalOptions& options) {
+  if (absl::Status made = options.secure ? LocalSecrets(dir).Make() : absl::OkStatus(); !made.ok())
+    return made;
+  for (const LocalPlan::Process& process : plan.processes) {
+    absl::Status started = LocalProcess(dir / process.name).Start(process.command);
+    if (!started.ok()) return started;
+  }
+  AdminClient client(plan.coordinators, LoginFor(dir, options));
+  const Instant deadline = SystemClock().Now() + kStartPatience;
+  while (true) {
+    absl::Status serving = InitCluster(client, options.servers, 1s).status();
+    if (absl::Status alive = CheckAlive(dir); !alive.ok()) return alive;
+    if (!serving.ok() && NeedsRecovery(client.Get("/v1/status", 1s))) {
+      return absl::DataLossError(fmt::format(
+          "the cluster was not stopped cleanly. It is running now, but its slots wait for "
+          "`gimbal recover --at {}`",
+          plan.coordinator_list));
+    }
+    if (!absl::IsUnavailable(serving) || SystemClock().Now() >= deadline) return serving;
+  }
+}
+
+std::string HowToLogIn(const LocalSecrets& secrets) {
+  return fmt::format(
+      "  export GIMBAL_TLS_CA={}\n  export GIMBAL_TOKEN_FILE={}\n  export GIMBAL_PASSWORD_FILE={}\n"
+      "  export REDISCLI_AUTH=$(cat $GIMBAL_PASSWORD_FILE)\n"
+      "  redis-cli --tls --cacert $GIMBAL_TLS_CA",
+      secrets.PathOf(LocalSecrets::kCertificate), secrets.PathOf(LocalSecrets::kToken),
+      secrets.PathOf(LocalSecrets::kPassword));
+}
+
+void PrintWelcome(const Flags& flags, const LocalPlan& plan) {
+  if (flags.json) {
+    const std::string server = fmt::format("{}:{}", kLocalHost, flags.options.port);
+    fmt::print("{}\n", Json{{"server", server}, {"at", plan.coordinator_list}}.dump());
+    return;
+  }
+  fmt::print(
+      "A cluster of {0} servers is serving. Each process has its log, its pid and a script that\n"
+      "restarts it in {1}/NAME.\n\n"
+      "{4} -c -p {2} set greeting hello\n"
+      "  export GIMBAL_AT={3}\n"
+      "  gimbal status\n"
+      "  gimbal local down --dir {1}\n",
+      flags.options.servers, flags.dir, flags.options.port, plan.coordinator_list,
+      flags.options.secure ? HowToLogIn(LocalSecrets(fs::absolute(flags.dir))) : "  redis-cli");
+}
+
+absl::Status Up(Flags flags, const CLI::App& up) {
+  const fs::path dir = fs::absolute(flags.dir);
+  std::error_code error;
+  const bool resumes = fs::exists(dir / kShapeFile, error);
+  if (resumes) {
+    const auto shape = ShapeToResume(dir, up, flags.options);
+    if (!shape.ok()) return shape.status();
+    flags.options = *shape;
+  }
+  const auto plan = LocalPlan::For(flags.options);
+  if (!plan.ok()) return plan.status();
+  if (absl::Status free = CheckFree(dir, *plan); !free.ok()) return free;
+  absl::Status clear = resumes ? absl::OkStatus() : ClearEarlierCluster(dir, *plan);
+  if (!clear.ok()) return clear;
+
+  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
+  absl::Status serving = StartAndInit(dir, *plan, flags.options);
+  if (serving.ok()) {
+    if (!flags.options.no_disk) std::ofstream(dir / kShapeFile) << nlohmann::json(flags.options);
+    PrintWelcome(flags, *plan);
+  } else if (!absl::IsDataLoss(serving)) {
+    LocalProcess::Stop(LocalProcess::In(dir));
+  }
+  return serving;
+}
+
+// Otherwise its port may be another cluster's by now.
+bool CoordinatorRuns(const fs::path& dir, const LocalOptions& shape) {
+  return LocalPlan::For(shape).ok() && LocalProcess(dir / "c1").RunningPid();
+}
+
+absl::Status Down(const Flags& flags) {
+  const std::vector<LocalProcess> processes = LocalProcess::In(flags.dir);
+  if (processes.empty()) return absl::NotFoundError("no cluster was started in " + flags.dir);
+  const auto stopped = std::ranges::count_if(
+      processes, [](const LocalProcess& p) { return p.RunningPid().has_value(); });
+  if (const auto shape = ReadShape(flags.dir); shape && CoordinatorRuns(flags.dir, *shape)) {
+    // If this fails, the servers still save what they have when they are signalled.
+    AdminClient client(LocalPlan::For(*shape)->coordinators, LoginFor(flags.dir, *shape));
+    ShutDownServers(client, true, 1s).IgnoreError();
+  }
+  LocalProcess::Stop(processes);
+  fmt::print("{}\n", flags.json ? Json::object({{"stopped", stopped}}).dump()
+                                : fmt::format("Stopped {} processes.", stopped));
+  return absl::OkStatus();
+}
+
+void AddUpFlags(CLI::App& up, LocalOptions& options) {
+  options.threads = UsableCpus().size() >= 16 ? 2 : 1;
+  const auto add_count = [&up](const char* name, int& count, const char* help, int low, int high) {
+    up.add_option(name, count, help)->capture_default_str()->check(CLI::Range(low, high));
+  };
+  add_count("--servers", options.servers, "Servers", kCopies, 100);
+  add_count("--threads", options.threads, "Threads of each server", 1, 64);
+  AddSizeFlag(up, "--memory", options.memory_bytes, "Memory of each server [1G]");
+  add_count("--port", options.port, "The first server's; the first coordinator's is 400 more", 1,
+            UINT16_MAX);
+  add_count("--coordinators", options.coordinators, "Coordinators", 1, kLocalCoordinatorsMax);
+  add_count("--etcd-members", options.etcd_members, "Members of etcd", 1, 7);
+  up.add_flag("--secure", options.secure, "With TLS and credentials, made in DIR/secrets");
+  up.add_flag("--no-disk", options.no_disk, "Keep the data only in memory");
+}
+
+Action Define(CLI::App& app) {
+  auto flags = std::make_shared<Flags>();
+  app.require_subcommand(1);
+  CLI::App* up = app.add_subcommand(
+      "up", "Start a cluster, or resume the folder's, and return when it serves");
+  CLI::App* down = app.add_subcommand("down", "Stop it, with its data saved in the folder");
+  for (CLI::App* verb : {up, down}) {
+    verb->add_option("--dir", flags->dir, "Where its data, logs and pids are kept")->required();
+    verb->add_flag("--json", flags->json, "Print the result as JSON");
+  }
+  AddUpFlags(*up, flags->options);
+  up->footer("Example:\n  gimbal local up --dir /tmp/gimbal --servers 6 --memory 512M");
+  down->footer("Example:\n  gimbal local down --dir /tmp/gimbal");
+  app.footer(
+      "Example:\n  gimbal local up --dir /tmp/gimbal\n  gimbal local down --dir /tmp/gimbal");
+  return [flags, up] { return up->parsed() ? Up(*flags, *up) : Down(*flags); };
+}
+
+const Subcommand kLocal("local", "Run a whole cluster on this machine: up, down", Define);
+
+}  // namespace
+}  // namespace gimbal

@@ -1,0 +1,146 @@
+#include "cli/measure/bench_flags.h"
+
+#include <fmt/format.h>
+
+#include <random>
+
+#include "cli/credential_flags.h"
+#include "cli/flags.h"
+
+namespace gimbal {
+namespace {
+
+const CLI::Range kFraction(0.0, 1.0);
+const CLI::Range kCount(1, 1'000'000, "");
+
+CLI::Option* AddSeconds(CLI::App& app, const std::string& name, Duration& duration,
+                        const std::string& help, double least = 0) {
+  const auto set = [&duration](double seconds) { duration = bench::FromSeconds(seconds); };
+  return app.add_option_function<double>(name, set, help)
+      ->type_name("SECONDS")
+      ->default_str(fmt::format("{}", bench::Seconds(duration)))
+      ->check(CLI::Range(least, 1e6, ""));
+}
+
+CLI::App& AddGroup(CLI::App& app, const std::string& name) {
+  CLI::App& group = *app.add_option_group(name);
+  group.option_defaults()->always_capture_default()->take_last();
+  return group;
+}
+
+}  // namespace
+
+void BenchPlanFlags::Define(CLI::App& app) {
+  DefineClient(AddGroup(app, "Client"));
+  DefineWorkload(AddGroup(app, "Workload"));
+  DefineLoad(AddGroup(app, "Load"));
+  DefineSchedule(AddGroup(app, "Schedule"));
+}
+
+void BenchPlanFlags::DefineClient(CLI::App& app) {
+  AddEndpointsFlag(app, "--servers", seeds_, "Any servers of the cluster [127.0.0.1:7000]");
+  AddLoginFlags(app, plan_.client.login);
+  app.add_option("--client", client_, "Behave as stock Redis Cluster clients do, or as Gimbal's")
+      ->check(CLI::IsMember({"stock", "gimbal"}));
+  AddSeconds(app, "--timeout", plan_.client.timeout, "A request fails after this long", 0.001);
+  app.add_option("--hedge-share", plan_.client.hedge_share,
+                 "The share of reads that Gimbal's client may send twice")
+      ->check(kFraction);
+  app.add_flag("!--no-hot-keys", plan_.client.spread_hot_keys,
+               "Keep Gimbal's client from spreading hot keys over the backups");
+}
+
+void BenchPlanFlags::DefineWorkload(CLI::App& app) {
+  bench::Workload& workload = plan_.workload;
+  app.add_option("--keys", keys_, "How many, in each range that does not say");
+  app.add_option(
+         "--range", ranges_,
+         "Slots with keys of their own and a share of the traffic, perhaps only for a time: "
+         "FIRST-LAST[,keys=N][,share=W][,from=S][,until=S][,ramp=S]. Repeatable [0-16383]")
+      ->default_str("");
+  app.add_option("--value-size", value_sizes_, "Bytes, or a mix such as 100:9,1000-4000:1");
+  app.add_option("--zipf", workload.zipf, "The skew within each range, such as 0.99; 0 is uniform")
+      ->check(CLI::Range(0.0, 10.0, ""));
+  app.add_option("--shift-every", workload.shift_seconds,
+                 "Seconds until other keys are the hot ones");
+  app.add_option("--writes", workload.write_share, "The share of keys written")->check(kFraction);
+  app.add_option("--absent", workload.absent_share, "The share of reads for keys that do not exist")
+      ->check(kFraction);
+  auto* auction =
+      app.add_option("--auction", workload.auction_keys, "Read in auctions of this many keys")
+          ->check(kCount);
+  AddSeconds(app, "--budget", plan_.auction_budget, "An auction is late after this long");
+  app.add_option("--batch", workload.batch, "Send this many reads and writes together")
+      ->check(kCount)
+      ->excludes(auction);
+  plan_.seed = std::random_device()();
+  app.add_option("--seed", plan_.seed, "For the choice of keys and times")->default_str("random");
+}
+
+void BenchPlanFlags::DefineLoad(CLI::App& app) {
+  app.add_option("--rate", plan_.rate, "Keys a second, at random times; 0 finds the saturation")
+      ->check(CLI::Range(0.0, 1e9, ""));
+  app.add_option("--concurrency", plan_.concurrency,
+                 "With --rate 0: requests, batches or auctions in flight")
+      ->check(kCount);
+  app.add_option("--connections", plan_.connections, "To each node, from all clients together")
+      ->check(kCount);
+  app.add_option("--maps", plan_.maps, "Independent clients, each with a slot map of its own")
+      ->check(kCount);
+  auto* threads = app.add_option("--threads", plan_.threads, "Threads that send")->check(kCount);
+  AddCpusFlag(app, plan_.cpus,
+              "Instead, one spinning thread on each of these: needed for precision")
+      ->excludes(threads);
+}
+
+void BenchPlanFlags::DefineSchedule(CLI::App& app) {
+  bench::Schedule& schedule = plan_.schedule;
+  AddSeconds(app, "--warmup", schedule.warmup, "Not measured");
+  AddSeconds(app, "--duration", schedule.duration, "Of a run without events");
+  app.add_option("--event", schedule.events,
+                 "A shell command to measure, such as a move. Repeatable; they run in turn")
+      ->default_str("");
+  app.add_option("--repeat", schedule.repeat, "Rounds of all the events")->check(kCount);
+  app.add_option("--moving", moving_, "Slots to report by themselves, FIRST-LAST. Repeatable")
+      ->default_str("");
+  AddSeconds(app, "--before", schedule.before, "The steady time before each event", 0.001);
+  AddSeconds(app, "--after", schedule.after, "The time measured after each event");
+  app.add_option("--settle", schedule.settle, "Instead, measure while this command runs");
+  app.add_option("--reset", schedule.reset, "A command to run after that, not measured");
+  app.add_flag("!--no-control", schedule.control,
+               "Do not follow each event with an equal time in which nothing happens");
+  AddSeconds(app, "--window", plan_.window, "The timeline's resolution", 0.001);
+  app.add_option("--start-at", start_at_,
+                 "Unix time at which the warm-up ends, for a run from several machines");
+}
+
+absl::StatusOr<bench::Plan> BenchPlanFlags::MakePlan() const {
+  bench::Plan plan = plan_;
+  for (const Endpoint& seed : seeds_) {
+    plan.client.seeds.push_back(fmt::format("{}:{}", seed.host, seed.port));
+  }
+  if (client_ == "gimbal") plan.client.policy = client::Policy::kGimbal;
+  if (!plan.cpus.empty()) plan.threads = plan.cpus.size();
+  plan.schedule.start_at = static_cast<WallMs>(start_at_ * 1000);
+  plan.other_writers = start_at_ != 0;
+
+  auto sizes = bench::ValueSizes::Parse(value_sizes_);
+  if (!sizes.ok()) return sizes.status();
+  plan.workload.value_sizes = *std::move(sizes);
+  for (const auto& text : ranges_.empty() ? std::vector<std::string>{"0-16383"} : ranges_) {
+    const auto range = bench::KeyRange::Parse(text, keys_);
+    if (!range.ok()) return range.status();
+    if (std::ranges::count(plan.workload.ranges, range->slots, &bench::KeyRange::slots) > 0) {
+      return absl::InvalidArgumentError(fmt::format("'{}': two ranges have the same slots", text));
+    }
+    plan.workload.ranges.push_back(*range);
+  }
+  for (const std::string& text : moving_) {
+    const auto range = bench::KeyRange::Parse(text, keys_);
+    if (!range.ok()) return range.status();
+    plan.moving.push_back(range->slots);
+  }
+  return plan;
+}
+
+}  // namespace gimbal

@@ -1,0 +1,44 @@
+#include "cli/credential_flags.h"
+#include "cli/flags.h"
+#include "cli/subcommand.h"
+#include "cli/transfer/transfer_command.h"
+
+namespace gimbal {
+namespace {
+
+struct Flags : TransferFlags {
+  std::vector<Endpoint> redis;
+  client::Login redis_login;
+  std::string file;
+};
+
+absl::StatusOr<transfer::Tally> Import(const Flags& flags, const transfer::Options& options) {
+  if (flags.redis.size() + (flags.file.empty() ? 0 : 1) != 1) {
+    return absl::InvalidArgumentError("give either --file, or --redis with one address");
+  }
+  return flags.redis.empty() ? ImportCommands(options, flags.file)
+                             : ImportRedis(options, flags.redis.front(), flags.redis_login);
+}
+
+Action Define(CLI::App& app) {
+  auto flags = std::make_shared<Flags>();
+  AddEndpointsFlag(app, "--redis", flags->redis, "A running Redis, or any node of a Redis Cluster");
+  AddLoginFlags(app, flags->redis_login, "redis");
+  flags->AddKeepExisting(app);
+  app.add_option("--file", flags->file, "Commands, one a line or as for redis-cli --pipe")
+      ->excludes("--keep-existing");
+  flags->AddTo(app);
+  app.footer(
+      "From Redis it copies the strings and hashes of database 0, with their expiry. It scans "
+      "once,\n"
+      "and does not follow later writes. For an RDB file, start a redis-server on it first.\n\n"
+      "Example:\n  gimbal import --redis 127.0.0.1:6379 --servers 127.0.0.1:7000");
+  return [flags] {
+    return flags->Run("Imported", [&](const auto& options) { return Import(*flags, options); });
+  };
+}
+
+const Subcommand kImport("import", "Load data from a running Redis, or from a file", Define);
+
+}  // namespace
+}  // namespace gimbal

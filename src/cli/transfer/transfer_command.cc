@@ -1,0 +1,60 @@
+#include "cli/transfer/transfer_command.h"
+
+#include <fmt/format.h>
+
+#include "cli/credential_flags.h"
+#include "cli/display.h"
+#include "cli/flags.h"
+#include "io/system_clock.h"
+
+namespace gimbal {
+namespace {
+
+std::string Show(const transfer::Tally& tally) {
+  return fmt::format("{} records, {}", ShowCount(static_cast<double>(tally.records)),
+                     ShowBytes(static_cast<double>(tally.bytes)));
+}
+
+}  // namespace
+
+void TransferFlags::AddTo(CLI::App& app) {
+  transfer::CourierOptions& cluster = options.cluster;
+  AddEndpointsFlag(app, "--servers", cluster.seeds, "Any servers of the cluster [127.0.0.1:7000]");
+  AddLoginFlags(app, cluster.login);
+  AddSizeFlag(app, "--max-rate", cluster.rate_max, "Bytes a second [as the cluster's load allows]");
+  app.add_flag("--json", json, "Print the result as JSON; progress goes to standard error");
+}
+
+void TransferFlags::AddKeepExisting(CLI::App& app) {
+  app.add_flag("--keep-existing", options.keep_existing, "Leave keys that the cluster has already");
+}
+
+absl::Status TransferFlags::Run(
+    std::string_view verb,
+    const std::function<absl::StatusOr<transfer::Tally>(const transfer::Options&)>& work) const {
+  const Instant began = SystemClock().Now();
+  const auto tally = [&] {
+    ProgressLine progress;
+    transfer::Options shown = options;
+    if (shown.cluster.seeds.empty()) shown.cluster.seeds = {{"127.0.0.1", 7000}};
+    shown.on_progress = [&](double done, const transfer::Tally& so_far) {
+      progress.Show(done, Show(so_far));
+    };
+    return work(shown);
+  }();
+  if (!tally.ok()) return tally.status();
+
+  const double seconds = (SystemClock().Now() - began) / 1.0s;
+  const Json result{{"records", tally->records},
+                    {"bytes", tally->bytes},
+                    {"unsupported", tally->unsupported},
+                    {"seconds", seconds}};
+  fmt::print("{}\n", json ? result.dump()
+                          : fmt::format("{} {}, in {}.", verb, Show(*tally), ShowSeconds(seconds)));
+  if (tally->unsupported == 0) return absl::OkStatus();
+  return absl::UnimplementedError(fmt::format(
+      "{} keys were left out, such as '{}': Gimbal holds only strings and hashes of up to 1 MiB",
+      tally->unsupported, tally->unsupported_example));
+}
+
+}  // namespace gimbal

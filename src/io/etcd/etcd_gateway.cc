@@ -1,0 +1,92 @@
+#include "io/etcd/etcd_gateway.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "io/etcd/etcd_replies.h"
+#include "io/http_client.h"
+#include "io/system_clock.h"
+
+namespace gimbal {
+namespace {
+
+// A call that reaches etcd during an election hangs for seconds, though a new one would succeed as
+// soon as the election is over. So give up early, unless etcd has shown that it is merely slow.
+constexpr Duration kTimeoutMin = 100ms;
+constexpr Duration kTimeoutMax = 2s;
+constexpr int kFailuresPerDoubling = 4;
+constexpr Duration kTimePerByte = 200ns;
+
+// Fewer are an election, which is no news.
+constexpr int kFailuresToWarn = 8;
+
+}  // namespace
+
+absl::StatusOr<EtcdCluster> EtcdCluster::Parse(const std::string& urls, const TlsFiles& files) {
+  const bool encrypted = urls.starts_with("https://");
+  const std::string bare =
+      absl::StrReplaceAll(urls + ",", {{encrypted ? "https://" : "http://", ""}, {"/,", ","}});
+  const auto members = Endpoint::ParseList(std::string_view(bare).substr(0, bare.size() - 1));
+  if (!members.ok() || bare.find('/') != std::string::npos) {
+    return absl::InvalidArgumentError(
+        fmt::format("'{}' is not http://HOST:PORT[,...], nor all https://", urls));
+  }
+  const TlsContext trial(files);
+  if (!trial.error().empty()) return absl::InvalidArgumentError(trial.error());
+  if (trial.enabled() && !encrypted) {
+    return absl::InvalidArgumentError("certificates for etcd are of no use without https://");
+  }
+  return EtcdCluster{*members, encrypted ? std::optional(files) : std::nullopt};
+}
+
+EtcdGateway::EtcdGateway(const EtcdCluster& cluster) : members_(cluster.members) {
+  for (const Endpoint& member : members_) {
+    clients_.emplace_back(MakeHttpClient(member, cluster.tls))->set_keep_alive(true);
+  }
+}
+
+EtcdGateway::~EtcdGateway() = default;
+
+absl::StatusOr<nlohmann::json> EtcdGateway::Call(const std::string& path,
+                                                 const nlohmann::json& request) {
+  const Instant start = SystemClock().Now();
+  auto reply = Post(path, request.dump());
+  if (reply.ok()) {
+    if (failures_in_a_row_ >= kFailuresToWarn) spdlog::info("etcd answers again");
+    failures_in_a_row_ = 0;
+    recent_latency_ = std::max(SystemClock().Now() - start, recent_latency_ * 3 / 4);
+  } else {
+    if (++failures_in_a_row_ == kFailuresToWarn) {
+      spdlog::error("cannot use etcd, and will keep trying; the last attempt, at {}: {}",
+                    members_[current_].ToString(), std::string(reply.status().message()));
+    }
+    current_ = (current_ + 1) % members_.size();
+  }
+  return reply;
+}
+
+absl::StatusOr<nlohmann::json> EtcdGateway::Post(const std::string& path, const std::string& body) {
+  httplib::Client& client = *clients_[current_];
+  const Duration timeout = Timeout(body.size());
+  client.set_connection_timeout(timeout);
+  client.set_write_timeout(timeout);
+  client.set_read_timeout(timeout);
+  const httplib::Result result = client.Post(path, body, "application/json");
+  if (!result) return absl::UnavailableError(WhyNoAnswer(result.error()));
+  auto reply = ParseEtcdReply(result->body);
+  if (result->status != 200 || !reply) {
+    return absl::UnavailableError(fmt::format("HTTP {}: {:.200}", result->status, result->body));
+  }
+  return *std::move(reply);
+}
+
+Duration EtcdGateway::Timeout(size_t request_bytes) const {
+  const int doublings = std::min(failures_in_a_row_ / kFailuresPerDoubling, 5);
+  const Duration usual = std::max(kTimeoutMin * (1 << doublings), 3 * recent_latency_);
+  return std::min(usual, kTimeoutMax) + kTimePerByte * static_cast<int64_t>(request_bytes);
+}
+
+}  // namespace gimbal

@@ -1,0 +1,47 @@
+#include "io/etcd/etcd_replies.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+
+#include <nlohmann/json.hpp>
+
+namespace gimbal {
+namespace {
+
+using Json = nlohmann::json;
+
+// The gateway leaves empty fields out, and writes numbers as strings.
+std::string TextAt(const Json& object, const char* name) {
+  const auto field = object.find(name);
+  return field != object.end() && field->is_string() ? field->get<std::string>() : "";
+}
+
+}  // namespace
+
+std::optional<Json> ParseEtcdReply(std::string_view body) {
+  Json reply = Json::parse(body, nullptr, /*allow_exceptions=*/false);
+  if (!reply.contains("header")) return std::nullopt;
+  return std::make_optional(std::move(reply));
+}
+
+std::optional<std::vector<KeyValue>> PairsInEtcdReply(const Json& reply) {
+  std::vector<KeyValue> pairs;
+  if (!reply.contains("kvs")) return pairs;
+  for (const Json& found : reply["kvs"]) {
+    KeyValue& pair = pairs.emplace_back();
+    if (!absl::Base64Unescape(TextAt(found, "key"), &pair.key) ||
+        !absl::Base64Unescape(TextAt(found, "value"), &pair.value)) {
+      return std::nullopt;
+    }
+  }
+  return pairs;
+}
+
+TxnOutcome OutcomeInEtcdReply(const Json& reply, int64_t& revision) {
+  if (!absl::SimpleAtoi(TextAt(reply["header"], "revision"), &revision))
+    return TxnOutcome::kUnknown;
+  const bool succeeded = reply.contains("succeeded") && reply["succeeded"] == true;
+  return succeeded ? TxnOutcome::kCommitted : TxnOutcome::kRefused;
+}
+
+}  // namespace gimbal

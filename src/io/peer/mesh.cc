@@ -1,0 +1,110 @@
+#include "io/peer/mesh.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+
+namespace gimbal {
+namespace {
+
+// Keeps a stream of messages for a dead peer from becoming a stream of connection attempts.
+constexpr Duration kRedialGap = 10ms;
+constexpr Duration kCheckInterval = 25ms;
+
+}  // namespace
+
+Mesh::Mesh(EventLoop& loop, NodeId self, Socket listener, Node& node, PeerSecurity security,
+           Lane lane)
+    : loop_(loop),
+      self_(self),
+      lane_(lane),
+      security_(std::move(security)),
+      node_(node),
+      acceptor_(loop, std::move(listener),
+                [this](Socket socket) { AddLink(std::move(socket), std::nullopt); }) {}
+
+void Mesh::Send(NodeId to, const Message& message) {
+  if (to == self_) {
+    EncodeMessage(message, own_.emplace_back());
+  } else if (PeerLink* link = LinkTo(to)) {
+    link->Send(message);
+  }
+}
+
+PeerLink* Mesh::LinkTo(NodeId peer) {
+  Route& route = routes_[peer];
+  if (route.in_use != nullptr || loop_.Now() < route.next_dial) return route.in_use;
+  const std::optional<Address> address = node_.Locate(peer);
+  if (!address) return nullptr;
+  route.next_dial = loop_.Now() + kRedialGap;
+  auto socket = Socket::Connect(*address);
+  if (!socket.ok()) return nullptr;
+  route.dialled = &AddLink(*std::move(socket), Hello{.from = self_, .to = peer, .lane = lane_});
+  return route.in_use = route.dialled;
+}
+
+PeerLink& Mesh::AddLink(Socket socket, const std::optional<Hello>& hello) {
+  PeerLink::Owner& owner = *this;
+  return *links_.emplace_back(
+      std::make_unique<PeerLink>(loop_, std::move(socket), owner, security_, hello));
+}
+
+void Mesh::OnRefused(std::string_view why) {
+  if (loop_.Now() < next_warning_) return;
+  next_warning_ = loop_.Now() + 10s;
+  spdlog::error("refusing a peer: {}", why);
+}
+
+bool Mesh::OnHello(PeerLink& link, const Hello& hello) {
+  const bool for_us = self_.IsCoordinator() ? hello.to.IsCoordinator() : hello.to == self_;
+  if (!for_us || hello.lane != lane_ || hello.from.IsCoordinator()) return false;
+
+  // The peer dials only when it has no link, so any that we have may be dead.
+  Route& route = routes_[hello.from];
+  if (route.accepted != nullptr) route.accepted->Close();
+  route.in_use = route.accepted = &link;
+  return true;
+}
+
+void Mesh::OnMessage(PeerLink& link, const Message& message) {
+  // One side follows the other's choice, so that TCP's acknowledgements ride on replies.
+  if (link.peer() < self_) routes_[link.peer()].in_use = &link;
+  node_.OnMessage(link.peer(), message);
+}
+
+void Mesh::OnClosed(PeerLink& link) {
+  any_closed_ = true;
+  if (!link.introduced()) return;
+  Route& route = routes_.at(link.peer());
+  (route.dialled == &link ? route.dialled : route.accepted) = nullptr;
+  route.in_use = route.dialled != nullptr ? route.dialled : route.accepted;
+}
+
+void Mesh::DeliverOwn() {
+  for (const std::string& bytes : std::exchange(own_, {})) {
+    const std::optional<Message> message = DecodeMessage(bytes);
+    CHECK(message.has_value());
+    node_.OnMessage(self_, *message);
+  }
+}
+
+void Mesh::Flush() {
+  for (PeerLink* link : unflushed_) link->Flush();
+  unflushed_.clear();
+}
+
+void Mesh::Tidy() {
+  if (const Instant now = loop_.Now(); now >= next_check_) {
+    next_check_ = now + kCheckInterval;
+    for (const auto& link : links_) link->CheckProgress(now);
+    absl::erase_if(routes_, [now](const auto& entry) {
+      return entry.second.in_use == nullptr && now >= entry.second.next_dial;
+    });
+  }
+  if (!std::exchange(any_closed_, false)) return;
+  const auto closed = [](const auto& link) { return link->closed(); };
+  std::erase_if(unflushed_, closed);
+  std::erase_if(links_, closed);
+}
+
+}  // namespace gimbal

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/acceptor.h"
+#include "io/peer/peer_link.h"
+#include "wire/message.h"
+
+namespace gimbal {
+
+// One node's connections to its peers on one lane: one for each peer, dialled when first needed
+// and used in both directions. A broken connection loses what it held, and the protocol sends
+// again.
+//
+// Messages are delivered inside EventLoop::Poll(). The rest happens when the owner asks, so that it
+// decides the order of a turn.
+class Mesh final : public Outbox, private PeerLink::Owner {
+ public:
+  class Node {
+   public:
+    virtual ~Node() = default;
+    virtual void OnMessage(NodeId from, const Message& message) = 0;
+    // Where to dial a peer; nothing if that is not known, or it must dial us.
+    virtual std::optional<Address> Locate(NodeId peer) = 0;
+  };
+
+  // A coordinator answers to any coordinator's id, since each server numbers them for itself.
+  Mesh(EventLoop& loop, NodeId self, Socket listener, Node& node, PeerSecurity security,
+       Lane lane = Lane::kUrgent);
+
+  void Send(NodeId to, const Message& message) override;
+
+  // Delivers what the node sent to itself.
+  void DeliverOwn();
+  bool HasOwn() const { return !own_.empty(); }
+
+  // Sends what the turn has gathered: one write for each connection.
+  void Flush();
+
+  // Clears away connections that broke or never came up. Call it in each turn; since only sending
+  // needs its results, it asks for no turns of its own.
+  void Tidy();
+
+ private:
+  // When both sides dial at once there are two links, of which they come to use one.
+  struct Route {
+    PeerLink* dialled = nullptr;
+    PeerLink* accepted = nullptr;
+    PeerLink* in_use = nullptr;
+    Instant next_dial;
+  };
+
+  PeerLink* LinkTo(NodeId peer);
+  PeerLink& AddLink(Socket socket, const std::optional<Hello>& hello);
+
+  bool OnHello(PeerLink& link, const Hello& hello) override;
+  void OnRefused(std::string_view why) override;
+  void OnMessage(PeerLink& link, const Message& message) override;
+  void OnOutput(PeerLink& link) override { unflushed_.push_back(&link); }
+  void OnClosed(PeerLink& link) override;
+
+  EventLoop& loop_;
+  const NodeId self_;
+  const Lane lane_;
+  const PeerSecurity security_;
+  Node& node_;
+  std::vector<std::unique_ptr<PeerLink>> links_;
+  absl::flat_hash_map<NodeId, Route> routes_;
+  std::vector<PeerLink*> unflushed_;
+  std::vector<std::string> own_;
+  bool any_closed_ = false;
+  Instant next_check_;
+  Instant next_warning_;
+  Acceptor acceptor_;
+};
+
+}  // namespace gimbal

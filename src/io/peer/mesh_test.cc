@@ -1,0 +1,150 @@
+#include "io/peer/mesh.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace gimbal {
+namespace {
+
+using testing::ElementsAre;
+
+class TestNode final : public Mesh::Node {
+ public:
+  TestNode(EventLoop& loop, NodeId id) : TestNode(loop, id, *Socket::Listen({"127.0.0.1", 0})) {}
+
+  void OnMessage(NodeId from, const Message& message) override {
+    last_sender = from;
+    if (const auto* wanted = std::get_if<MapWanted>(&message)) numbers.push_back(wanted->have);
+    if (const auto* chunk = std::get_if<SlotChunk>(&message))
+      chunks.emplace_back(chunk->parts.at(0).records);
+  }
+  std::optional<Address> Locate(NodeId /*peer*/) override { return dials; }
+
+  const NodeId id;
+  const Address address;
+  Mesh mesh;
+  std::optional<Address> dials;
+  NodeId last_sender;
+  std::vector<uint64_t> numbers;
+  std::vector<std::string> chunks;
+
+ private:
+  TestNode(EventLoop& loop, NodeId self, Socket listener)
+      : id(self),
+        address(*Address::FromNumeric({"127.0.0.1", listener.LocalPort()})),
+        mesh(loop, self, std::move(listener), *this, {}) {}
+};
+
+class MeshTest : public testing::Test {
+ protected:
+  MeshTest() { a_.dials = b_->address; }
+
+  void RunUntil(absl::FunctionRef<bool()> done) {
+    const Instant deadline = loop_.Now() + 60s;
+    while (!done()) {
+      ASSERT_LT(loop_.Now(), deadline);
+      for (TestNode* node : {&a_, &*b_}) {
+        node->mesh.Flush();
+        node->mesh.Tidy();
+      }
+      loop_.Poll(loop_.Now() + 1ms);
+    }
+  }
+
+  // Whether b closes a connection that says this.
+  void ExpectClosedAfter(const std::string& bytes) {
+    Socket socket = *Socket::Connect(b_->address);
+    RunUntil([&] { return socket.Send(bytes) == bytes.size(); });
+    std::array<char, kHandshakeBytesMax> answer{};
+    RunUntil([&] { return !socket.Receive(answer).has_value(); });
+  }
+
+  std::string Greeting(const Hello& hello) {
+    std::string bytes;
+    const Handshake handshake("", hello, bytes);
+    AppendFrame(MapWanted{1}, bytes);
+    return bytes;
+  }
+
+  EventLoop loop_;
+  TestNode a_{loop_, {ServerId{1}, 0}};
+  std::optional<TestNode> b_{std::in_place, loop_, NodeId{ServerId{2}, 3}};
+};
+
+TEST_F(MeshTest, RepliesUseTheConnectionThatCameIn) {
+  a_.mesh.Send(b_->id, MapWanted{1});
+  a_.mesh.Send(b_->id, MapWanted{2});
+  RunUntil([&] { return b_->numbers.size() == 2; });
+  EXPECT_THAT(b_->numbers, ElementsAre(1, 2));
+  EXPECT_EQ(b_->last_sender, a_.id);
+
+  b_->mesh.Send(a_.id, MapWanted{3});
+  RunUntil([&] { return !a_.numbers.empty(); });
+  EXPECT_EQ(a_.last_sender, b_->id);
+}
+
+TEST_F(MeshTest, NothingIsLostWhenBothSidesDialAtOnce) {
+  b_->dials = a_.address;
+  for (uint64_t round = 1; round <= 5; ++round) {
+    a_.mesh.Send(b_->id, MapWanted{round});
+    b_->mesh.Send(a_.id, MapWanted{round});
+    RunUntil([&] { return a_.numbers.size() == round && b_->numbers.size() == round; });
+  }
+}
+
+TEST_F(MeshTest, MessagesToItselfWait) {
+  a_.mesh.Send(a_.id, MapWanted{1});
+  EXPECT_TRUE(a_.numbers.empty());
+  a_.mesh.DeliverOwn();
+  EXPECT_THAT(a_.numbers, ElementsAre(1));
+}
+
+TEST_F(MeshTest, LargeMessagesArriveWholeAndInOrder) {
+  std::vector<std::string> sent;
+  for (int i = 0; i < 300; ++i) {
+    sent.emplace_back(i == 7 ? 1'000'000 : 32'000 + i, static_cast<char>(i));
+    a_.mesh.Send(b_->id, SlotChunk{.parts = {{.records = sent.back()}}});
+  }
+  RunUntil([&] { return b_->chunks.size() == sent.size(); });
+  EXPECT_TRUE(b_->chunks == sent);
+}
+
+TEST_F(MeshTest, DialsAgainAfterTheConnectionBreaks) {
+  const NodeId id = b_->id;
+  for (int life = 0; life < 3; ++life) {
+    a_.dials = b_.emplace(loop_, id).address;
+    RunUntil([&] {
+      a_.mesh.Send(id, MapWanted{1});
+      return !b_->numbers.empty();
+    });
+  }
+}
+
+TEST_F(MeshTest, RefusesAnotherIncarnationsMessagesAndAnotherFormat) {
+  ExpectClosedAfter(Greeting({.from = a_.id, .to = {ServerId{9}, b_->id.shard}}));
+  ExpectClosedAfter(Greeting({.format = OwnFormat() + 2, .from = a_.id, .to = b_->id}));
+  EXPECT_TRUE(b_->numbers.empty());
+}
+
+TEST_F(MeshTest, PassesOverWhatTheNextFormatAdds) {
+  std::string bytes = Greeting({.format = OwnFormat() + 1, .from = a_.id, .to = b_->id});
+  AppendFrame("\xff a new kind of message", bytes);
+  std::string extended;
+  EncodeMessage(MapWanted{2}, extended);
+  AppendFrame(extended + "a new field", bytes);
+  Socket socket = *Socket::Connect(b_->address);
+  RunUntil([&] { return socket.Send(bytes) == bytes.size(); });
+  RunUntil([&] { return b_->numbers.size() == 2; });
+  EXPECT_THAT(b_->numbers, ElementsAre(1, 2));
+}
+
+TEST_F(MeshTest, ADamagedMessageIsNotDelivered) {
+  std::string bytes = Greeting({.from = a_.id, .to = b_->id});
+  AppendFrame(MapWanted{2}, bytes);
+  bytes.back() ^= 1;
+  ExpectClosedAfter(bytes);
+  EXPECT_THAT(b_->numbers, ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace gimbal

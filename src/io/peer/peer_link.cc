@@ -1,0 +1,143 @@
+#include "io/peer/peer_link.h"
+
+#include <spdlog/spdlog.h>
+
+namespace gimbal {
+namespace {
+
+// Left to itself TCP doubles its waits, and would stay silent for seconds after a partition has
+// healed. These give up early instead, and the next message dials again. A bulk stream gets longer
+// because its reader may rightly keep it waiting.
+constexpr Duration kConnectMax = 300ms;
+constexpr Duration kUrgentSilenceMax = 600ms;
+constexpr Duration kBulkSilenceMax = 1500ms;
+
+constexpr Duration kHelloWaitMax = 5s;
+constexpr size_t kHandshakeReadBytesMax = 4096;
+
+// The protocol's own windows are far smaller, so only repeats to a stuck peer can fill it.
+constexpr size_t kBacklogBytesMax = kMessageBytesMax;
+
+// Links are few and busy: keep buffers that a window of chunks fits in.
+constexpr size_t kSpareBytes = size_t{1024} * 1024;
+
+Duration SilenceMax(Lane lane) {
+  return lane == Lane::kUrgent ? kUrgentSilenceMax : kBulkSilenceMax;
+}
+
+}  // namespace
+
+PeerLink::PeerLink(EventLoop& loop, Socket socket, Owner& owner, const PeerSecurity& security,
+                   const std::optional<Hello>& hello)
+    : loop_(loop),
+      owner_(owner),
+      // Peers are known by the secret and not by their hosts' names, which are not checked.
+      stream_(loop, std::move(socket), hello ? security.tls.Dial("") : security.tls.Accept(), *this,
+              Priority::kOrdinary, kSpareBytes),
+      handshake_(hello ? Handshake(security.secret, *hello, stream_.Output())
+                       : Handshake(security.secret)),
+      opened_at_(loop.Now()),
+      open_by_(opened_at_ + (hello ? kConnectMax + SilenceMax(hello->lane) : kHelloWaitMax)),
+      connecting_(hello.has_value()) {
+  if (!hello) return;
+  Introduce(hello->to, hello->lane);
+  AskForFlush();
+}
+
+void PeerLink::Introduce(NodeId peer, Lane lane) {
+  introduced_ = true;
+  peer_ = peer;
+  stream_.socket().GiveUpAfter(SilenceMax(lane));
+  if (lane == Lane::kUrgent) loop_.SetPriority(stream_.socket().fd(), Priority::kUrgent);
+}
+
+void PeerLink::Send(const Message& message) {
+  if (stream_.Unsent() + held_.size() > kBacklogBytesMax) return Close();
+  if (!handshake_.MaySend()) return AppendFrame(message, held_);
+  AppendFrame(message, stream_.Output());
+  if (!stream_.Blocked()) AskForFlush();
+}
+
+void PeerLink::AskForFlush() {
+  if (!std::exchange(flush_asked_, true)) owner_.OnOutput(*this);
+}
+
+void PeerLink::Flush() {
+  flush_asked_ = false;
+  if (closed_ || !stream_.Flush()) return Close();
+  if (stream_.HasSent()) connecting_ = false;
+}
+
+void PeerLink::OnReady(Readiness ready) {
+  if (closed_) return;
+  if (ready.write) AskForFlush();
+  if (!ready.read && !ready.failed) return;
+  Read(handshake_.done() ? SIZE_MAX : kHandshakeReadBytesMax);
+}
+
+void PeerLink::Read(size_t bytes_max) {
+  if (!stream_.Read([this](std::string_view input) { return TakeFrames(input); }, bytes_max)) {
+    const TlsSession* tls = stream_.tls();
+    if (tls != nullptr && !tls->error().empty()) owner_.OnRefused(tls->error());
+    Close();
+  }
+}
+
+size_t PeerLink::TakeFrames(std::string_view input) {
+  std::string_view rest = input;
+  while (!closed_) {
+    std::string_view payload;
+    const FrameStatus status =
+        TakeFrame(rest, handshake_.done() ? kMessageBytesMax : kHandshakeBytesMax, payload);
+    if (status == FrameStatus::kPartial) break;
+    if (status == FrameStatus::kWhole && TakePayload(payload)) continue;
+    if (introduced_ && handshake_.done())
+      spdlog::warn("a peer sent a damaged message; closing its connection");
+    Close();
+  }
+  return input.size() - rest.size();
+}
+
+bool PeerLink::TakePayload(std::string_view payload) {
+  if (!handshake_.done()) return TakeHandshake(payload);
+  if (const std::optional<Message> message = DecodeMessage(payload)) {
+    owner_.OnMessage(*this, *message);
+    return true;
+  }
+  return handshake_.peer_format() > OwnFormat() && IsUnknownMessage(payload);
+}
+
+bool PeerLink::TakeHandshake(std::string_view payload) {
+  const TlsSession* tls = stream_.tls();
+  if (!handshake_.Take(payload, tls == nullptr ? "" : tls->Binding(), stream_.Output())) {
+    if (!handshake_.refusal().empty()) owner_.OnRefused(handshake_.refusal());
+    Flush();  // The answer lets the dialer say why, too.
+    return false;
+  }
+  AskForFlush();
+  if (!handshake_.done()) return true;
+  stream_.Output() += std::exchange(held_, {});
+  if (introduced_) return true;
+  const Hello& hello = handshake_.hello();
+  if (!owner_.OnHello(*this, hello)) return false;
+  Introduce(hello.from, hello.lane);
+  return true;
+}
+
+bool PeerLink::IsOpen() const {
+  return handshake_.MaySend() && (stream_.tls() == nullptr || stream_.tls()->Established());
+}
+
+void PeerLink::CheckProgress(Instant now) {
+  if (!IsOpen() && now > open_by_) Close();
+  if (connecting_ && now > opened_at_ + kConnectMax) {
+    Flush();  // It may have connected while this thread was kept from running.
+    if (connecting_) Close();
+  }
+}
+
+void PeerLink::Close() {
+  if (!std::exchange(closed_, true)) owner_.OnClosed(*this);
+}
+
+}  // namespace gimbal

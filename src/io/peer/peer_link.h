@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+
+#include "io/peer/frame.h"
+#include "io/peer/handshake.h"
+#include "io/stream.h"
+
+namespace gimbal {
+
+// With neither, anyone may be a peer.
+struct PeerSecurity {
+  std::string secret;
+  TlsContext tls;
+};
+
+// One connection to a peer, on one lane. Once closed it does nothing, and waits to be destroyed.
+class PeerLink final : private Watcher {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Returns whether the dialer, which has proved the secret, is welcome.
+    virtual bool OnHello(PeerLink& link, const Hello& hello) = 0;
+    virtual void OnRefused(std::string_view why) = 0;
+    virtual void OnMessage(PeerLink& link, const Message& message) = 0;
+    // Asks for a call to Flush() at the end of the turn.
+    virtual void OnOutput(PeerLink& link) = 0;
+    virtual void OnClosed(PeerLink& link) = 0;
+  };
+
+  // `hello` is what to say, if this side dialled.
+  PeerLink(EventLoop& loop, Socket socket, Owner& owner, const PeerSecurity& security,
+           const std::optional<Hello>& hello);
+
+  void Send(const Message& message);
+  void Flush();
+  // Closes it if it has taken too long to connect, or to shake hands.
+  void CheckProgress(Instant now);
+  void Close();
+
+  // Both ends are known. True from the start for the side that dialled.
+  bool introduced() const { return introduced_; }
+  NodeId peer() const { return peer_; }
+  bool closed() const { return closed_; }
+
+ private:
+  void OnReady(Readiness ready) override;
+  void Introduce(NodeId peer, Lane lane);
+  void Read(size_t bytes_max);
+  size_t TakeFrames(std::string_view input);
+  bool TakePayload(std::string_view payload);
+  bool TakeHandshake(std::string_view payload);
+  bool IsOpen() const;
+  void AskForFlush();
+
+  EventLoop& loop_;
+  Owner& owner_;
+  Stream stream_;
+  Handshake handshake_;
+  // Messages that wait for the handshake.
+  std::string held_;
+  const Instant opened_at_;
+  Instant open_by_;
+  NodeId peer_;
+  bool introduced_ = false;
+  bool connecting_ = false;
+  bool flush_asked_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <thread>
+#include <vector>
+
+#include "coordinator/coordinator.h"
+#include "io/etcd/etcd_store.h"
+#include "io/peer/mesh.h"
+
+namespace gimbal {
+
+// A coordinator, with its thread, its sockets and its etcd client. Runs from construction until
+// destruction.
+class CoordinatorThread final : private Mesh::Node {
+ public:
+  CoordinatorThread(const CoordinatorConfig& config, Socket peer_listener, PeerSecurity security,
+                    const EtcdCluster& etcd);
+  ~CoordinatorThread() override;
+
+  // Runs the task on the coordinator's thread. Thread-safe.
+  void Post(std::function<void(Coordinator&)> task);
+  bool HasResigned() const { return has_resigned_; }
+
+ private:
+  void Run();
+
+  void OnMessage(NodeId from, const Message& message) override {
+    coordinator_.OnMessage(from, message);
+  }
+  std::optional<Address> Locate(NodeId /*peer*/) override { return std::nullopt; }
+
+  SystemClock clock_;
+  EventLoop loop_;
+  Mesh mesh_;
+  EtcdStore store_;
+  Coordinator coordinator_;
+  std::atomic<bool> has_resigned_ = false;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,72 @@
+#include "node/server/bulk_port.h"
+
+#include <cstring>
+#include <utility>
+
+#include "wire/codec.h"
+
+namespace gimbal {
+namespace {
+
+// Large enough to pay for waking the relay's thread, and small enough to stay in a cache; or, for a
+// shard to send in one slice.
+constexpr size_t kParcelBytesForThread = size_t{120} * 1024;
+constexpr size_t kParcelBytesForSlice = size_t{48} * 1024;
+
+// Even an idle relay has connections to time out.
+constexpr Duration kStepInterval = 1s;
+
+}  // namespace
+
+BulkPort::BulkPort(EventLoop& loop, BulkRelay& relay, uint16_t shard)
+    : relay_(relay), dock_(relay.DockOf(shard)) {
+  loop.Watch(dock_.inbound.bell(), *this, {.read = true});
+  if (!relay.has_own_thread()) loop.Watch(relay.fd(), relay_watcher_, {.read = true});
+}
+
+void BulkPort::Send(NodeId to, const Endpoint& port, const Message& message) {
+  if (filling_ != nullptr && filling_->peer != to) Dispatch();
+  if (filling_ == nullptr) {
+    filling_ = dock_.outbound.Borrow();
+    if (filling_ == nullptr) return;
+    filling_->peer = to;
+    filling_->peer_port = port;
+    filling_->messages.clear();
+  }
+  std::string& out = filling_->messages;
+  const size_t size_at = out.size();
+  Encode(uint32_t{}, out);
+  EncodeMessage(message, out);
+  const auto size = static_cast<uint32_t>(out.size() - size_at - sizeof(uint32_t));
+  std::memcpy(&out[size_at], &size, sizeof size);
+
+  // A donor finishes one pull before the next, so more follows any chunk but the last.
+  const auto* chunk = std::get_if<SlotChunk>(&message);
+  const size_t full = relay_.has_own_thread() ? kParcelBytesForThread : kParcelBytesForSlice;
+  if (chunk == nullptr || chunk->last || out.size() >= full) Dispatch();
+}
+
+void BulkPort::Dispatch() { dock_.outbound.Send(std::exchange(filling_, nullptr)); }
+
+bool BulkPort::HasWork(Instant now) { return HasMessage() || now >= relay_watcher_.step_due; }
+
+void BulkPort::Work(Mesh::Node& node, Instant now) {
+  if (HasMessage()) return DeliverOne(node);
+  relay_watcher_.step_due = relay_.Step() ? now : now + kStepInterval;
+}
+
+bool BulkPort::HasMessage() {
+  if (emptying_ != nullptr) return true;
+  emptying_ = dock_.inbound.Receive();
+  if (emptying_ != nullptr) unread_ = emptying_->messages;
+  return emptying_ != nullptr;
+}
+
+void BulkPort::DeliverOne(Mesh::Node& node) {
+  std::string_view bytes;
+  const auto message = Decode(unread_, bytes) ? DecodeMessage(bytes) : std::nullopt;
+  if (message) node.OnMessage(emptying_->peer, *message);
+  if (!message || unread_.empty()) dock_.inbound.Return(std::exchange(emptying_, nullptr));
+}
+
+}  // namespace gimbal

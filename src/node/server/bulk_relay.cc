@@ -1,0 +1,86 @@
+#include "node/server/bulk_relay.h"
+
+#include <pthread.h>
+#include <sched.h>
+
+namespace gimbal {
+namespace {
+
+// Connections that never came up are cleared away this often, at least.
+constexpr Duration kIdleWait = 1s;
+
+}  // namespace
+
+BulkRelay::BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity security,
+                     Resolver& resolver, bool own_thread)
+    : resolver_(resolver),
+      docks_(server.shards),
+      mesh_(loop_, {server.id}, std::move(listener), *this, std::move(security), Lane::kBulk) {
+  for (Dock& dock : docks_) loop_.Watch(dock.outbound.bell(), *this, {.read = true});
+  if (own_thread) thread_ = std::thread(&BulkRelay::Run, this);
+}
+
+BulkRelay::~BulkRelay() {
+  if (!has_own_thread()) return;
+  loop_.Post([this] { stopping_ = true; });
+  thread_.join();
+}
+
+void BulkRelay::Run() {
+  pthread_setname_np(pthread_self(), "bulk");
+  // Waking does not take a core from a shard; unlike the idle class, it still gets its share of a
+  // machine that is never idle, so a repair always ends.
+  const sched_param no_priority{};
+  pthread_setschedparam(pthread_self(), SCHED_BATCH, &no_priority);
+  for (bool busy = false; !stopping_;) busy = Turn(busy ? Instant{} : loop_.Now() + kIdleWait);
+}
+
+bool BulkRelay::Step() {
+  const std::unique_lock lock(stepping_, std::try_to_lock);
+  return lock && Turn(Instant{});
+}
+
+bool BulkRelay::Turn(Instant deadline) {
+  loop_.Poll(deadline);
+  mesh_.DeliverOwn();
+  mesh_.Tidy();
+  const bool sent = SendParcels();
+  mesh_.Flush();
+  return sent || mesh_.HasOwn() || loop_.Behind();
+}
+
+bool BulkRelay::SendParcels() {
+  bool any = false;
+  for (size_t shard = 0; shard < docks_.size(); ++shard) {
+    Parcel* parcel = docks_[shard].outbound.Receive();
+    if (parcel == nullptr) continue;
+    sending_ = parcel;
+    mesh_.Send({parcel->peer.server},
+               Relayed{static_cast<uint16_t>(shard), parcel->peer.shard, parcel->messages});
+    docks_[shard].outbound.Return(parcel);
+    any = true;
+  }
+  return any;
+}
+
+void BulkRelay::OnReady(Readiness /*ready*/) {
+  for (Dock& dock : docks_) dock.outbound.Hush();
+}
+
+void BulkRelay::OnMessage(NodeId from, const Message& message) {
+  const auto* relayed = std::get_if<Relayed>(&message);
+  if (relayed == nullptr || relayed->to_shard >= docks_.size()) return;
+  Conveyor<Parcel>& inbound = docks_[relayed->to_shard].inbound;
+  Parcel* parcel = inbound.Borrow();
+  if (parcel == nullptr) return;
+  parcel->peer = {from.server, relayed->from_shard};
+  parcel->messages = relayed->messages;
+  inbound.Send(parcel);
+}
+
+// Only sending dials.
+std::optional<Address> BulkRelay::Locate(NodeId /*peer*/) {
+  return resolver_.Find(sending_->peer_port);
+}
+
+}  // namespace gimbal

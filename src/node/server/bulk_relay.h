@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+
+#include "io/conveyor.h"
+#include "io/peer/mesh.h"
+#include "io/resolver.h"
+
+namespace gimbal {
+
+// Bulk messages between one shard and one peer, each encoded as a string.
+struct Parcel {
+  NodeId peer;
+  Endpoint peer_port;  // Only on the way out.
+  std::string messages;
+};
+
+// Does a server's bulk I/O. System calls and checksums are about half of what bulk data costs, so
+// with a core to spare they get a thread of their own. Without one, such a thread would either
+// starve or hold a shard up for a whole time slice, and the shards take turns to call Step() as
+// background work. See journal/slices-or-threads.md.
+class BulkRelay final : private Mesh::Node, private Watcher {
+ public:
+  // Several pacers' largest windows. Beyond that parcels are dropped, and pulled again.
+  static constexpr size_t kParcelsMax = 256;
+
+  struct Dock {
+    Conveyor<Parcel> outbound{kParcelsMax};
+    Conveyor<Parcel> inbound{kParcelsMax};
+  };
+
+  BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity security, Resolver& resolver,
+            bool own_thread);
+  ~BulkRelay() override;
+
+  Dock& DockOf(uint16_t shard) { return docks_[shard]; }
+
+  bool has_own_thread() const { return thread_.joinable(); }
+  // Readable when Step() has something to do.
+  int fd() const { return loop_.fd(); }
+  // Does a little, unless another thread is doing so. Returns whether there may be more.
+  bool Step();
+
+ private:
+  void Run();
+  bool Turn(Instant deadline);
+  // Returns whether there was anything to send.
+  bool SendParcels();
+
+  void OnReady(Readiness ready) override;
+  void OnMessage(NodeId from, const Message& message) override;
+  std::optional<Address> Locate(NodeId peer) override;
+
+  Resolver& resolver_;
+  std::deque<Dock> docks_;
+  EventLoop loop_;
+  Mesh mesh_;
+  const Parcel* sending_ = nullptr;
+  bool stopping_ = false;
+  std::mutex stepping_;
+  std::thread thread_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,225 @@
+#include "node/server/client_port.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/stream.h"
+
+namespace gimbal {
+namespace {
+
+// A deep pipeline gets a few hundred requests a turn, so that it cannot hold up other clients.
+constexpr size_t kReadBytesMax = size_t{16} * 1024;
+
+// Input this short is a request or two. It waits for that of a few other connections in the same
+// turn, so that their records are fetched side by side as a pipeline's are.
+constexpr size_t kLoneRequestBytesMax = 256;
+constexpr size_t kGatheredMax = 16;
+
+// A send costs as much as several requests, and a pipeline with writes in it would take one for
+// each commit. So a shard that has lately been behind holds replies back, briefly, for the rest.
+constexpr Duration kLately = 1ms;
+constexpr Duration kHoldBackMax = 2ms;
+constexpr size_t kHeldBackBytesMax = size_t{16} * 1024;
+
+// Some clients send a whole pipeline before they read any reply, and would wait for us while we
+// wait for them. Up to this much of it is set aside unparsed, which is cheaper than keeping its
+// replies.
+constexpr size_t kReadAheadBytesMax = size_t{32} * 1024 * 1024;
+
+// Each connection's buffers are bounded, but there can be many connections. Beyond this total for a
+// shard, those that hold more than a small share are closed.
+constexpr size_t kBufferedBytesMax = size_t{256} * 1024 * 1024;
+constexpr size_t kSmallShareBytes = size_t{64} * 1024;
+
+// All that a connection gets until it has authenticated. Stock clients do so at once, and wait for
+// the answer; a pipeline behind a good password is never held to this.
+constexpr size_t kStrangerBytesMax = size_t{16} * 1024;
+constexpr Duration kStrangerTimeMax = 5s;
+// For each shard. Beyond it the oldest is closed, so that strangers cannot keep users out.
+constexpr size_t kStrangersMax = 4096;
+
+// Frees the connections of a client machine that has vanished.
+constexpr Duration kSilenceMax = 120s;
+
+}  // namespace
+
+class ClientPort::Connection final : private Watcher, private ClientLink {
+ public:
+  Connection(ClientPort& port, Socket socket)
+      : port_(port),
+        stream_(port.loop_, std::move(socket), port.tls_.Accept(), *this),
+        session_(port.shard_.Connect(*this)) {
+    if (!IsKnown())
+      stranger_ = {port.strangers_.insert(port.strangers_.end(), this),
+                   port.loop_.Now() + kStrangerTimeMax};
+  }
+
+  ~Connection() override {
+    port_.buffered_bytes_ -= buffered_bytes_;
+    if (stranger_) LeaveStrangers();
+  }
+
+  // Both only for a stranger.
+  bool IsOverdue() const { return port_.loop_.Now() >= stranger_->deadline; }
+  void TurnAway() {
+    LeaveStrangers();
+    broken_ = true;
+    Wake();
+  }
+
+  void Resume() {
+    const auto receive = [this](std::string_view input) { return Receive(input); };
+    if (std::exchange(stalled_, false)) {
+      stream_.Reoffer(receive);
+    } else {
+      Read(receive);
+    }
+    Wake();
+  }
+
+  bool HoldsBack(Instant now) {
+    const bool worthwhile = session_->AwaitsOnlyCommits() && !stream_.Output().empty() &&
+                            stream_.Unsent() < kHeldBackBytesMax && !stalled_ && !broken_;
+    if (worthwhile && !send_by_ && now < port_.behind_at_ + kLately) send_by_ = now + kHoldBackMax;
+    if (!worthwhile || now >= send_by_) send_by_.reset();
+    return send_by_.has_value();
+  }
+
+  // Returns false when the connection is over.
+  bool Flush() {
+    const bool writable = std::exchange(writable_, false) || !stream_.Blocked();
+    if (broken_ || (writable && !stream_.Flush()) || !WithinBudget()) return false;
+    const bool finished = session_->Finished() || (input_ended_ && !stalled_ && session_->Idle());
+    if (finished && stream_.Unsent() == 0) return false;
+
+    const bool ready = !finished && session_->Ready();
+    if (ready && (stalled_ || stream_.BytesAhead() > 0)) port_.resumable_.push_back(this);
+    stream_.SetReading(ready ? !input_ended_ : ShouldReadAhead());
+    woken_ = false;
+    return true;
+  }
+
+ private:
+  struct Stranger {
+    std::list<Connection*>::iterator position;
+    Instant deadline;
+  };
+
+  bool IsKnown() const {
+    return session_->Authenticated() && (stream_.tls() == nullptr || stream_.tls()->Established());
+  }
+
+  void LeaveStrangers() {
+    port_.strangers_.erase(std::exchange(stranger_, std::nullopt)->position);
+  }
+
+  std::string& Output() override { return stream_.Output(); }
+
+  void Wake() override {
+    if (!std::exchange(woken_, true)) port_.woken_.push_back(this);
+  }
+
+  void OnReady(Readiness ready) override {
+    broken_ |= ready.failed;
+    writable_ |= ready.write;
+    if (ready.read && !stalled_ && session_->Ready()) {
+      Read([this](std::string_view input) { return ReceiveOrGather(input); });
+    } else if (ready.read && ShouldReadAhead()) {
+      socket_ended_ = !stream_.ReadAhead();
+    }
+    Wake();
+    if (port_.resumable_.size() >= kGatheredMax) port_.Resume();
+  }
+
+  void Read(Stream::Consumer consume) {
+    // The rest of one large request may come in larger pieces.
+    const size_t bytes_max = std::max(kReadBytesMax, stream_.Unconsumed().size());
+    input_ended_ = !stream_.Read(consume, bytes_max);
+  }
+
+  bool ShouldReadAhead() const {
+    return stream_.Blocked() && !socket_ended_ && stream_.BytesAhead() < kReadAheadBytesMax;
+  }
+
+  size_t ReceiveOrGather(std::string_view input) {
+    if (input.size() > kLoneRequestBytesMax || stream_.BytesAhead() > 0) return Receive(input);
+    session_->Expect(input);
+    stalled_ = true;
+    port_.resumable_.push_back(this);
+    return 0;
+  }
+
+  size_t Receive(std::string_view input) {
+    const size_t taken = session_->Receive(input);
+    stalled_ = taken < input.size() && !session_->Ready();
+    return taken;
+  }
+
+  bool WithinBudget() {
+    const size_t buffered = stream_.Unconsumed().size() + stream_.BytesAhead() + stream_.Unsent();
+    const size_t before = std::exchange(buffered_bytes_, buffered);
+    port_.buffered_bytes_ += buffered - before;
+    if (stranger_ && IsKnown()) LeaveStrangers();
+    if (stranger_) return buffered <= kStrangerBytesMax;
+    if (port_.buffered_bytes_ <= kBufferedBytesMax || buffered <= kSmallShareBytes) return true;
+    spdlog::warn("client buffers are full: closing a connection that holds {} bytes", buffered);
+    return false;
+  }
+
+  ClientPort& port_;
+  Stream stream_;
+  size_t buffered_bytes_ = 0;
+  std::optional<Instant> send_by_;
+  bool woken_ = false;
+  bool writable_ = false;
+  // Whole requests may be waiting in the stream.
+  bool stalled_ = false;
+  // The client may have closed only its sending half, and still want its replies.
+  bool input_ended_ = false;
+  // The same, but found by reading ahead: there is input left to run.
+  bool socket_ended_ = false;
+  bool broken_ = false;
+  std::optional<Stranger> stranger_;
+  std::unique_ptr<Session> session_;
+};
+
+ClientPort::ClientPort(EventLoop& loop, Socket listener, TlsContext tls, Shard& shard)
+    : loop_(loop),
+      tls_(std::move(tls)),
+      shard_(shard),
+      acceptor_(loop, std::move(listener), [this](Socket socket) { Accept(std::move(socket)); }) {}
+
+void ClientPort::Accept(Socket socket) {
+  socket.GiveUpAfter(kSilenceMax);
+  connections_.insert(std::make_unique<Connection>(*this, std::move(socket)));
+}
+
+ClientPort::~ClientPort() = default;
+
+void ClientPort::Resume() {
+  for (Connection* connection : resumable_) connection->Resume();
+  resumable_.clear();
+}
+
+void ClientPort::Flush() {
+  while (!strangers_.empty() &&
+         (strangers_.size() > kStrangersMax || strangers_.front()->IsOverdue())) {
+    strangers_.front()->TurnAway();
+  }
+  const Instant now = loop_.Now();
+  if (loop_.Behind()) behind_at_ = now;
+  size_t held_back = 0;
+  // By index, since closing one connection may wake another.
+  for (size_t i = 0; i < woken_.size(); ++i) {
+    Connection* connection = woken_[i];
+    if (connection->HoldsBack(now)) {
+      woken_[held_back++] = connection;
+    } else if (!connection->Flush()) {
+      std::erase(resumable_, connection);
+      connections_.erase(connection);
+    }
+  }
+  woken_.resize(held_back);
+}
+
+}  // namespace gimbal

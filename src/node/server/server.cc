@@ -1,0 +1,176 @@
+#include "node/server/server.h"
+
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
+#include <future>
+#include <thread>
+
+#include "node/monitor/server_checkup.h"
+#include "node/server/shard_thread.h"
+
+namespace gimbal {
+namespace {
+
+// For a scrape and a probe at once, beside a few connections that say nothing.
+constexpr size_t kHttpThreads = 4;
+
+// A server that was killed keeps its ports until its last thread has had a CPU to exit on, and the
+// pager's threads get one only when the machine is otherwise idle.
+void AwaitPredecessor(const ServerOptions& options) {
+  const auto deadline = std::chrono::steady_clock::now() + 5s;
+  for (int i = 0; i < ServerPortCount(options.threads); ++i) {
+    const Endpoint port = options.identity.Bound(options.identity.port + i);
+    while (absl::IsAlreadyExists(Socket::Listen(port).status()) &&
+           std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+}
+
+absl::Status CheckCpus(const ServerOptions& options) {
+  if (!options.cpus.empty() && options.cpus.size() != options.threads) {
+    return absl::InvalidArgumentError(
+        fmt::format("--cpus must name one CPU for each of the {} threads", options.threads));
+  }
+  const std::vector<int> usable = UsableCpus();
+  for (const int cpu : options.cpus) {
+    if (!std::ranges::binary_search(usable, cpu)) {
+      return absl::InvalidArgumentError(fmt::format("--cpus: cannot run on CPU {}", cpu));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Threads inherit this, and the shards then move to their own CPUs.
+void LeaveCpusToShards(const std::vector<int>& shard_cpus) {
+  cpu_set_t rest{};
+  sched_getaffinity(0, sizeof rest, &rest);
+  for (const int cpu : shard_cpus) CPU_CLR(cpu, &rest);
+  if (CPU_COUNT(&rest) > 0) sched_setaffinity(0, sizeof rest, &rest);
+}
+
+absl::StatusOr<ShardThread::Setup> PrepareShard(const ServerOptions& options,
+                                                const ServerInfo& info, uint16_t index) {
+  auto clients = Socket::Listen(options.identity.Bound(info.ClientPort(index)));
+  if (!clients.ok()) return clients.status();
+  auto peers = Socket::Listen(options.identity.Bound(info.PeerPort(index)));
+  if (!peers.ok()) return peers.status();
+
+  std::vector<Endpoint> coordinators = options.coordinators;
+  for (Endpoint& coordinator : coordinators)
+    coordinator.port = CoordinatorPeerPort(coordinator.port);
+  return ShardThread::Setup{
+      .shard = {.server = info,
+                .index = index,
+                .coordinators = static_cast<uint16_t>(coordinators.size()),
+                .users = options.identity.credentials.users.value_or(Users())},
+      .credentials = options.identity.credentials,
+      .client_listener = *std::move(clients),
+      .peer_listener = *std::move(peers),
+      .coordinators = coordinators,
+      .cpu = options.cpus.empty() ? std::nullopt : std::optional(options.cpus[index])};
+}
+
+}  // namespace
+
+std::vector<int> UsableCpus() {
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& options) {
+  absl::Status valid = options.identity.Check(ServerPortCount(options.threads));
+  valid.Update(CheckCpus(options));
+  if (!valid.ok()) return valid;
+  AwaitPredecessor(options);
+  const bool has_spare_core = UsableCpus().size() > options.threads;
+  LeaveCpusToShards(options.cpus);
+  const size_t descriptors = RaiseDescriptorLimit();
+
+  const ServerInfo info{.id = ServerId{DrawIncarnation()},
+                        .name = options.identity.name,
+                        .host = options.identity.host,
+                        .zone = options.zone,
+                        .port = options.identity.port,
+                        .shards = options.threads,
+                        .memory_budget = options.memory_bytes};
+  // Every port is taken before any shard speaks: a second copy of a running server must fail
+  // without the coordinator taking it for a restart.
+  std::vector<ShardThread::Setup> setups;
+  for (uint16_t index = 0; index < info.shards; ++index) {
+    auto setup = PrepareShard(options, info, index);
+    if (!setup.ok()) return setup.status();
+    setup->has_spare_core = has_spare_core;
+    setups.push_back(*std::move(setup));
+  }
+  auto http = HttpServer::Listen(options.identity, info.HttpPort(), kHttpThreads);
+  if (!http.ok()) return http.status();
+
+  auto bulk = Socket::Listen(options.identity.Bound(info.BulkPort()));
+  if (!bulk.ok()) return bulk.status();
+
+  spdlog::info("serving at {}:{} as incarnation {:016x}: {} threads, {} MiB, {} descriptors",
+               info.host, info.port, static_cast<uint64_t>(info.id), info.shards,
+               info.memory_budget >> 20, descriptors);
+  auto server = std::make_unique<Server>(info, *std::move(bulk),
+                                         options.identity.credentials.ForPeers(), has_spare_core);
+  if (!options.data_dir.empty()) {
+    auto dir = DataDir::Open(options.data_dir, info.shards);
+    if (!dir.ok()) return dir.status();
+    server->data_dir_ = *std::move(dir);
+    for (size_t i = 0; i < setups.size(); ++i)
+      setups[i].folder = server->data_dir_.shard_folders[i];
+  }
+  server->http_ = *std::move(http);
+  AddMonitorRoutes(*server->http_, std::bind_front(&Server::CheckUp, server.get(), info.name));
+  server->http_->Start();
+  // The shards load their folders side by side.
+  std::vector<std::future<std::unique_ptr<ShardThread>>> starting;
+  for (ShardThread::Setup& setup : setups) {
+    starting.push_back(std::async(std::launch::async, [&] {
+      return std::make_unique<ShardThread>(std::move(setup), server->pool_, server->resolver_,
+                                           server->relay_);
+    }));
+  }
+  for (auto& shard : starting) server->shards_.push_back(shard.get());
+  server->loaded_ = true;
+  return server;
+}
+
+Server::Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security,
+               bool has_spare_core)
+    : pool_(info.memory_budget, MemoryPool::Backing::kMapped),
+      relay_(info, std::move(bulk_listener), std::move(security), resolver_, has_spare_core) {}
+
+absl::StatusOr<Checkup> Server::CheckUp(const std::string& name) const {
+  if (!loaded_) return CheckUpServer(name, pool_, {});
+  const auto deadline = std::chrono::steady_clock::now() + kCheckupWaitMax;
+  std::vector<Vitals> vitals;
+  for (const auto& shard : shards_) {
+    std::future<Vitals> answer = shard->AskForVitals();
+    if (answer.wait_until(deadline) != std::future_status::ready) {
+      return absl::UnavailableError(fmt::format("shard {} does not answer", vitals.size()));
+    }
+    vitals.push_back(answer.get());
+  }
+  return CheckUpServer(name, pool_, vitals);
+}
+
+void Server::Leave() {
+  for (const auto& shard : shards_) shard->Leave();
+}
+
+bool Server::HasLeft() const { return std::ranges::all_of(shards_, &ShardThread::HasLeft); }
+
+Server::~Server() {
+  http_.reset();
+  for (const auto& shard : shards_) shard->Stop();
+}
+
+}  // namespace gimbal

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "io/resolver.h"
+#include "node/identity.h"
+#include "node/server/bulk_relay.h"
+#include "node/server/data_dir.h"
+#include "store/memory_pool.h"
+
+namespace gimbal {
+
+class HttpServer;
+class ShardThread;
+struct Checkup;
+
+struct ServerOptions {
+  Identity identity{.port = 7000, .credentials = {.users = Users()}};
+  std::string zone;
+  std::vector<Endpoint> coordinators;
+  uint16_t threads = 1;
+  uint64_t memory_bytes = uint64_t{4} << 30;
+  // One for each shard; if empty, the kernel places them.
+  std::vector<int> cpus;
+  // Empty to keep the data only in memory.
+  std::string data_dir;
+};
+
+// How many ports a server may use, from its --port up.
+constexpr int ServerPortCount(int threads) { return 2 * threads + 2; }
+
+// The CPUs that this process may run on.
+std::vector<int> UsableCpus();
+
+// A running server: a new incarnation, which serves until it is destroyed.
+class Server {
+ public:
+  static absl::StatusOr<std::unique_ptr<Server>> Start(const ServerOptions& options);
+
+  Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security, bool has_spare_core);
+  ~Server();
+
+  // Hands its tablets over, as far as it can. HasLeft() is true within a bounded time.
+  void Leave();
+  bool HasLeft() const;
+
+ private:
+  absl::StatusOr<Checkup> CheckUp(const std::string& name) const;
+
+  DataDir data_dir_;
+  MemoryPool pool_;
+  Resolver resolver_;
+  BulkRelay relay_;
+  std::vector<std::unique_ptr<ShardThread>> shards_;
+  // From then on the HTTP threads may look at `shards_`.
+  std::atomic<bool> loaded_ = false;
+  std::unique_ptr<HttpServer> http_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <future>
+#include <memory>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "io/peer/mesh.h"
+#include "io/resolver.h"
+#include "node/credentials.h"
+#include "node/server/bulk_port.h"
+#include "node/server/client_port.h"
+#include "node/server/disk_thread.h"
+#include "node/server/map_log.h"
+#include "node/server/vigil.h"
+#include "shard/departure.h"
+#include "shard/shard.h"
+
+namespace gimbal {
+
+// One shard, with its thread and its sockets. Runs from construction until destruction.
+class ShardThread final : private Mesh::Node, private Outbox {
+ public:
+  struct Setup {
+    ShardOptions shard;
+    Credentials credentials;
+    Socket client_listener;
+    Socket peer_listener;
+    // Their peer ports.
+    std::vector<Endpoint> coordinators;
+    std::optional<int> cpu;
+    // The server may use more CPUs than it has shards.
+    bool has_spare_core = false;
+    // Empty for no disk.
+    std::filesystem::path folder;
+  };
+
+  // Returns when the folder is loaded.
+  ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay);
+  ~ShardThread() override;
+
+  // It goes on serving, while it asks to be taken out of its tablets. Both are thread-safe.
+  void Leave();
+  bool HasLeft() const { return has_left_; }
+
+  // It saves its state, and ends; the destructor waits for that.
+  void Stop();
+
+  // Has the shard copy its figures between two requests. Thread-safe.
+  std::future<Vitals> AskForVitals();
+
+ private:
+  void Run(uint16_t index, std::optional<int> cpu);
+  void Turn();
+  void FollowDeparture();
+  void CloseDisk();
+  bool WorkInBackground(Instant began, Duration spent_on_requests);
+  bool WorkOneSlice(Instant now);
+  void SendAll();
+  void FollowMap();
+
+  void Send(NodeId to, const Message& message) override;
+  void OnMessage(NodeId from, const Message& message) override;
+  std::optional<Address> Locate(NodeId peer) override;
+
+  const std::vector<Endpoint> coordinators_;
+  Resolver& resolver_;
+  SystemClock clock_;
+  EventLoop loop_;
+  Mesh mesh_;
+  BulkPort bulk_;
+  const Instant began_ = clock_.Now();
+  std::unique_ptr<DiskThread> disk_;
+  Shard shard_;
+  ClientPort clients_;
+  MapLog map_log_;
+  Vigil vigil_;
+  MapVersion map_version_ = 0;
+  Instant turn_ended_at_;
+  bool bulk_goes_next_ = false;
+  std::optional<Departure> departure_;
+  std::atomic<bool> has_left_ = false;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace gimbal
