@@ -57,6 +57,10 @@ Seeds are those of the time; each bug is kept as a story in `sim/stories`.
     place in the queue then passed for the new image, the saver thought that it had caught up, and 1,045 slots behind
     it were never written. The loader noticed and refused to be an heir; with the two other disks emptied, those slots
     were gone. An image now carries its run as well. Test: `CopiesStartedWhileBehindAreWrittenBeforeItCountsAsExact`.
+12. **Catching up crawled through empty slots.** Seed 2424 did not settle in 30 s. A sweep for changes reads more than it
+    sends, so a chunk took only eight, even of empty logs. Over a lane with 30 ms of delay that reordered the chunks,
+    each pull then ended after about one. Empty logs no longer count, and that seed settles 0.7 s after its faults end.
+    Story: `empty-slots-are-caught-up-many-at-a-time`.
 
 Bugs 10 and 11 turned up in the ordinary test run, only because a slip in the first fix for bug 9 let the first
 coordinator start 200 ms early, which gave every seed a new meaning.

@@ -1,5 +1,6 @@
 // A member that comes back from a pause while its replacement is still filling.
 
+#include <algorithm>
 #include <set>
 
 #include "sim/stories/story.h"
@@ -125,10 +126,28 @@ void AMemberThatKeepsLeavingIsRecalledOnce(Story& s) {
   Expect(s.tablet().epoch == epoch, "the members changed again");
 }
 
+void EmptySlotsAreCaughtUpManyAtATime(Story& s) {
+  const Tablet before = s.tablet();
+  const NodeId away = before.members[1];
+  const auto stalled = SendAway(s, away);
+  s.AwaitEpochAfter(before.epoch);
+  size_t most = 0;
+  const auto counter = s.Lose<SlotChunk>([&](const Envelope& envelope) {
+    const auto& parts = envelope.As<SlotChunk>()->parts;
+    const auto only_changes = [](const SlotPart& part) { return part.next.after != Version{}; };
+    most = std::max<size_t>(most, std::ranges::count_if(parts, only_changes));
+    return false;
+  });
+  AwaitRecall(s, away);
+  AwaitCaughtUp(s, away);
+  Expect(most >= 32, "no chunk had more than {} slots", most);
+}
+
 }  // namespace
 
 std::vector<Script> ReturnStories() {
-  return {{"an-owner-is-sent-only-what-it-missed", OnlyWhatWasMissedIsCopied<0>},
+  return {{"empty-slots-are-caught-up-many-at-a-time", EmptySlotsAreCaughtUpManyAtATime},
+          {"an-owner-is-sent-only-what-it-missed", OnlyWhatWasMissedIsCopied<0>},
           {"a-backup-is-sent-only-what-it-missed", OnlyWhatWasMissedIsCopied<1>},
           {"a-backup-with-a-disk-is-sent-only-what-it-missed", OnlyWhatWasMissedIsCopied<2>, true},
           {"too-many-deletions-mean-a-full-copy", TooManyDeletionsMeanAFullCopy},

@@ -133,15 +133,17 @@ void Donor::Work() {
   Message message{SlotChunk{.id = pull.id, .index = sweep.chunks_sent++}};
   auto& chunk = std::get<SlotChunk>(message);
   std::vector<size_t> ends;
+  size_t change_sweeps = 0;
   scratch_.clear();
   while (sweep.next_ask < pull.asks.size() && scratch_.size() < bytes) {
     chunk.parts.push_back(NextPart(pull.asks[sweep.next_ask], bytes - scratch_.size()));
     ends.push_back(scratch_.size());
     if (chunk.parts.back().status == SlotPart::Status::kMore) break;
     ++sweep.next_ask;
-    if (chunk.parts.back().next.after != Version{} &&
-        chunk.parts.size() >= kChangeSweepsPerChunkMax)
-      break;
+    // An empty log costs nothing to search.
+    const PullCursor& end = chunk.parts.back().next;
+    if (end.after != Version{} && end.position != LogCursor{}) ++change_sweeps;
+    if (change_sweeps == kChangeSweepsPerChunkMax) break;
   }
   PointInto(scratch_, ends, chunk.parts, &SlotPart::records);
   // Dead records count too, or a slot full of them could keep a pull going for long.
