@@ -18,5 +18,7 @@ writes to that one slot.
 **A later mistake.** So that a capped move ends under heavy writes, sweeps came to leave out versions after the filler's `since`
 (commit 3890e12). In memory that is safe, as the log brings them. But a backup could then be complete while a rewritten key was only
 among its pending entries, which are not logged. If the power went and that disk was the newest, the key vanished, however old it was.
-No campaign had found this; it came from trying to write the invariant down, and a story then showed it in 3 runs of 3. The disk now
-waits for those entries. [A narrower case](../docs/disk.md#limits) remains.
+No campaign had found this; it came from trying to write the invariant down, and a story then showed it in 3 runs of 3. Making the disk
+wait for those entries (3e2ef16) left a narrower case, of a member removed at that moment. The rule now sits where the gap is made: a sweep
+ends only when the filler has applied its log as far as the donor had. The first form of that rule hung one swarm seed in 1,500 (975), where a
+backup with nothing pending never heard that its epoch had started; it no longer needs to. Nothing of the disk's special case remains.

@@ -48,14 +48,12 @@ bool Saver::Follows(const Copy& copy) const {
 void Saver::AddImage(const Copy& copy, bool swept) {
   images_.push_back({NameOf(copy), stream_.position(), stream_.run()});
   const SlotState& state = slots_[copy.slot];
-  const bool is_members = state.replica != nullptr && state.copy.get() == &copy;
-  stream_.Add(item::Image{
-      .copy = NameOf(copy),
-      .installed = copy.installed,
-      .since = copy.since,
-      .through = is_members ? std::max(copy.through, state.replica->commit()) : copy.through,
-      .record_count = static_cast<uint32_t>(copy.records->RecordCount()),
-      .swept = swept});
+  stream_.Add(item::Image{.copy = NameOf(copy),
+                          .installed = copy.installed,
+                          .since = copy.since,
+                          .through = state.CommitOf(copy),
+                          .record_count = static_cast<uint32_t>(copy.records->RecordCount()),
+                          .swept = swept});
 }
 
 void Saver::OnStarted(Copy& copy) {
@@ -81,17 +79,7 @@ void Saver::OnAdvanced(const Copy& copy) {
 }
 
 void Saver::OnCompleted(const Copy& copy) {
-  if (Planted("disk.forgets_pulled_records")) return;
-  const Replica* replica = slots_[copy.slot].replica;
-  completed_.push_back({NameOf(copy), replica == nullptr ? Version{} : replica->last()});
-}
-
-// Pulls leave out the keys that entries in the log have rewritten, and pending entries are not
-// logged. An image made before they commit would pass for complete, and lack those keys.
-bool Saver::AwaitsCommit(const Completed& completed) const {
-  const Replica* replica = slots_[completed.copy.slot].replica;
-  if (replica == nullptr || Planted("disk.saves_a_copy_ahead_of_its_log")) return false;
-  return !replica->log().empty() && replica->log().entries().front().version <= completed.last;
+  if (!Planted("disk.forgets_pulled_records")) completed_.push_back(NameOf(copy));
 }
 
 void Saver::OnDropped(const Copy& copy) {
@@ -107,7 +95,6 @@ bool Saver::IsCatchingUp() const {
 
 bool Saver::WantsToSweep() const {
   if (stream_.run() == 0 || images_.empty()) return false;
-  if (!sweep_ && !completed_.empty() && AwaitsCommit(completed_.front())) return false;
   if (sweep_ || !completed_.empty() || IsCatchingUp()) return true;
   // Under steady writes the stream settles at twice what it holds. The second limit is for data
   // that has gone away.
@@ -128,7 +115,7 @@ void Saver::BeginSweep(const Copy& copy) {
 
 void Saver::Work() {
   if (!sweep_) {
-    const Copy* next = Find(completed_.empty() ? images_.front().copy : completed_.front().copy);
+    const Copy* next = Find(completed_.empty() ? images_.front().copy : completed_.front());
     if (next == nullptr) return completed_.pop_front();
     BeginSweep(*next);
   }
@@ -148,7 +135,7 @@ void Saver::Work() {
   if (!last) return;
 
   const Sweep sweep = *std::exchange(sweep_, std::nullopt);
-  if (!completed_.empty() && completed_.front().copy == NameOf(*copy)) completed_.pop_front();
+  if (!completed_.empty() && completed_.front() == NameOf(*copy)) completed_.pop_front();
   FinishImage(*copy, sweep.image);
   // So a restart needs room for two copies of only a few slots at a time.
   if (copy->IsComplete()) slots_.FreeLoadedBefore(*copy);

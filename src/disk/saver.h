@@ -56,14 +56,8 @@ class Saver final : public CopyWatcher {
     Version since;
     LogCursor cursor{};
   };
-  struct Completed {
-    CopyName copy;
-    // The end of its log then.
-    Version last;
-  };
 
   Copy* Find(const CopyName& name) const;
-  bool AwaitsCommit(const Completed& completed) const;
   // Whether the stream has followed the copy since its image began.
   bool Follows(const Copy& copy) const;
   void AddImage(const Copy& copy, bool swept);
@@ -80,7 +74,7 @@ class Saver final : public CopyWatcher {
   // Oldest first; at least one for each copy, and the first is some copy's latest.
   std::deque<Image> images_;
   // Copies that have become complete since their image. Pulled records are not logged.
-  std::deque<Completed> completed_;
+  std::deque<CopyName> completed_;
   std::optional<Sweep> sweep_;
   // By slot: where the stream first has a complete image of the newest copy.
   std::vector<StreamPosition> complete_from_;

@@ -38,8 +38,8 @@ class CopyWatcher {
 
 // What a shard has of one slot: the outcome of every write after `since`, up to `through`. It is
 // exact as of `through` but for keys that a later committed write has changed. Of those it may have
-// any committed record, or none even when complete, since pulls leave out what the log will bring.
-// So it answers for a key only together with its pending entries, and while it holds its promises.
+// a newer committed record or, until a sweep has ended, none. So it answers for a key only together
+// with its pending entries, and while it holds its promises.
 //
 // While the shard is a member, a Replica holds the log and keeps `through`. Once sealed the copy
 // stands alone with its part of that log, to be taken into a later epoch or to serve as a donor.

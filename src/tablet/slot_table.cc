@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/marks.h"
+#include "tablet/replica.h"
 
 namespace gimbal {
 namespace {
@@ -34,6 +35,11 @@ bool SameStory(const Copy* a, const Copy* b) {
 }
 
 }  // namespace
+
+Version SlotState::CommitOf(const Copy& of) const {
+  const bool is_members = replica != nullptr && &of == copy.get();
+  return is_members ? std::max(of.through, replica->commit()) : of.through;
+}
 
 Copy& SlotTable::StartCopy(Slot slot, Version commit) {
   auto copy = std::make_unique<Copy>();

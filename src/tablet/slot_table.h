@@ -26,6 +26,9 @@ struct SlotState {
   // Requests since the last load report.
   uint32_t reads = 0;
   uint32_t writes = 0;
+
+  // How far one of this slot's copies goes at present.
+  Version CommitOf(const Copy& of) const;
 };
 
 // Everything that a shard holds, by slot. Splits and merges are simple because nothing lasting

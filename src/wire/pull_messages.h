@@ -95,7 +95,9 @@ struct SlotPart {
   // Where it begins. A pull that arrives twice is swept twice, and not always in the same steps.
   Slot slot = 0;
   PullCursor from;
-  GIMBAL_FIELDS(status, next, version, record_count, records, slot, from)
+  // The donor's commit point. Writes up to it may have replaced records that the sweep owed.
+  Version commit{};
+  GIMBAL_FIELDS(status, next, version, record_count, records, slot, from, commit)
 };
 
 struct SlotChunk {

@@ -170,7 +170,8 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
   }
   if (!task.donor) copy.records->Expect(part.record_count);
   if (!copy.records->MergeRun(part.records)) return false;
-  if (part.status == SlotPart::Status::kEnd) {
+  const bool ended = part.status == SlotPart::Status::kEnd;
+  if (ended && HasCaughtUp(task.slot, part.commit)) {
     fills_.Extend(fill, task.slot,
                   Planted("fill.trusts_an_incomplete_donor") ? Version{} : part.version);
     pull.tasks.pop_front();
@@ -178,8 +179,26 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     fills_.SetLost(fill, task.slot, false);
     task.donor = pull.donor;
     task.cursor = part.next;
+    if (ended) {
+      fill.ready.push_back(std::move(task));
+      pull.tasks.pop_front();
+    }
   }
   return true;
+}
+
+// A sweep leaves out keys that have been rewritten. Until those writes have come by the log and
+// been applied the copy lacks the keys altogether, and a member that has been removed never gets
+// them.
+bool BulkPuller::HasCaughtUp(Slot slot, Version donors_commit) {
+  SlotState& state = slots_[slot];
+  if (Planted("fill.ends_ahead_of_the_log")) return true;
+  Replica& replica = *state.replica;
+  if (!replica.IsOwner()) replica.CommitThrough(donors_commit);
+  // A backup that inherited nothing may never hear that its epoch has started.
+  const bool has_all_earlier_epochs = replica.log().empty();
+  return state.CommitOf(*state.copy) >= donors_commit ||
+         (has_all_earlier_epochs && EpochOf(donors_commit) < replica.ref().epoch);
 }
 
 BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {

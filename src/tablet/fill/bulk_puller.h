@@ -48,6 +48,7 @@ class BulkPuller {
   size_t BytesInFlight() const;
   void GiveUp(Fill& fill, const Tablet& lineage, SlotTask task);
   bool Merge(Fill& fill, Pull& pull, const SlotPart& part);
+  bool HasCaughtUp(Slot slot, Version donors_commit);
   // Puts back the tasks that it did not finish.
   Pulls::iterator End(Pulls::iterator pull, bool answered);
 

@@ -40,7 +40,7 @@ bool Donor::Reaches(SlotState& state, Copy& copy, Version since) {
     return copy.CatchUp(since, context_.events);
   }
   if (!state.replica->IsOwner()) state.replica->CommitThrough(since);
-  return std::max(copy.through, state.replica->commit()) >= since;
+  return state.CommitOf(copy) >= since;
 }
 
 Copy* Donor::BestCopy(Slot slot, Version since) {
@@ -122,7 +122,8 @@ SlotPart Donor::NextPart(SlotAsk& ask, size_t bytes) {
       .version = std::max(copy->since, after),
       .record_count = static_cast<uint32_t>(after == Version{} ? copy->records->RecordCount() : 0),
       .slot = ask.slot,
-      .from = from};
+      .from = from,
+      .commit = slots_[ask.slot].CommitOf(*copy)};
 }
 
 void Donor::Work() {
