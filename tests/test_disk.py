@@ -1,9 +1,11 @@
 """Servers' disks: clean and unclean restarts, and damaged, old, foreign and failing files."""
 
 import contextlib
+import os
 import resource
 import shutil
 import signal
+import socket
 import threading
 import time
 
@@ -410,3 +412,20 @@ def test_the_way_back_when_etcd_has_lost_its_data(new_cluster, mishap):
     assert values(cluster) == {"precious"}
     assert min(cluster.client().pipeline([("SETV", f"k{i}", 1) for i in range(KEYS)])) > issued
     cluster.assert_copies_identical()
+
+
+def test_a_server_lets_no_client_in_while_it_loads(new_cluster):
+    cluster = new_cluster()
+    write(cluster, "saved", range(100))
+    wait_on_disk(cluster, "saved", 100)
+    server = cluster["s1"]
+    server.kill()
+    # Opening a pipe that nobody writes to stands in for a load that takes minutes.
+    for file in logs_of(cluster, "s1"):
+        file.unlink()
+        os.mkfifo(file)
+    starts = server.log().count("serving at")
+    server.start()
+    wait_until(lambda: server.log().count("serving at") > starts, "the server to take its ports")
+    with pytest.raises(ConnectionRefusedError):
+        socket.create_connection(("127.0.0.1", server.port))

@@ -45,15 +45,23 @@ std::optional<size_t> NothingMoved() {
 
 }  // namespace
 
-absl::StatusOr<Socket> Socket::Listen(const Endpoint& endpoint) {
+absl::StatusOr<Socket> Socket::Bind(const Endpoint& endpoint) {
   const auto address = Address::Resolve(endpoint);
   if (!address.ok()) return address.status();
   Descriptor descriptor = Open(*address);
-  if (!descriptor.valid() || bind(descriptor.get(), address->get(), address->size) != 0 ||
-      listen(descriptor.get(), kListenBacklog) != 0) {
+  if (!descriptor.valid() || bind(descriptor.get(), address->get(), address->size) != 0) {
     return LastError("listen on " + endpoint.ToString());
   }
   return Socket(std::move(descriptor));
+}
+
+bool Socket::StartListening() { return listen(fd(), kListenBacklog) == 0; }
+
+absl::StatusOr<Socket> Socket::Listen(const Endpoint& endpoint) {
+  auto socket = Bind(endpoint);
+  if (socket.ok() && !socket->StartListening())
+    return LastError("listen on " + endpoint.ToString());
+  return socket;
 }
 
 absl::StatusOr<Socket> Socket::Connect(const Address& address) {

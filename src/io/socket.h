@@ -21,6 +21,9 @@ class Socket {
 
   // Port 0 takes any free one.
   static absl::StatusOr<Socket> Listen(const Endpoint& endpoint);
+  // The same in two steps, between which connections are refused.
+  static absl::StatusOr<Socket> Bind(const Endpoint& endpoint);
+  [[nodiscard]] bool StartListening();
   // Returns at once. Send() takes nothing until it has connected; a failure shows as a closed
   // connection.
   static absl::StatusOr<Socket> Connect(const Address& address);

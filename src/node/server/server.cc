@@ -52,7 +52,7 @@ void LeaveCpusToShards(const std::vector<int>& shard_cpus) {
 
 absl::StatusOr<ShardThread::Setup> PrepareShard(const ServerOptions& options,
                                                 const ServerInfo& info, uint16_t index) {
-  auto clients = Socket::Listen(options.identity.Bound(info.ClientPort(index)));
+  auto clients = Socket::Bind(options.identity.Bound(info.ClientPort(index)));
   if (!clients.ok()) return clients.status();
   auto peers = Socket::Listen(options.identity.Bound(info.PeerPort(index)));
   if (!peers.ok()) return peers.status();

@@ -27,6 +27,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
   struct Setup {
     ShardOptions shard;
     Credentials credentials;
+    // Bound, and not listening yet.
     Socket client_listener;
     Socket peer_listener;
     // Their peer ports.
