@@ -7,7 +7,7 @@ import argparse
 import re
 import time
 
-from .rig.cores import Cores
+from .rig.cores import Cores, confined_to
 from .rig.generator import RECORD_BYTES, Generator
 from .rig.gimbal import budget_for, gimbal_cluster
 
@@ -21,13 +21,14 @@ def define(parser):
     parser.set_defaults(servers=3, background_cpus=1)
 
 
-def measure_restart(cluster):
+def measure_restart(cores, cluster):
     cluster.admin("shutdown")
     for server in cluster.servers:
         server.wait()
     began = time.monotonic()
-    for server in cluster.servers:
-        server.start()
+    for index, server in enumerate(cluster.servers):
+        with confined_to(cores.of_server(index)):
+            server.start()
     status = cluster.wait_settled()
     seconds = time.monotonic() - began
     loads = re.findall(r"loaded (\d+) records in ([\d.]+) s", "".join(s.log() for s in cluster.servers))
@@ -46,7 +47,7 @@ def run(args, folder):
             generator = Generator(args, cores, folder, cluster["s1"].address, "--keys", args.keys, connections=64)
             generator.load()
             if case == "disk":
-                restarts["restart, as loaded"] = measure_restart(cluster)
+                restarts["restart, as loaded"] = measure_restart(cores, cluster)
             for at, (shape, flags) in enumerate(SHAPES.items()):
                 saturation[case, shape] = generator.saturation(f"{case}-{at}", *flags, seconds=args.seconds / 2)
                 paced = generator.run(f"{case}-{at}-paced", *flags, "--duration", args.seconds,
@@ -55,7 +56,7 @@ def run(args, folder):
             if case == "disk":
                 for server in cluster.servers:
                     server.log_path.write_text("")
-                restarts["restart, after the writes"] = measure_restart(cluster)
+                restarts["restart, after the writes"] = measure_restart(cores, cluster)
 
     def compare(figures, shape):
         return figures["memory", shape], figures["disk", shape], figures["disk", shape] / figures["memory", shape]

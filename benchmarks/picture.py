@@ -9,8 +9,8 @@ import sys
 from pathlib import Path
 
 WIDTH, LEFT, RIGHT = 880, 64, 864
-PANEL_HEIGHT, PLOT_HEIGHT, TITLE_HEIGHT = 190, 130, 32
-DECADES = ["100 µs", "1 ms", "10 ms", "100 ms", "1 s"]
+PANEL_HEIGHT, PLOT_HEIGHT, TITLE_HEIGHT = 160, 100, 32
+DECADES = ["100 µs", "1 ms", "10 ms"]
 # Shown after the move. The next one starts later than this.
 TAIL_SECONDS = 3
 
