@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kRoundInterval = 500ms;
 // A shorter burst would be over before a move could help.
 constexpr Duration kUnevenFor = 3s;
+// Faults come in groups, and a move across a cut that nobody has noticed yet stalls its slots. So
+// even a rebalance that an operator asked for waits this long after a repair.
+constexpr Duration kCalmFor = 3s;
 
 }  // namespace
 
@@ -22,8 +25,10 @@ void Balancer::Review() {
   const Instant now = context_.clock.Now();
   if (now < next_round_ || context_.map().tablets().empty()) return;
   next_round_ = now + kRoundInterval;
-  const bool on = context_.map().balancer_on() || asked_;
-  if (MustYieldToRepair() || (!on && !AnyDraining())) {
+  const bool repairing = MustYieldToRepair();
+  if (repairing) calm_at_ = now + kCalmFor;
+  const bool on = (context_.map().balancer_on() || asked_) && now >= calm_at_;
+  if (repairing || (!on && !AnyDraining())) {
     memory_ = ownership_ = {};
     return;
   }
@@ -42,7 +47,7 @@ void Balancer::Review() {
     ownership_.Observe(OwnershipLevels(plan).IsUneven(), now);
     if (ownership_.pulled || asked_) PlanOwnership(plan);
   }
-  if (plan.steps().empty() && !IsMoving()) memory_.pulled = ownership_.pulled = asked_ = false;
+  if (on && plan.steps().empty() && !IsMoving()) memory_.pulled = ownership_.pulled = asked_ = false;
   plan.CarryOut();
 }
 
@@ -60,7 +65,7 @@ absl::StatusOr<std::vector<PlannedMove>> Balancer::Rebalance(bool dry_run) {
   if (!dry_run && !steps.empty()) {
     context_.events.Add("balancer", "rebalancing: an operator asked");
     asked_ = true;
-    next_round_ = context_.clock.Now();
+    calm_at_ = next_round_ = context_.clock.Now();
     Review();
   }
   return steps;

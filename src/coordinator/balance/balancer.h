@@ -44,6 +44,7 @@ class Balancer {
   Roster& roster_;
   const Moves& moves_;
   Instant next_round_;
+  Instant calm_at_ = Instant::min();
   Trigger memory_;
   Trigger ownership_;
   // An operator has asked for a rebalance, which is not yet finished.
