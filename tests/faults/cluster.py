@@ -10,6 +10,7 @@ from .faults import Faults
 from .load import Load
 
 PORT = 7000
+THREADS = 2
 ETCD_PORT = 2379
 
 
@@ -31,7 +32,7 @@ class Cluster:
             self._start(name, "coordinator", "--port", 7400,
                         "--etcd", self._list("http://{}:2379", self.etcds))
         for name in self.servers:
-            self._start(name, "server", "--port", PORT, "--coordinators", self._at, "--threads", 2,
+            self._start(name, "server", "--port", PORT, "--coordinators", self._at, "--threads", THREADS,
                         "--memory", memory, "--data-dir", network.directory / name)
         self.admin("init", "--servers", servers)
         self.admin("balancer", "off")
@@ -71,6 +72,19 @@ class Cluster:
             lambda status: status["healthy"] and servers_up(status) >= wanted and all(
                 tablet["state"] == "ok" and not tablet["donors"] for tablet in status["tablets"]),
             "a healthy cluster")
+
+    def wait_admitted(self):
+        """Until the map has each server's present incarnation. Before that, `status` may still
+        call the cluster healthy on the strength of one that has been killed."""
+        wait_until(lambda: all(map(self._is_ready, self.servers)), "every server to be admitted")
+
+    def _is_ready(self, name):
+        try:
+            with self.network.connect(name, PORT + 2 * THREADS) as connection:
+                connection.sendall(f"GET /readyz HTTP/1.0\r\nHost: {self.network.hosts[name].address}\r\n\r\n".encode())
+                return b" 200 " in connection.recv(64)
+        except OSError:
+            return False
 
     def etcd_leader(self):
         return wait_until(lambda: next(filter(self._leads_etcd, self.etcds), None), "an etcd leader")

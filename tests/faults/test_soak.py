@@ -19,6 +19,7 @@ class Nemesis:
 
     def round(self):
         """Up to three moves, one or two faults, their undoing, and time to repair."""
+        self.cluster.wait_admitted()
         status = self.cluster.wait_healthy()
         for _ in range(self.random.randrange(4)):
             self.move()
