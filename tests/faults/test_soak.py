@@ -72,6 +72,7 @@ class Storm(Nemesis):
     stop, but no copy beyond those two is destroyed, so everything must come back."""
 
     def round(self):
+        self.cluster.wait_admitted()
         self.cluster.wait_healthy()
         self.cluster.admin("balancer", self.random.choice(["on", "off"]), check=False)
         for _ in range(3):

@@ -11,7 +11,7 @@ constexpr Duration kRoundInterval = 500ms;
 // A shorter burst would be over before a move could help.
 constexpr Duration kUnevenFor = 3s;
 // Faults come in groups, and a move across a cut that nobody has noticed yet stalls its slots. So
-// even a rebalance that an operator asked for waits this long after a repair.
+// even an operator's rebalance that is under way waits this long after a repair.
 constexpr Duration kCalmFor = 3s;
 
 }  // namespace
