@@ -47,7 +47,8 @@ void Balancer::Review() {
     ownership_.Observe(OwnershipLevels(plan).IsUneven(), now);
     if (ownership_.pulled || asked_) PlanOwnership(plan);
   }
-  if (on && plan.steps().empty() && !IsMoving()) memory_.pulled = ownership_.pulled = asked_ = false;
+  if (on && plan.steps().empty() && !IsMoving())
+    memory_.pulled = ownership_.pulled = asked_ = false;
   plan.CarryOut();
 }
 
