@@ -86,12 +86,16 @@ void JudgeAvailability(std::vector<Operation>& history, const JudgeOptions& opti
   for (const Operation& op : history) {
     // A failed condition is neither a committed write nor a sign that none could be made.
     if (op.outcome == Outcome::kMoved || op.outcome == Outcome::kNoEffect) continue;
-    if (!op.Answered() && std::ranges::count(options.stranded, op.recorder) > 0) continue;
+    // A client behind a cut may wait for the cut, not for the cluster, even if it is answered in
+    // the end. Only its answers count, and only as service at that moment.
+    const bool stranded = std::ranges::count(options.stranded, op.recorder) > 0;
+    if (stranded && !op.Answered()) continue;
+    const Instant from = stranded ? ShownAt(op) : op.invoked;
     const size_t range = op.slot / kSlotsPerRange;
     present[range] = true;
     auto& longest = op.IsRead() ? verdict.reads_unavailable : verdict.writes_unavailable;
     const Instant free_at = Reachable(op, options) ? op.completed : ShownAt(op);
-    meters[range][op.IsRead()].Add(op.invoked, ShownAt(op), free_at, op.Answered(), longest[range]);
+    meters[range][op.IsRead()].Add(from, ShownAt(op), free_at, op.Answered(), longest[range]);
   }
   for (size_t range = 0; range < kRangeCount && options.available_within; ++range) {
     const Unavailability worst =
