@@ -67,3 +67,10 @@ kernel's limit of 1,024 is shared by all namespaces, so a few clusters side by s
 
 **Limits.** Keys are judged one at a time, which is all that is promised. The order of pipelined requests on one connection is not
 judged. Unavailability is what clients saw, so its resolution is the gap between requests to a range.
+
+## A wait for the cut is no outage
+
+A partition test once reported reads unavailable for 2,056 ms. The history showed one read that a cut-off client had sent across the
+cut, and that TCP delivered after the heal, while the owner answered other clients' writes in about 1 ms. The meter excused such a client's
+failures but not its late successes. A first correction excused all of its slow answers, which review found too lenient; only those from
+across the cut are excused now. The same history then gives 481 ms.

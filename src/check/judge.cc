@@ -87,10 +87,10 @@ void JudgeAvailability(std::vector<Operation>& history, const JudgeOptions& opti
     // A failed condition is neither a committed write nor a sign that none could be made.
     if (op.outcome == Outcome::kMoved || op.outcome == Outcome::kNoEffect) continue;
     // A client behind a cut may wait for the cut, not for the cluster, even if it is answered in
-    // the end. Only its answers count, and only as service at that moment.
+    // the end. An answer from across the cut counts only as service at that moment.
     const bool stranded = std::ranges::count(options.stranded, op.recorder) > 0;
     if (stranded && !op.Answered()) continue;
-    const Instant from = stranded ? ShownAt(op) : op.invoked;
+    const Instant from = stranded && !Reachable(op, options) ? ShownAt(op) : op.invoked;
     const size_t range = op.slot / kSlotsPerRange;
     present[range] = true;
     auto& longest = op.IsRead() ? verdict.reads_unavailable : verdict.writes_unavailable;

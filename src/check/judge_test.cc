@@ -192,5 +192,16 @@ TEST_F(JudgeTest, MeasuresHowLongWritesWentUnserved) {
   EXPECT_THAT(Broken(), IsEmpty());
 }
 
+TEST_F(JudgeTest, ExcusesAStrandedClientsWaitOnlyAcrossTheCut) {
+  Set(1);
+  history_.back().completed += 1500ms;
+  options_.available_within = 1s;
+  options_.stranded = {0};
+  EXPECT_THAT(Broken(), ElementsAre(kAvailable));
+  const EndpointId server = history_.back().endpoint;
+  options_.outages.push_back({.first = server, .last = server, .recorder = 0});
+  EXPECT_THAT(Broken(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace gimbal::check
