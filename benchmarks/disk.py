@@ -1,66 +1,102 @@
 """What the disk costs in throughput and in p99, and how fast a restart loads it.
 
-The same cluster runs without a --data-dir and then with one. Every server holds every record.
+Two clusters, one with a --data-dir and one without, take turns on the same CPUs, so that the
+machine's moods affect both. Every server holds every record. Figures are medians of the rounds.
 """
 
 import argparse
+import collections
 import re
-import time
+import statistics
+
+from harness import wait_until
 
 from .rig.cores import Cores, confined_to
 from .rig.generator import RECORD_BYTES, Generator
 from .rig.gimbal import budget_for, gimbal_cluster
 
 SHAPES = {"1 write in 9": [], "half writes": ["--writes", 0.5]}
+IN_FLIGHT_PER_SHARD = 32
 
 
 def define(parser):
     parser.add_argument("--keys", type=int, default=3_000_000, help="of 22 bytes, with 200-byte values")
-    parser.add_argument("--seconds", type=float, default=8, help="of each measurement")
+    parser.add_argument("--seconds", type=float, default=3, help="of each measurement")
+    parser.add_argument("--rounds", type=int, default=5, help="of each measurement")
     parser.add_argument("--load", type=float, default=0.5, help="for the p99, as a share of the diskless saturation")
     parser.set_defaults(servers=3, background_cpus=1)
 
 
-def measure_restart(cores, cluster):
+def measure_restart(args, cores, cluster):
+    """One server at a time, as if each had a disk of its own."""
     cluster.admin("shutdown")
     for server in cluster.servers:
         server.wait()
-    began = time.monotonic()
+    by_clock, by_cpu = [], []
     for index, server in enumerate(cluster.servers):
+        def loads():
+            found = re.findall(r"loaded (\d+) records in ([\d.]+) s", server.log())
+            return len(found) == args.threads and found
+
+        server.log_path.write_text("")
         with confined_to(cores.of_server(index)):
             server.start()
-    status = cluster.wait_settled()
-    seconds = time.monotonic() - began
-    loads = re.findall(r"loaded (\d+) records in ([\d.]+) s", "".join(s.log() for s in cluster.servers))
-    rates = [int(records) / float(took) for records, took in loads]
-    disk = status["servers"][0]["disk"]
-    return {"records a second a shard: least / most": (min(rates), max(rates)),
-            "seconds until healthy": seconds,
+        by_clock += [int(records) / float(took) / 1e6 for records, took in wait_until(loads, "the load")]
+        by_cpu.append(args.keys / server.cpu_seconds() / 1e6)
+    disk = cluster.wait_settled()["servers"][0]["disk"]
+    return {"M records/s a shard: median / least / most": spread(by_clock),
+            "M records a CPU second, all threads": spread(by_cpu),
             "disk over keys and values": disk["bytes"] / disk["records_loaded"] / RECORD_BYTES}
 
 
+def spread(figures):
+    return statistics.median(figures), min(figures), max(figures)
+
+
+def in_turns(args, generators, measure):
+    """The figures without and with a disk, and their ratios. Each goes first in every other round."""
+    figures = collections.defaultdict(list)
+    for turn in range(args.rounds):
+        for case in sorted(generators, reverse=turn % 2 == 1):
+            figures[case].append(measure(generators[case], f"{case}-{turn}")["phases"]["before"])
+    return figures["memory"], figures["disk"]
+
+
+def compare(name, memory, disk):
+    return {f"{name}: memory / disk": (statistics.median(memory), statistics.median(disk)),
+            f"{name}, ratio: median / least / most": spread([d / m for m, d in zip(memory, disk)])}
+
+
+def measure_shape(args, generators, shape):
+    flags = [*SHAPES[shape], "--warmup", 0.3, "--duration", args.seconds]
+    in_flight = IN_FLIGHT_PER_SHARD * args.servers * args.threads
+    saturated = in_turns(args, generators, lambda generator, name: generator.run(
+        f"{shape}-{name}", *flags, "--concurrency", in_flight, quiet=True, connections=in_flight))
+    rates = [[phase["served_per_second"] for phase in case] for case in saturated]
+    rate = int(args.load * statistics.median(rates[0]))
+    paced = in_turns(args, generators, lambda generator, name: generator.run(
+        f"{shape}-{name}-paced", *flags, "--rate", rate, quiet=True))
+    p99s = [[phase["all"]["p99_us"] for phase in case] for case in paced]
+    return {"case": shape, **compare("keys/s", *rates), **compare("p99 us", *p99s)}
+
+
 def run(args, folder):
-    cores, saturation, p99, restarts = Cores(args), {}, {}, {}
-    for case in ("memory", "disk"):
-        own = argparse.Namespace(**{**vars(args), "no_disk": case == "memory"})
-        with gimbal_cluster(own, cores, folder, budget_for(args.keys * RECORD_BYTES)) as cluster:
-            generator = Generator(args, cores, folder, cluster["s1"].address, "--keys", args.keys, connections=64)
-            generator.load()
-            if case == "disk":
-                restarts["restart, as loaded"] = measure_restart(cores, cluster)
-            for at, (shape, flags) in enumerate(SHAPES.items()):
-                saturation[case, shape] = generator.saturation(f"{case}-{at}", *flags, seconds=args.seconds / 2)
-                paced = generator.run(f"{case}-{at}-paced", *flags, "--duration", args.seconds,
-                                      "--rate", int(args.load * saturation["memory", shape]), quiet=True)
-                p99[case, shape] = paced["phases"]["before"]["all"]["p99_us"]
-            if case == "disk":
-                for server in cluster.servers:
-                    server.log_path.write_text("")
-                restarts["restart, after the writes"] = measure_restart(cores, cluster)
+    cores = Cores(args)
 
-    def compare(figures, shape):
-        return figures["memory", shape], figures["disk", shape], figures["disk", shape] / figures["memory", shape]
+    def start(no_disk):
+        own = argparse.Namespace(**{**vars(args), "no_disk": no_disk})
+        return gimbal_cluster(own, cores, folder, budget_for(args.keys * RECORD_BYTES))
 
-    return [*({"case": shape, "keys/s: memory / disk / ratio": compare(saturation, shape),
-               "p99 us: memory / disk / ratio": compare(p99, shape)} for shape in SHAPES),
-            *({"case": case, **figures} for case, figures in restarts.items())]
+    with start(no_disk=True) as memory, start(no_disk=False) as disk:
+        generators = {case: Generator(args, cores, folder, cluster["s1"].address, "--keys", args.keys, connections=64)
+                      for case, cluster in {"memory": memory, "disk": disk}.items()}
+        generators["disk"].load()
+        as_loaded = measure_restart(args, cores, disk)
+        generators["memory"].load()
+        # Until the stream is as long as it gets, and is being swept, as on a server that has run for long.
+        for case, generator in generators.items():
+            generator.run(f"{case}-aging", "--writes", 1, "--batch", 40, "--rate", 500_000,
+                          "--warmup", 0, "--duration", 1.5 * args.keys / 500_000, quiet=True)
+        aged = measure_restart(args, cores, disk)
+        shapes = [measure_shape(args, generators, shape) for shape in SHAPES]
+    return [*shapes, {"case": "restart, as loaded", **as_loaded}, {"case": "restart, overwritten", **aged}]
