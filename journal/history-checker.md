@@ -6,7 +6,7 @@ Dropping such writes, or closing them after a timeout, is fast and wrong: it rep
 The same code also has to judge every simulator seed, so it may cost only milliseconds.
 
 **Choice.** One depth-first search for each key, over a model that has values, versions, conditions and expiry together
-(`src/check/key_model.h`). Operations are ordered as late as possible, in order of completion, which is nearly the order a
+(`src/check/judge/key_model.h`). Operations are ordered as late as possible, in order of completion, which is nearly the order a
 real server used. Debian packages no linearizability checker for C++ that we know of, and a general one could not use the
 shortcuts below. Keeping every reachable state instead would stream, but pays for every order of the writes that pile up
 during a failover even when the history is sound; we did not build it.

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "check/judge.h"
+#include "check/judge/judge.h"
 #include "sim/clients/client.h"
 #include "sim/cluster/cluster.h"
 

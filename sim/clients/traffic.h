@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "check/workload.h"
+#include "check/workload/workload.h"
 #include "sim/clients/client.h"
 
 namespace gimbal::sim {

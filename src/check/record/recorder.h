@@ -7,7 +7,7 @@
 #include <vector>
 
 #include <absl/status/status.h>
-#include "check/workload.h"
+#include "check/workload/workload.h"
 #include "gimbal/client.h"
 #include "io/address.h"
 

@@ -7,8 +7,8 @@
 #include <string>
 
 #include <absl/status/statusor.h>
-#include "check/judge.h"
-#include "check/workload.h"
+#include "check/judge/judge.h"
+#include "check/workload/workload.h"
 
 namespace gimbal::check {
 

@@ -83,7 +83,11 @@ json ToJson(const check::Verdict& verdict) {
     result["unavailable"].push_back(
         {{"slots", {i * check::kSlotsPerRange, (i + 1) * check::kSlotsPerRange - 1}},
          {"reads_ms", verdict.reads_unavailable[i].length / 1.0ms},
-         {"writes_ms", verdict.writes_unavailable[i].length / 1.0ms}});
+         {"writes_ms", verdict.writes_unavailable[i].length / 1.0ms},
+         {"reads_asked", verdict.reads_unavailable[i].requests},
+         {"writes_asked", verdict.writes_unavailable[i].requests},
+         {"reads_from_ns", verdict.reads_unavailable[i].from.time_since_epoch().count()},
+         {"writes_from_ns", verdict.writes_unavailable[i].from.time_since_epoch().count()}});
   }
   return result;
 }

@@ -1,9 +1,9 @@
-#include "check/judge.h"
+#include "check/judge/judge.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "check/commands.h"
+#include "check/workload/commands.h"
 
 namespace gimbal::check {
 namespace {
@@ -190,6 +190,31 @@ TEST_F(JudgeTest, MeasuresHowLongWritesWentUnserved) {
   EXPECT_THAT(Broken(), ElementsAre(kAvailable));
   options_.stranded = {0};
   EXPECT_THAT(Broken(), IsEmpty());
+}
+
+TEST_F(JudgeTest, BeingSentRoundInCirclesIsAnOutage) {
+  Set(1);
+  for (int i = 0; i < 600; ++i) Set(2, "-MOVED 0 host:1");
+  Set(3);
+  options_.available_within = 1s;
+  EXPECT_THAT(Broken(), ElementsAre(kAvailable));
+}
+
+TEST_F(JudgeTest, OneRedirectIsNoOutage) {
+  Set(1, "-MOVED 0 host:1");
+  now_ += 400ms;
+  Set(2);
+  EXPECT_EQ(Judge(history_).writes_unavailable[0].length, 1ms);
+}
+
+// It errs on the strict side: the range may have been served from just after the first was sent.
+TEST_F(JudgeTest, TellsWhenAnOutageRestsOnFewRequests) {
+  Set(1, "-UNCERTAIN cut off").completed += 1500ms;
+  now_ += 1900ms;
+  Set(2);
+  const Unavailability outage = Judge(history_).writes_unavailable[0];
+  EXPECT_EQ(outage.length, 1903ms);
+  EXPECT_EQ(outage.requests, 2);
 }
 
 TEST_F(JudgeTest, ExcusesAStrandedClientsWaitOnlyAcrossTheCut) {

@@ -1,10 +1,10 @@
-#include "check/workload.h"
+#include "check/workload/workload.h"
 
 #include <fmt/format.h>
 
 #include <array>
 
-#include "check/commands.h"
+#include "check/workload/commands.h"
 
 namespace gimbal::check {
 namespace {

@@ -1,4 +1,4 @@
-#include "check/timeline.h"
+#include "check/judge/timeline.h"
 
 #include <algorithm>
 #include <numeric>

@@ -1,4 +1,4 @@
-#include "check/key_model.h"
+#include "check/judge/key_model.h"
 
 namespace gimbal::check {
 

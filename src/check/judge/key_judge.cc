@@ -1,11 +1,11 @@
-#include "check/key_judge.h"
+#include "check/judge/key_judge.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include <absl/container/flat_hash_map.h>
-#include "check/linearizability.h"
+#include "check/judge/linearizability.h"
 
 namespace gimbal::check {
 namespace {

@@ -1,4 +1,4 @@
-#include "check/commands.h"
+#include "check/workload/commands.h"
 
 #include <fmt/format.h>
 

@@ -1,11 +1,11 @@
-#include "check/linearizability.h"
+#include "check/judge/linearizability.h"
 
 #include <algorithm>
 #include <tuple>
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
-#include "check/timeline.h"
+#include "check/judge/timeline.h"
 
 namespace gimbal::check {
 namespace {

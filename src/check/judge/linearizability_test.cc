@@ -1,4 +1,4 @@
-#include "check/linearizability.h"
+#include "check/judge/linearizability.h"
 
 #include <gtest/gtest.h>
 

@@ -37,6 +37,9 @@ struct Outage {
 };
 
 struct JudgeOptions {
+  // Whether the request reached a server that no outage excuses.
+  bool WasReachable(const Operation& op) const;
+
   // How far apart the recorders' clocks may be.
   Duration clock_uncertainty{0};
   // How early or late a key may expire: the most that the servers' wall clocks disagree.
@@ -63,6 +66,8 @@ struct Violation {
 struct Unavailability {
   Instant from{};
   Duration length{0};
+  // The requests that show it. With only one or two, much of it may be time in which nobody asked.
+  uint32_t requests = 0;
 };
 
 // Availability is measured in this many equal ranges of slots.

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "check/judge.h"
+#include "check/judge/judge.h"
 
 namespace gimbal::check {
 

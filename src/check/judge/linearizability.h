@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "check/key_model.h"
+#include "check/judge/key_model.h"
 
 namespace gimbal::check {
 

@@ -1,4 +1,4 @@
-#include "check/workload.h"
+#include "check/workload/workload.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <map>
 
-#include "check/judge.h"
+#include "check/judge/judge.h"
 #include "check/record/recording.h"
 
 namespace gimbal::check {
