@@ -96,7 +96,7 @@ void ExpectPromisesKept(Scenario& scenario, Losses losses) {
 
 void ExpectServiceBy(Scenario& scenario, Instant deadline) {
   constexpr Duration kStretch = 300ms;
-  scenario.RunFor(deadline - kStretch - scenario.world.now());
+  scenario.WatchFor(deadline - kStretch - scenario.world.now());
   std::vector<Probe> probes = ProbesForEveryTablet(scenario);
   while (!probes.empty()) {
     const Duration left = deadline - scenario.world.now();

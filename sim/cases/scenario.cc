@@ -1,5 +1,6 @@
 #include "sim/cases/scenario.h"
 
+#include "sim/cases/outage_watch.h"
 #include "sim/world/describe.h"
 
 namespace gimbal::sim {
@@ -19,6 +20,15 @@ Scenario::Scenario(World& world, const Shape& shape, const TrafficOptions& traff
 
 void Scenario::RunFor(Duration length) {
   RunUntil([] { return false; }, length);
+}
+
+Duration Scenario::WatchFor(Duration length) {
+  OutageWatch watch(world, cluster);
+  for (const Instant end = world.now() + length; world.now() < end; watch.Look()) {
+    RunFor(std::min(OutageWatch::kInterval, end - world.now()));
+  }
+  longest_outage_ = std::max(longest_outage_, watch.longest());
+  return watch.longest();
 }
 
 bool Scenario::RunUntil(absl::FunctionRef<bool()> condition, Duration limit) {

@@ -23,6 +23,8 @@ class Scenario {
   Scenario(World& world, const Shape& shape, const TrafficOptions& traffic_options);
 
   void RunFor(Duration length);
+  // The same, and returns the longest outage of writes in that time.
+  Duration WatchFor(Duration length);
   // False if `limit` passes first. The condition is tested after every event.
   bool RunUntil(absl::FunctionRef<bool()> condition, Duration limit);
   // The same, but fails the run; and for costly conditions, since it tests only now and then.
@@ -45,7 +47,9 @@ class Scenario {
   ServerNumber Outsider(Slot slot);
   ServerProcess& ServerOf(NodeId node) { return cluster.server(NumberOf(node)); }
 
-  Tally tally() const { return {traffic.history().size(), moves_, faults.count()}; }
+  Tally tally() const {
+    return {traffic.history().size(), moves_, faults.count(), longest_outage_};
+  }
 
   World& world;
   Cluster cluster;
@@ -57,6 +61,7 @@ class Scenario {
   void StartMove(Admin& admin, const MoveRequest& request, Admin::Done done);
 
   uint64_t moves_ = 0;
+  Duration longest_outage_{};
 };
 
 inline std::string NameOf(ServerNumber server) { return fmt::format("s{}", server); }

@@ -1,5 +1,6 @@
 #include "sim/runner/campaign.h"
 
+#include <algorithm>
 #include <chrono>
 #include <cstdio>
 #include <fstream>
@@ -15,6 +16,30 @@ std::string HowToRepeat(const Trial& trial) {
 }
 
 std::string_view FirstLine(std::string_view text) { return text.substr(0, text.find('\n')); }
+
+// A run that only just passes shows a chain of waits that another seed will make too long.
+class Outages {
+ public:
+  void Add(const Trial& trial, Duration outage) {
+    if (outage > 0ns) runs_.emplace_back(outage, &trial);
+  }
+
+  void Print() {
+    if (runs_.empty()) return;
+    std::ranges::sort(runs_, std::greater());
+    const auto of_one_in = [&](size_t runs) { return runs_[runs_.size() / runs].first / 1ms; };
+    fmt::print("outages in {} runs: median {} ms, p90 {} ms, p99 {} ms\n", runs_.size(),
+               of_one_in(2), of_one_in(10), of_one_in(100));
+    for (const auto& [outage, trial] : runs_ | std::views::take(kShown)) {
+      fmt::print("  {} ms in {}\n", outage / 1ms, HowToRepeat(*trial));
+    }
+  }
+
+ private:
+  static constexpr size_t kShown = 8;
+
+  std::vector<std::pair<Duration, const Trial*>> runs_;
+};
 
 }  // namespace
 
@@ -36,6 +61,7 @@ std::set<std::string> NamesPassedTo(std::string_view function,
 bool RunCampaign(std::span<const Trial> trials, size_t jobs, std::set<std::string> marks) {
   const auto began = std::chrono::steady_clock::now();
   Result sum;
+  Outages outages;
   size_t finished = 0;
   size_t failed = 0;
   RunInPool(trials, jobs, [&](const Trial& trial, const Result& result) {
@@ -53,10 +79,12 @@ bool RunCampaign(std::span<const Trial> trials, size_t jobs, std::set<std::strin
     sum.tally.faults += result.tally.faults;
     sum.simulated += result.simulated;
     sum.events += result.events;
+    outages.Add(trial, result.tally.longest_outage);
     for (const std::string& mark : result.marks) marks.erase(mark);
     return true;
   });
 
+  outages.Print();
   for (const std::string& mark : marks) fmt::print("NEVER REACHED {}\n", mark);
   fmt::print("{} runs, {} failed: {} operations, {} moves, {} faults, {} events\n", trials.size(),
              failed, sum.tally.operations, sum.tally.moves, sum.tally.faults, sum.events);

@@ -14,7 +14,9 @@ struct Tally {
   uint64_t operations = 0;
   uint64_t moves = 0;
   uint64_t faults = 0;
-  GIMBAL_FIELDS(operations, moves, faults)
+  // Of writes, from the last fault on, wherever the run demands service within the bound.
+  Duration longest_outage{};
+  GIMBAL_FIELDS(operations, moves, faults, longest_outage)
 };
 
 // One run of one cluster. It throws Failure, or trips a CHECK, if a promise is broken.

@@ -185,6 +185,36 @@ void AnOvertakenCappedMoveStillEnds(Story& s) {
       "the other piece", [&] { return s.cluster.TabletOf(last).IsSettled(); }, 3s);
 }
 
+// Faults come in groups, and a move across a cut that nobody has noticed stalls its slots.
+void ARebalanceWaitsForCalmAfterARepair(Story& s) {
+  const Tablet whole = s.tablet();
+  s.Move({.slots = whole.slots, .to = NameOf(s.Outsider())});
+  s.AwaitSettled();
+  // Keeps the rebalance from finishing before the fault.
+  auto bulk = s.Lose<SlotPull>();
+  const auto rebalance = [](Admin& admin, Admin::Done done) {
+    admin.Rebalance(false, [done](const auto& moves) { done(moves.status()); });
+  };
+  Expect(s.Insist(rebalance).ok(), "the rebalance was refused");
+  s.Crash(s.cluster.TabletOf(kSlotCount / 2).Owner());
+  s.RunFor(kRecoveryBound);
+  // The repair ends last.
+  auto repairs = s.Lose<SlotPull>([&](const Envelope& envelope) {
+    return s.cluster.TabletOf(envelope.As<SlotPull>()->asks.front().slot).IsUnderRepair();
+  });
+  bulk.Lift();
+  s.Await("the moves to end", [&] {
+    return std::ranges::count(s.cluster.map().tablets(), MoveId{}, &Tablet::move) ==
+           std::ssize(s.cluster.map().tablets());
+  });
+  repairs.Lift();
+  s.AwaitSettled();
+  const auto is_moving = [&] { return !s.cluster.IsSettled(); };
+  s.faults.EndAll();
+  Expect(!s.RunUntil(is_moving, 2s), "the balancer did not wait");
+  Expect(s.RunUntil(is_moving, 3s), "the rebalance was forgotten");
+}
+
 }  // namespace
 
 std::vector<Script> CoordinatorStories() {
@@ -197,6 +227,7 @@ std::vector<Script> CoordinatorStories() {
           {"a-name-stays-with-its-holder", ANameStaysWithItsHolder},
           {"a-server-with-no-peers-is-missed", AServerWithNoPeersIsMissed},
           {"an-overtaken-capped-move-still-ends", AnOvertakenCappedMoveStillEnds},
+          {"a-rebalance-waits-for-calm-after-a-repair", ARebalanceWaitsForCalmAfterARepair},
           {"etcd-is-rolled-back", EtcdIsRolledBack},
           {"etcd-is-emptied", EtcdIsEmptied},
           {"a-standby-starts-from-a-snapshot", AStandbyStartsFromASnapshot},

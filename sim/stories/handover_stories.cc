@@ -1,6 +1,7 @@
 // What can go wrong with the log and with promises while the members change.
 
 #include "sim/stories/story.h"
+#include "wire/timing.h"
 
 namespace gimbal::sim {
 namespace {
@@ -279,6 +280,29 @@ void ReadsPassTheOwnersOwnWritesInAFailover(Story& s) {
   s.See(write, "+OK");
 }
 
+// The target finds the source silent, and waits out its promises, in one and the same time.
+void AMoveAcrossAnUnnoticedCutWaitsOnlyForAPromise(Story& s) {
+  const ServerNumber target = s.Outsider();
+  s.faults.Cut(target, NumberOf(s.tablet().Owner()));
+  s.Move({.slots = Story::kSlots, .to = NameOf(target)});
+  const Duration outage = s.WatchFor(1s);
+  Expect(outage <= kPromise + kPromiseMargin + 30ms, "writes stalled for {} ms", outage / 1ms);
+  s.Saw("owner.waited_for_old_promises");
+}
+
+// Its seals would arrive, and their answers would not.
+void ATargetThatHearsNoOldMemberSealsNone(Story& s) {
+  const Nodes old = s.tablet().members;
+  ServerNumber target = s.Outsider();
+  while (s.SharesATablet(target, old)) target = s.Outsider();
+  for (const NodeId member : old) s.faults.Cut(target, NumberOf(member), Direction::kIncoming);
+  // The whole tablet: a remainder's handover would seal it all the same.
+  s.Move({.slots = s.tablet().slots, .to = NameOf(target), .new_backups = true});
+  const Duration outage = s.WatchFor(kRecoveryBound);
+  Expect(outage <= 20ms, "writes stalled for {} ms", outage / 1ms);
+  Expect(s.tablet().started && !Includes(old, s.tablet().Owner()), "the move was left undone");
+}
+
 }  // namespace
 
 std::vector<Script> HandoverStories() {
@@ -300,6 +324,9 @@ std::vector<Script> HandoverStories() {
       {"an-install-replaces-pending-entries", AnInstallReplacesPendingEntries},
       {"an-inherited-entry-is-not-pulled", AnInheritedEntryIsNotPulled},
       {"a-target-that-hears-no-old-member-is-replaced", ATargetThatHearsNoOldMemberIsReplaced},
+      {"a-move-across-an-unnoticed-cut-waits-only-for-a-promise",
+       AMoveAcrossAnUnnoticedCutWaitsOnlyForAPromise},
+      {"a-target-that-hears-no-old-member-seals-none", ATargetThatHearsNoOldMemberSealsNone},
       {"a-late-install-meets-the-fence", ALateInstallMeetsTheFence}};
 }
 

@@ -41,6 +41,13 @@ Story::Story(World& world, bool disks, uint64_t memory_budget)
   RunFor(20ms);
 }
 
+bool Story::SharesATablet(ServerNumber server, const Nodes& with) const {
+  return std::ranges::any_of(cluster.map().tablets(), [&](const Tablet& tablet) {
+    return std::ranges::count(tablet.members, server, NumberOf) > 0 &&
+           std::ranges::find_first_of(tablet.members, with) != tablet.members.end();
+  });
+}
+
 Awaited Story::Begin(std::string_view line) { return console.Send(Parse(line)); }
 
 Awaited Story::BeginAt(NodeId node, std::string_view line) {

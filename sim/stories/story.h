@@ -42,6 +42,8 @@ class Story : public Scenario {
   const Tablet& tablet() const { return cluster.TabletOf(kSlot); }
   ServerNumber Outsider() { return Scenario::Outsider(kSlot); }
 
+  bool SharesATablet(ServerNumber server, const Nodes& with) const;
+
   // `line` is a command whose second word is a key.
   Awaited Begin(std::string_view line);
   Awaited BeginAt(NodeId node, std::string_view line);

@@ -29,7 +29,28 @@ Handover::Handover(Context& context, Peers& peers, Tablet proposal)
 }
 
 void Handover::OnSealed(NodeId from, const Sealed& sealed) {
-  if (Includes(earlier_, from)) answers_.emplace(from, sealed.tails);
+  if (!Includes(earlier_, from)) return;
+  CountDownPromises(context_.clock.Now());
+  answers_.emplace(from, sealed.tails);
+}
+
+// A promise runs out while the other answers are awaited, too.
+void Handover::CountDownPromises(Instant now) {
+  const Duration passed = now - std::exchange(counted_down_to_, now);
+  for (auto& [member, tails] : answers_) {
+    for (LogTail& tail : tails) {
+      for (OpenPromise& promise : tail.promises) {
+        promise.remaining = std::max(promise.remaining - passed, Duration{});
+      }
+    }
+  }
+}
+
+// Seals stop the old epoch, so they wait until there is a prospect of starting the new one.
+bool Handover::MaySeal() const {
+  const auto answered = [&](NodeId member) { return peers_.HasAnswered(member, began_); };
+  return std::ranges::all_of(proposal_.members, answered) &&
+         (earlier_.empty() || proposal_.accept_loss || std::ranges::any_of(earlier_, answered));
 }
 
 // An answer can be megabytes. It is lost, and not just slow, if a later ping's has got through.
@@ -53,8 +74,7 @@ bool Handover::WorthWaitingFor(NodeId earlier) const {
 
 std::optional<Install> Handover::Advance(Instant now) {
   if (!sealing_began_) {
-    const auto answered = [&](NodeId member) { return peers_.HasAnswered(member, began_); };
-    if (!std::ranges::all_of(proposal_.members, answered)) return std::nullopt;
+    if (!MaySeal()) return std::nullopt;
     Mark("handover.sealing");
     sealing_began_ = now;
   }
@@ -62,6 +82,7 @@ std::optional<Install> Handover::Advance(Instant now) {
   if (std::ranges::any_of(earlier_, [&](NodeId member) { return WorthWaitingFor(member); })) {
     return std::nullopt;
   }
+  CountDownPromises(now);
   auto tails = ChooseLog(proposal_, answers_);
   if (!tails) return std::nullopt;
   Mark("handover.chose_a_log");

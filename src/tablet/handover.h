@@ -27,6 +27,8 @@ class Handover {
   std::optional<Install> Advance(Instant now);
 
  private:
+  bool MaySeal() const;
+  void CountDownPromises(Instant now);
   void SendSeals(Instant now);
   bool WorthWaitingFor(NodeId earlier) const;
 
@@ -38,6 +40,8 @@ class Handover {
   std::optional<Instant> sealing_began_;
   std::map<NodeId, Instant> seals_sent_at_;
   SealAnswers answers_;
+  // The promises in the answers count from here.
+  Instant counted_down_to_;
 };
 
 }  // namespace gimbal

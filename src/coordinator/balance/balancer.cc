@@ -23,10 +23,11 @@ void Balancer::Trigger::Observe(bool uneven, Instant now) {
 
 void Balancer::Review() {
   const Instant now = context_.clock.Now();
-  if (now < next_round_ || context_.map().tablets().empty()) return;
-  next_round_ = now + kRoundInterval;
+  // At every call: a small repair can begin and end between two rounds.
   const bool repairing = MustYieldToRepair();
   if (repairing) calm_at_ = now + kCalmFor;
+  if (now < next_round_ || context_.map().tablets().empty()) return;
+  next_round_ = now + kRoundInterval;
   const bool on = (context_.map().balancer_on() || asked_) && now >= calm_at_;
   if (repairing || (!on && !AnyDraining())) {
     memory_ = ownership_ = {};
