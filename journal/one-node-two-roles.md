@@ -1,31 +1,45 @@
 # One node, two roles
 
-**Problem.** A Redis node is a primary or a replica. A Gimbal shard owns some tablets and backs up others, so `CLUSTER SLOTS` shows
-one address in both roles. Routing by key works in every client. But clients also build a list of primaries, for `SCAN`, `DBSIZE`
-and `FLUSHALL` over the cluster, and get it wrong without a word. Feast cleans up with exactly such a scan.
+**Problem.** A Redis node is a primary or a replica. A Gimbal shard owns some tablets and backs up others, so `CLUSTER SLOTS` at first
+showed one address in both roles. Routing by key worked in every client. But clients also build a list of primaries, for `SCAN`, `DBSIZE`
+and `FLUSHALL` over the cluster, and got it wrong without a word. Feast cleans up with exactly such a scan.
 
 - redis-py and node-redis list a node under the role that they first see it in (read in their source). By that rule, a fresh
   cluster of five shards has **one** primary.
 - GLIDE's cluster scan left out 43 keys, about two thirds, in the first run of `tests/clients`. Reading the other clients had not
-  led us to expect that. Its scan appears to count a node's replica slots as done.
+  led us to expect that. Its source shows why: after scanning an address it counts all slots that list it as done.
 - ioredis prefers the primary role, and needs nothing.
 
 **Options.**
 1. Order the entries so that each node is first seen as a primary. Impossible: the first entry has replicas.
-2. Give each shard a second port for its role as a backup. This is the clean model, and would fix clients that we have not tried.
-   It doubles every client's connections and changes the layout of ports. Not built.
-3. Leave backups out for everyone. Then no stock client could read from them.
-4. Built, and later removed (commit 416d629): the standard reply, except for the libraries known to need another. redis-py records an entry's
-   primary at once but its replicas only inside its loop over the slots, so it is first sent one empty range for each owner, and
-   keeps its reads from backups. node-redis and GLIDE are sent owners only, and lose them.
+2. Leave backups out for everyone. Then no stock client could read from them.
+3. Built (416d629), and removed (aace56a): the standard reply, except for the libraries known to need another. Libraries name
+   themselves with `CLIENT SETINFO`, but Debian's redis-py 4.3.4 does not, and was known by the bare `INFO` that it sends first. So any
+   tool that did the same was sent ranges that end before they begin. A map must not depend on a guess at who is asking.
+4. Built (aace56a), and removed: the standard reply, and documents that say to ask every node. On five servers of two shards
+   redis-py saw two primaries, and its plain `scan_iter()` found 45 keys of 200. A documented trap is still a trap.
+5. **Chosen: a second address and id for each shard's role as a backup.** All four libraries then find, count and delete every key in
+   their usual way, also after a move and a failover (`tests/clients`). It costs a second connection to each shard for clients that
+   use replicas or connect to all nodes. Gimbal's own client reads `GIMBAL MAP`, which names only the first address.
 
-5. **Chosen**: the standard reply for everyone, and [documents](../docs/clients.md) that say how to reach every node.
+**Where the address comes from.** A server has `2 * threads + 2` ports, all in use, and users' firewalls and layouts rely on that
+number. So the shard's port for peers serves clients too. A peer's second byte is 0 or 1, the high byte of a short frame's length, and
+a request is text; the first byte alone would not do, since a frame of 42 bytes starts with `*`. Every connection starts as a client's,
+so TLS and the limits on strangers exist once, and one that stays silent is not dropped as a slow peer would be. A peer's stream is
+then moved to the mesh, buffers and TLS state included. The price is that a firewall can no longer keep clients from that port; the
+secret does. Not built: one port for all of a server's peers, which would put a hand-over between threads into every redial.
 
-**Why 4 went.** Libraries name themselves with `CLIENT SETINFO`, but Debian's redis-py 4.3.4 does not, and was known by the bare
-`INFO` that it sends before `CLUSTER SLOTS`. So any tool that did the same was sent ranges that end before they begin. A map must not
-depend on a guess at who is asking.
+**What the second address answers.** Commands on keys run exactly as at the first, so a stale address is never worse than a fresh one.
+`SCAN` was the hard case:
 
-**What 5 costs.** On five servers of two shards redis-py sees two primaries, and its plain `scan_iter()` found 45 keys of 200; with
-`target_nodes="all"`, all of them. That is a real trap, and only option 2 removes it. It is the next thing to build for stock clients.
+| `SCAN` at a backup lists | trouble |
+|---|---|
+| the slots that it backs up, as in Redis | GLIDE keeps one set of replicas for each primary, from its first range (read in its source), and would count slots as scanned that this backup never had |
+| the slots that its shard owns | the same, and a client that asks every node counts each key twice |
+| nothing | a client that scans replicas instead of primaries finds nothing |
+| **nothing, but an error after `READONLY`** | chosen: such a client has sent `READONLY`, so it fails aloud, and all others get exact answers |
+
+`CLUSTER NODES` gives a replica exactly one primary. Listing each backup under its own shard's primary would be well-formed, but would
+send libraries that learn from it to "replicas" that take no load off the owner. So it lists primaries, and the node that is asked.
 
 Jedis, Lettuce and go-redis have not been run.

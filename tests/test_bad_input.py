@@ -112,9 +112,11 @@ def test_a_client_that_half_closes_gets_its_replies(server):
 
 @pytest.mark.sanitized
 def test_garbage_on_a_peer_port_is_closed(server):
-    for garbage in (b"GET / HTTP/1.1\r\n\r\n", bytes(100), b"\xff" * 100,
-                    struct.pack("<II", 60 * MIB, 0), random.Random(1).randbytes(MIB)):
+    for garbage in (bytes(100), b"\xff" * 100, struct.pack("<II", 60 * MIB, 0), random.Random(1).randbytes(MIB)):
         assert last_words(server.port + 1, garbage) == b""
+    # It is the backup's address too, so text is answered as on a client's port.
+    for text in (b"GET / HTTP/1.1\r\n\r\nQUIT\r\n", b"*x\r\n"):
+        assert last_words(server.port + 1, text) == last_words(server.port, text) != b""
 
 
 def test_idle_connections_are_cheap(server):

@@ -85,6 +85,16 @@ def test_users_may_do_what_their_rights_allow(secure):
 
 
 @pytest.mark.sanitized
+def test_a_backups_address_needs_a_password_too(secure):
+    password, key, tablet = secure.secrets.values["password"], key_in(0), secure.tablet(0)
+    assert secure.connect(tablet["owner"]).pipeline([["AUTH", password], ["SET", key, 1]]) == ["OK", "OK"]
+    port = secure[tablet["backups"][0]].port + 1
+    with Connection(port, secure.dial(port)) as backup:
+        assert [code(backup.call(*command)) for command in (["READONLY"], ["GET", key])] == ["NOAUTH"] * 2
+        assert backup.pipeline([["AUTH", password], ["READONLY"], ["GET", key]]) == ["OK", "OK", "1"]
+
+
+@pytest.mark.sanitized
 def test_a_stranger_gets_little_memory_time_or_guessing(secure):
     server, coordinator = secure["s1"].port, secure["c1"].port
     user = secure.connect("s1")

@@ -20,9 +20,16 @@
 
 namespace gimbal {
 
+// A Redis node is a primary or a replica, and a shard is both. So clients know it as two nodes,
+// each with an address and an id. Commands on keys are the same at both, but the backup owns no
+// slots. See journal/one-node-two-roles.md.
+enum class Role : uint8_t { kPrimary, kBackup };
+
 // What a connection has asked for.
 struct ClientState {
   uint64_t id = 0;
+  // Of the address that it dialled.
+  Role role = Role::kPrimary;
   Protocol protocol = Protocol::kResp2;
   bool read_only = false;
   Rights rights = Rights::kReadWrite;

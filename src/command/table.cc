@@ -202,13 +202,11 @@ constexpr Command kCluster[] = {
          "Never needed: a write is acknowledged only when both backups have it."),
     Family("cluster", "Describes the cluster."),
     Node("cluster|slots", 2, h::ClusterSlots, "Lists each tablet with its owner and backups.",
-         "A node is the primary of some ranges and a replica of others. So that they scan every "
-         "owner, redis-py is first sent an empty range for each, and node-redis and GLIDE are not "
-         "sent the replicas."),
+         "A replica backs up ranges of several primaries."),
     Node("cluster|shards", 2, h::ClusterShards, "The same in Redis 7's form.",
          "One entry for each tablet."),
-    Node("cluster|nodes", 2, h::ClusterNodes, "Lists the live nodes and the slots they own.",
-         "Every node is a master; this form cannot show backups."),
+    Node("cluster|nodes", 2, h::ClusterNodes, "Lists the live primaries and the slots they own.",
+         "Lists no replicas but the one that is asked: this form gives each only one primary."),
     Node("cluster|info", 2, h::ClusterInfo, "Summarises the cluster.",
          "The state stays `ok` while some slots are unavailable."),
     Node("cluster|myid", 2, h::ClusterMyId, "Returns this node's id.", "It changes at each start."),
@@ -228,13 +226,16 @@ constexpr Command kCluster[] = {
 constexpr Command kServer[] = {
     Node("info [section...]", -1, h::Info, "Describes this node.",
          "Has fewer fields. Memory is the whole server's; keys that expire are not counted apart."),
+    Node("role", 1, h::ShowRole, "Says whether this address is a primary's or a replica's.",
+         "Lists no replicas and no offsets. A replica names its own shard as its primary."),
     Node("dbsize", 1, h::DbSize, "Counts the keys in the slots that this node owns.",
-         "During a move, counts only those that have arrived."),
+         "During a move, counts only those that have arrived. A replica owns none, and after "
+         "READONLY refuses."),
     Node("scan cursor [MATCH pattern] [COUNT n] [TYPE type]", -2, h::Scan,
          "Lists the keys in the slots that this node owns. Waits for a slot that is filling, and "
          "misses nothing in it.",
          "COUNT stops at 1,000 and a pattern at 1 KiB. As in Redis, a scan of every node can miss "
-         "a slot that changes owner during it."),
+         "a slot that changes owner during it. A replica owns none, and after READONLY refuses."),
     Needing(
         Rights::kReadWrite,
         Node("flushall [SYNC|ASYNC]", -1, h::FlushAll,

@@ -21,6 +21,8 @@ struct NodeCall {
   SlowLog& slow_log;
   MultiBudget& multi_budget;
   Reply reply;
+
+  bool AtBackup() const { return client.role == Role::kBackup; }
 };
 
 // Each writes exactly one reply, and changes nothing if that is an error.

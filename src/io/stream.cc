@@ -10,7 +10,16 @@ Stream::Stream(EventLoop& loop, Socket socket, std::unique_ptr<TlsSession> tls, 
   loop_.Watch(socket_.fd(), watcher, {.read = true}, priority);
 }
 
-Stream::~Stream() { loop_.Forget(socket_.fd()); }
+Stream::~Stream() {
+  if (socket_.fd() >= 0) loop_.Forget(socket_.fd());
+}
+
+void Stream::PassTo(Watcher& watcher, size_t spare_bytes) {
+  spare_bytes_ = spare_bytes;
+  reading_ = true;
+  loop_.Forget(socket_.fd());
+  loop_.Watch(socket_.fd(), watcher, {.read = true, .write = true});
+}
 
 bool Stream::Read(Consumer consume, size_t bytes_max) {
   const std::span<char> scratch = loop_.Scratch();

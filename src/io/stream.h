@@ -32,8 +32,11 @@ class Stream {
   // With `tls` its users see only plain text, and output waits for the handshake.
   Stream(EventLoop& loop, Socket socket, std::unique_ptr<TlsSession> tls, Watcher& watcher,
          Priority priority = Priority::kOrdinary, size_t spare_bytes = kSpareBytesDefault);
-  Stream(const Stream&) = delete;
+  Stream(Stream&&) = default;
   ~Stream();
+
+  // For a new owner. Its watcher is soon told that it may write, and should then Reoffer().
+  void PassTo(Watcher& watcher, size_t spare_bytes);
 
   // Reads once, at most `bytes_max` from the socket.
   [[nodiscard]] bool Read(Consumer consume, size_t bytes_max = SIZE_MAX);
@@ -75,8 +78,8 @@ class Stream {
 
   EventLoop& loop_;
   Socket socket_;
-  const std::unique_ptr<TlsSession> tls_;
-  const size_t spare_bytes_;
+  std::unique_ptr<TlsSession> tls_;
+  size_t spare_bytes_;
   bool has_sent_ = false;
   bool reading_ = true;
 

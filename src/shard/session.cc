@@ -22,7 +22,9 @@ constexpr size_t kBufferedBytesHardMax = size_t{32} * 1024 * 1024;
 
 }  // namespace
 
-Session::Session(SessionServices& services, ClientLink& link) : services_(services), link_(link) {
+Session::Session(SessionServices& services, ClientLink& link, Role role)
+    : services_(services), link_(link) {
+  client_.role = role;
   client_.id = ++services_.sessions_opened;
   client_.rights = services_.commands.FirstRights();
   ++services_.sessions;

@@ -48,7 +48,7 @@ struct SessionServices {
 // of one slot with a write among them, run in order.
 class Session {
  public:
-  Session(SessionServices& services, ClientLink& link);
+  Session(SessionServices& services, ClientLink& link, Role role);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session();

@@ -23,8 +23,8 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       executor_(context_, tablets_, waitlist_),
       services_{clock, commands_, executor_, waitlist_, meters_, Lookahead(tablets_.slots())} {}
 
-std::unique_ptr<Session> Shard::Connect(ClientLink& link) {
-  return std::make_unique<Session>(services_, link);
+std::unique_ptr<Session> Shard::Connect(ClientLink& link, Role role) {
+  return std::make_unique<Session>(services_, link, role);
 }
 
 void Shard::OnMessage(NodeId from, const Message& message) {

@@ -42,7 +42,7 @@ class Shard : private TabletEvents, private NodeView {
         const ShardDisk::Setup* disk = nullptr);
 
   // The session must not outlive the shard.
-  std::unique_ptr<Session> Connect(ClientLink& link);
+  std::unique_ptr<Session> Connect(ClientLink& link, Role role = Role::kPrimary);
   void OnMessage(NodeId from, const Message& message);
 
   // Runs timers and requests that can go on, and sends the batches that the turn gathered.

@@ -31,8 +31,8 @@ def node_modules():
 
 
 class NodeLibrary:
-    def __init__(self, name, port):
-        self._process = subprocess.Popen(["node", HERE / "driver.mjs", name, str(port)], text=True,
+    def __init__(self, name, port, reads):
+        self._process = subprocess.Popen(["node", HERE / "driver.mjs", name, str(port), reads], text=True,
                                          stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
     def run(self, calls):
@@ -45,13 +45,22 @@ class NodeLibrary:
         self._process.communicate()
 
 
+class MendedCluster(RedisCluster):
+    """As docs/clients.md advises for redis-py 4.3.4."""
+
+    def __deepcopy__(self, memo):
+        return self
+
+
 class RedisPy:
-    def __init__(self, port):
-        redis = RedisCluster("127.0.0.1", port, decode_responses=True)
+    def __init__(self, port, reads="primaries", kind=RedisCluster):
+        options = {"read_from_replicas": True, "reinitialize_steps": 1} if reads == "backups" else {}
+        redis = kind("127.0.0.1", port, decode_responses=True, **options)
         self.close = redis.close
         # This release has no transactions on a cluster.
-        self._methods = {"get": redis.get, "swap": redis.getset,
-                         "keys": lambda: list(redis.scan_iter(target_nodes="all"))}
+        self._methods = {"get": redis.get, "swap": redis.getset, "keys": lambda: list(redis.scan_iter()),
+                         "count": lambda: redis.dbsize(target_nodes="primaries"),
+                         "flush": lambda: bool(redis.flushall())}
 
     def run(self, calls):
         return [self._call(*call) for call in calls]
@@ -59,16 +68,21 @@ class RedisPy:
     def _call(self, method, *arguments):
         try:
             return self._methods[method](*arguments)
-        except (RedisError, RedisClusterException) as error:
+        except (RedisError, RedisClusterException, IndexError) as error:
             return {"error": repr(error)}
 
 
 @pytest.fixture(params=["redis-py", "ioredis", "node-redis", "valkey-glide"])
-def library(request, cluster):
-    if request.param != "redis-py":
+def name(request):
+    return request.param
+
+
+@pytest.fixture
+def library(request, cluster, name, reads):
+    if name != "redis-py":
         request.getfixturevalue("node_modules")
     port = cluster["s1"].port
-    client = RedisPy(port) if request.param == "redis-py" else NodeLibrary(request.param, port)
+    client = RedisPy(port, reads) if name == "redis-py" else NodeLibrary(name, port, reads)
     yield client
     client.close()
 
@@ -108,22 +122,52 @@ class Writer:
         return True
 
 
-def test_a_move_is_invisible_and_a_crash_loses_nothing(cluster, library):
+def first_answer(library, method):
+    """A library may fail while it still knows of a dead server, but may never give a wrong answer."""
+    return wait_until(lambda: [result for result in library.run([[method]]) if not isinstance(result, dict)],
+                      f"an answer to {method}")[0]
+
+
+def crash(cluster, server):
+    cluster[server].kill()
+    cluster.wait_for(lambda status: all(t["owner"] != server for t in status["tablets"]), "a failover")
+
+
+@pytest.mark.parametrize("reads", ["primaries", "backups"])
+def test_a_move_is_invisible_and_a_crash_loses_nothing(cluster, library, name, reads):
+    def assert_it_finds_every_key():
+        assert first_answer(library, "count") == len(KEYS)
+        if (name, reads) == ("valkey-glide", "backups"):
+            assert "cannot list" in library.run([["keys"]])[0]["error"]
+        else:
+            assert set(first_answer(library, "keys")) == set(KEYS)
+
     writer, tablet = Writer(library), cluster.tablet(10)
     target = cluster.outsiders(tablet)[0]
     writer.round()
-    assert sorted(library.run([["keys"]])[0]) == sorted(KEYS)
+    assert_it_finds_every_key()
     writer.rounds_during(lambda: cluster.admin("move", "10-209", "--to", target))
     writer.round()
     assert writer.errors == []
+    assert_it_finds_every_key()
 
-    def crash():
-        cluster[target].kill()
-        cluster.wait_for(lambda status: all(t["owner"] != target for t in status["tablets"]), "a failover")
-
-    writer.rounds_during(crash)
+    writer.rounds_during(lambda: crash(cluster, target))
     wait_until(writer.round, "the library to find the new owners")
     print(f"{len(writer.errors)} errors: {set(writer.errors)}")
+    cluster.wait_settled()
+    assert_it_finds_every_key()
+    first_answer(library, "flush")
+    assert cluster.client(tablet["owner"]).pipeline([("GET", key) for key in KEYS]) == [None] * len(KEYS)
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_redis_py_outlives_the_owner_of_slot_0_once_mended(cluster):
+    plain, mended = RedisPy(cluster["s1"].port), RedisPy(cluster["s1"].port, kind=MendedCluster)
+    mended.run([["swap", key_in(0), "v"]])
+    crash(cluster, cluster.tablet(0)["owner"])
+    wait_until(lambda: mended.run([["get", key_in(0)]]) == ["v"], "the new owner to be found")
+    # When this fails, the library has been fixed and the advice can go.
+    assert "cannot pickle" in plain.run([["get", key_in(0)]])[0]["error"]
 
 
 def test_the_node_example(cluster, node_modules, tmp_path):

@@ -27,9 +27,10 @@ def test_redis_cli(cluster):
         assert any(line.startswith("-> Redirected") for line in lines)
         assert [line for line in lines if line.startswith("value")] == [f"value{i}" for i in range(20)]
 
-    report = output_of("redis-cli", "--cluster", "check", cluster["s1"].address)
-    for line in ("20 keys in 10 masters", "All nodes agree", "All 16384 slots covered"):
-        assert line in report
+    for primary_or_backup in (port, port + cluster.threads):
+        report = output_of("redis-cli", "--cluster", "check", f"127.0.0.1:{primary_or_backup}")
+        for line in ("20 keys in 10 masters", "All nodes agree", "All 16384 slots covered"):
+            assert line in report
 
 
 def test_redis_benchmark(cluster):
@@ -41,14 +42,15 @@ def test_redis_benchmark(cluster):
 
 def test_redis_py(cluster):
     with RedisCluster("127.0.0.1", cluster["s1"].port, decode_responses=True) as redis:
-        assert len(redis.get_nodes()) == 10
+        assert len(redis.get_primaries()) == 10
         pipeline = redis.pipeline()
         for i in range(300):
             pipeline.hset(f"user:{i}", mapping={"age": i, "city": "Oslo"}).expire(f"user:{i}", 600)
         assert pipeline.execute() == [2, True] * 300
         assert redis.hmget("user:7", "age", "height") == ["7", None]
-        assert sorted(redis.scan_iter("user:*", target_nodes="all")) == sorted(f"user:{i}" for i in range(300))
-        assert redis.flushall(target_nodes="all") and redis.dbsize(target_nodes="all") == 0
+        for nodes in ("primaries", "all"):
+            assert sorted(redis.scan_iter("user:*", target_nodes=nodes)) == sorted(f"user:{i}" for i in range(300))
+            assert redis.dbsize(target_nodes=nodes) == 300
 
     with RedisCluster("127.0.0.1", cluster["s1"].port, read_from_replicas=True) as redis:
         for i in range(1, 100):

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness import key_in, load, wait_until
+from harness import Connection, key_in, load, wait_until
 
 SLOTS = (10, 109)
 
@@ -53,6 +53,29 @@ def test_flushall_deletes_every_copy_and_versions_go_on_rising(cluster):
     cluster.wait_for(lambda status: not any(s["records"] for s in status["servers"]), "no records")
     assert client.call("SETV", key_in(7), "v", "ONCE", 1, 1) == version
     assert client.call("SETV", key_in(7), "v", "NX") > version
+
+
+@pytest.mark.sanitized
+def test_a_backups_address_owns_nothing_and_serves_on_after_a_failover(cluster):
+    key, owner = key_in(0), cluster.tablet(0)["owner"]
+    records = load(cluster.client(), (0, 16383), 100)
+    cluster.client().call("SET", key, "v")
+    _, _, primary, *replicas = cluster.connect(owner).call("CLUSTER", "SLOTS")[0]
+    with Connection(replicas[0][1]) as first, Connection(replicas[1][1]) as second:
+        first.socket.sendall(b"P")  # Too little to tell a client from a peer.
+        assert second.call("CLUSTER", "MYID") == replicas[1][2]
+        first.socket.sendall(b"ING\r\n")
+        assert first.read() == "PONG"
+        for backup in first, second:
+            assert backup.call("GET", key) == f"MOVED 0 127.0.0.1:{primary[1]}"
+            assert backup.pipeline([["SCAN", 0], ["DBSIZE"], ["FLUSHALL"]]) == [["0", []], 0, "OK"]
+            assert backup.pipeline([["READONLY"], ["GET", key]]) == ["OK", "v"]
+            assert backup.call("SCAN", 0).code == backup.call("DBSIZE").code == "ERR"
+        assert sum(cluster.connect(server.name).call("DBSIZE") for server in cluster.servers) == len(records) + 1
+
+        cluster[owner].kill()
+        cluster.wait_for(lambda status: status["tablets"][0]["owner"] != owner, "a failover")
+        wait_until(lambda: first.call("GET", key) == second.call("GET", key) == "v", "reads at both")
 
 
 def test_expired_keys_give_their_memory_back_without_being_read(cluster):

@@ -12,13 +12,17 @@ void ClusterSlots(NodeCall& call) { call.map_replies.Write(Kind::kSlots, call.re
 
 void ClusterShards(NodeCall& call) { call.map_replies.Write(Kind::kShards, call.reply); }
 
-void ClusterNodes(NodeCall& call) { call.map_replies.Write(Kind::kNodes, call.reply); }
+void ClusterNodes(NodeCall& call) {
+  call.map_replies.Write(call.AtBackup() ? Kind::kNodesAtBackup : Kind::kNodes, call.reply);
+}
 
 void ClusterInfo(NodeCall& call) { call.map_replies.Write(Kind::kInfo, call.reply); }
 
 void GimbalMap(NodeCall& call) { call.map_replies.Write(Kind::kGimbal, call.reply); }
 
-void ClusterMyId(NodeCall& call) { call.reply.Bulk(ClientNodeId(call.node.Self())); }
+void ClusterMyId(NodeCall& call) {
+  call.reply.Bulk(ClientNodeId(call.node.Self(), call.client.role));
+}
 
 void ClusterKeySlot(NodeCall& call) { call.reply.Integer(SlotOfKey(call.args[2])); }
 

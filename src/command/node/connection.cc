@@ -75,7 +75,9 @@ void ReplyGreeting(const ClientState& client, Reply reply) {
   reply.Integer(static_cast<int64_t>(client.protocol));
   reply.Bulk("id");
   reply.Integer(static_cast<int64_t>(client.id));
-  for (const char* word : {"mode", "cluster", "role", "master", "modules"}) reply.Bulk(word);
+  for (const char* word : {"mode", "cluster", "role"}) reply.Bulk(word);
+  reply.Bulk(client.role == Role::kBackup ? "replica" : "master");
+  reply.Bulk("modules");
   reply.Array(0);
 }
 

@@ -20,10 +20,10 @@ NodeHandler ClusterSlots, ClusterShards, ClusterNodes, ClusterInfo, ClusterMyId,
 NodeHandler GimbalMap, GimbalDigest;
 
 // server.cc
-NodeHandler Info, ConfigGet, DbSize, Wait;
+NodeHandler Info, ConfigGet, ShowRole;
 
 // sweeps.cc
-NodeHandler Scan, FlushAll;
+NodeHandler Scan, FlushAll, DbSize, Wait;
 
 // slow_log.cc
 NodeHandler SlowLogGet, SlowLogLen, SlowLogReset, LatencyLatest;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <span>
 #include <vector>
 
 namespace gimbal {
@@ -12,8 +13,10 @@ namespace {
 struct Endpoint {
   NodeId id;
   const ServerInfo* server = nullptr;
+  Role role = Role::kPrimary;
 
-  uint16_t Port() const { return server->ClientPort(id.shard); }
+  uint16_t Port() const { return PortOfRole(*server, id.shard, role); }
+  std::string ClientId() const { return ClientNodeId(id, role); }
 };
 
 using Endpoints = absl::InlinedVector<Endpoint, 4>;
@@ -32,6 +35,7 @@ Endpoints LiveMembers(const Tablet& tablet, const ClusterMap& map) {
 Endpoints ShownMembers(const Tablet& tablet, const NodeView& node) {
   Endpoints members = LiveMembers(tablet, node.Map());
   if (members.empty()) members.push_back({node.Self(), &node.Server()});
+  for (Endpoint& backup : std::span(members).subspan(1)) backup.role = Role::kBackup;
   return members;
 }
 
@@ -75,8 +79,6 @@ void WriteAddress(const Endpoint& endpoint, Reply& reply) {
   reply.Integer(endpoint.Port());
 }
 
-// A shard owns some slots and backs up others, which no Redis node does. For what that means to
-// clients, see journal/one-node-two-roles.md.
 void WriteSlots(const NodeView& node, Reply& reply) {
   reply.Array(node.Map().tablets().size());
   for (const Tablet& tablet : node.Map().tablets()) {
@@ -86,24 +88,24 @@ void WriteSlots(const NodeView& node, Reply& reply) {
     for (const Endpoint& member : members) {
       reply.Array(4);
       WriteAddress(member, reply);
-      reply.Bulk(ClientNodeId(member.id));
+      reply.Bulk(member.ClientId());
       reply.Map(0);
     }
   }
 }
 
-void WriteShardNode(const Endpoint& member, bool primary, Reply& reply) {
+void WriteShardNode(const Endpoint& member, Reply& reply) {
   const auto field = [&](std::string_view name, std::string_view value) {
     reply.Bulk(name);
     reply.Bulk(value);
   };
   reply.Map(7);
-  field("id", ClientNodeId(member.id));
+  field("id", member.ClientId());
   reply.Bulk("port");
   reply.Integer(member.Port());
   field("ip", member.server->host);
   field("endpoint", member.server->host);
-  field("role", primary ? "master" : "replica");
+  field("role", member.role == Role::kPrimary ? "master" : "replica");
   reply.Bulk("replication-offset");
   reply.Integer(0);
   field("health", "online");
@@ -119,19 +121,30 @@ void WriteShards(const NodeView& node, Reply& reply) {
     WriteRange(tablet.slots, reply);
     reply.Bulk("nodes");
     reply.Array(members.size());
-    for (const Endpoint& member : members) WriteShardNode(member, &member == members.data(), reply);
+    for (const Endpoint& member : members) WriteShardNode(member, reply);
   }
 }
 
-// This format gives a replica one primary for all its slots, so it cannot show backups.
+// This format gives a replica one primary for all its slots, so it cannot show backups. But it must
+// have a line for the node that is asked.
+template <Role kAsked>
 void WriteNodes(const NodeView& node, Reply& reply) {
   std::string text;
   const auto out = std::back_inserter(text);
+  const auto begin_line = [&](const Endpoint& endpoint, std::string_view flags_and_primary) {
+    const bool myself = endpoint.id == node.Self() && endpoint.role == kAsked;
+    fmt::format_to(out, "{} {}:{}@{} {}{} 0 0 {} connected", endpoint.ClientId(),
+                   endpoint.server->host, endpoint.Port(),
+                   endpoint.server->PeerPort(endpoint.id.shard), myself ? "myself," : "",
+                   flags_and_primary, node.Map().version());
+  };
+  if (kAsked == Role::kBackup) {
+    begin_line({node.Self(), &node.Server(), kAsked},
+               "slave " + ClientNodeId(node.Self(), Role::kPrimary));
+    text.push_back('\n');
+  }
   for (const auto& [id, primary] : Primaries(node)) {
-    const ServerInfo& server = *primary.endpoint.server;
-    fmt::format_to(out, "{} {}:{}@{} {}master - 0 0 {} connected", ClientNodeId(id), server.host,
-                   primary.endpoint.Port(), server.PeerPort(id.shard),
-                   id == node.Self() ? "myself," : "", node.Map().version());
+    begin_line(primary.endpoint, "master -");
     for (const SlotRange range : primary.ranges) {
       fmt::format_to(out, " {}", range.first);
       if (range.last != range.first) fmt::format_to(out, "-{}", range.last);
@@ -178,14 +191,21 @@ void WriteGimbalMap(const NodeView& node, Reply& reply) {
 }
 
 // In the order of MapReplies::Kind.
-constexpr std::array kWriters{WriteSlots, WriteShards, WriteNodes, WriteInfo, WriteGimbalMap};
+constexpr std::array kWriters{
+    WriteSlots, WriteShards,   WriteNodes<Role::kPrimary>, WriteNodes<Role::kBackup>,
+    WriteInfo,  WriteGimbalMap};
 static_assert(kWriters.size() == static_cast<size_t>(MapReplies::Kind::kCount));
 
 }  // namespace
 
-// The shard comes first, since tools show only the first few digits.
-std::string ClientNodeId(NodeId node) {
-  return fmt::format("{:04x}{:016x}{:020}", node.shard, static_cast<uint64_t>(node.server), 0);
+// The role and the shard come first, since tools show only the first few digits.
+std::string ClientNodeId(NodeId node, Role role) {
+  return fmt::format("{}{:04x}{:016x}{:019}", role == Role::kBackup ? 'b' : 'a', node.shard,
+                     static_cast<uint64_t>(node.server), 0);
+}
+
+uint16_t PortOfRole(const ServerInfo& server, uint16_t shard, Role role) {
+  return role == Role::kBackup ? server.PeerPort(shard) : server.ClientPort(shard);
 }
 
 void MapReplies::Write(Kind kind, Reply& reply) {

@@ -8,10 +8,11 @@
 
 namespace gimbal {
 
-// The 40 hexadecimal digits by which clients know a shard.
-std::string ClientNodeId(NodeId node);
+// The 40 hexadecimal digits, and the port, by which clients know a shard in one of its roles.
+std::string ClientNodeId(NodeId node, Role role);
+uint16_t PortOfRole(const ServerInfo& server, uint16_t shard, Role role);
 
-// The cluster map as clients see it: every shard is a node, and the primary of what it owns.
+// The cluster map as clients see it.
 // Thousands of clients ask at once after a change, so each reply is made once for each map.
 class MapReplies {
  public:
@@ -19,6 +20,7 @@ class MapReplies {
     kSlots,
     kShards,
     kNodes,
+    kNodesAtBackup,
     kInfo,
     kGimbal,
     kCount,

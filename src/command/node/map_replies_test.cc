@@ -56,11 +56,11 @@ TEST_F(MapRepliesTest, EachProtocolHasItsOwnReply) {
 TEST_F(MapRepliesTest, SlotsWithNoLiveMemberStayCovered) {
   for (const uint64_t id : {2, 3, 4}) TakeDown(id);
   EXPECT_THAT(node_("cluster slots"), HasSubstr("*3\r\n:100\r\n:16383\r\n*4\r\n$2\r\nh1\r\n"));
-  EXPECT_THAT(
-      node_("cluster nodes"),
-      HasSubstr(ClientNodeId(Node(1)) + " h1:7000@7001 myself,master - 0 0 4 connected 0-16383\n"));
+  EXPECT_THAT(node_("cluster nodes"),
+              HasSubstr(ClientNodeId(Node(1), Role::kPrimary) +
+                        " h1:7000@7001 myself,master - 0 0 4 connected 0-16383\n"));
   EXPECT_THAT(node_("cluster info"), HasSubstr("cluster_slots_fail:16284\r\n"));
-  EXPECT_EQ(ClientNodeId(Node(1)).size(), 40);
+  EXPECT_EQ(ClientNodeId(Node(1), Role::kPrimary).size(), 40);
 }
 
 TEST_F(MapRepliesTest, EveryClientGetsTheSameSlots) {
@@ -70,6 +70,31 @@ TEST_F(MapRepliesTest, EveryClientGetsTheSameSlots) {
     node_(before);
     EXPECT_EQ(node_("cluster slots"), plain) << before;
   }
+}
+
+TEST_F(MapRepliesTest, AShardHasAnAddressAndAnIdForEachRole) {
+  const std::string as_primary = ClientNodeId(Node(2), Role::kPrimary);
+  const std::string as_backup = ClientNodeId(Node(2), Role::kBackup);
+  EXPECT_NE(as_primary, as_backup);
+  const std::string slots = node_("cluster slots");
+  EXPECT_THAT(slots, HasSubstr(":16383\r\n*4\r\n$2\r\nh2\r\n:7000\r\n$40\r\n" + as_primary));
+  EXPECT_THAT(slots, HasSubstr("h2\r\n:7001\r\n$40\r\n" + as_backup));
+  EXPECT_THAT(node_("cluster shards"), HasSubstr(as_backup + "\r\n$4\r\nport\r\n:7001"));
+}
+
+TEST_F(MapRepliesTest, EachAddressKnowsWhichItIs) {
+  const std::string id = ClientNodeId(Node(1), Role::kBackup);
+  const auto requests = {"cluster myid", "cluster nodes", "info"};
+  for (const char* request : requests) EXPECT_THAT(node_(request), Not(HasSubstr(id))) << request;
+  EXPECT_EQ(node_("role"), "*3\r\n$6\r\nmaster\r\n:0\r\n*0\r\n");
+
+  node_.client.role = Role::kBackup;
+  for (const char* request : requests) EXPECT_THAT(node_(request), HasSubstr(id)) << request;
+  EXPECT_THAT(node_("cluster nodes"), HasSubstr(id + " h1:7001@7001 myself,slave "));
+  EXPECT_THAT(node_("cluster nodes"), Not(HasSubstr("myself,master")));
+  EXPECT_THAT(node_("info"), HasSubstr("role:slave"));
+  EXPECT_THAT(node_("hello"), HasSubstr("replica"));
+  EXPECT_EQ(node_("role"), "*5\r\n$5\r\nslave\r\n$2\r\nh1\r\n:7000\r\n$9\r\nconnected\r\n:0\r\n");
 }
 
 TEST_F(MapRepliesTest, GimbalMapSaysWhoIsFilling) {

@@ -1,8 +1,6 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
-#include <functional>
-#include <memory>
 #include <utility>
 #include <vector>
 
@@ -16,7 +14,19 @@ namespace {
 
 using Settings = std::vector<std::pair<std::string_view, std::string>>;
 
-Settings InfoSections(const NodeView& node) {
+uint16_t PortOf(const NodeCall& call, Role role) {
+  return PortOfRole(call.node.Server(), call.node.Self().shard, role);
+}
+
+// A backup has many primaries, and these formats take one. It names its own shard's.
+std::string Replication(const NodeCall& call) {
+  if (!call.AtBackup()) return "role:master\r\n";
+  return fmt::format("role:slave\r\nmaster_host:{}\r\nmaster_port:{}\r\nmaster_link_status:up\r\n",
+                     call.node.Server().host, PortOf(call, Role::kPrimary));
+}
+
+Settings InfoSections(const NodeCall& call) {
+  const NodeView& node = call.node;
   const NodeFacts facts = node.Facts();
   const ServerInfo& server = node.Server();
   return {
@@ -24,8 +34,8 @@ Settings InfoSections(const NodeView& node) {
        fmt::format(
            "redis_version:{}\r\ngimbal_version:{}\r\ngimbal_server:{}\r\nredis_mode:cluster\r\n"
            "arch_bits:64\r\nrun_id:{}\r\ntcp_port:{}\r\nuptime_in_seconds:{}\r\n",
-           kRedisVersion, GIMBAL_VERSION, server.name, ClientNodeId(node.Self()),
-           server.ClientPort(node.Self().shard), facts.uptime / 1s)},
+           kRedisVersion, GIMBAL_VERSION, server.name, ClientNodeId(node.Self(), call.client.role),
+           PortOf(call, call.client.role), facts.uptime / 1s)},
       {"Clients", fmt::format("connected_clients:{}\r\n", facts.clients)},
       {"Memory", fmt::format("used_memory:{}\r\nmaxmemory:{}\r\nmaxmemory_policy:noeviction\r\n",
                              facts.memory_used, server.memory_budget)},
@@ -33,23 +43,24 @@ Settings InfoSections(const NodeView& node) {
       {"Stats", fmt::format("total_commands_processed:{}\r\nevicted_keys:0\r\n"
                             "gimbal_stalls:{}\r\ngimbal_longest_slice_usec:{}\r\n",
                             facts.commands, facts.stalls, facts.longest_slice / 1us)},
-      {"Replication", "role:master\r\nconnected_slaves:0\r\nmaster_repl_offset:0\r\n"},
+      {"Replication", Replication(call) + "connected_slaves:0\r\nmaster_repl_offset:0\r\n"},
       {"Cluster", "cluster_enabled:1\r\n"},
-      {"Keyspace",
-       facts.keys == 0 ? "" : fmt::format("db0:keys={},expires=0,avg_ttl=0\r\n", facts.keys)},
+      {"Keyspace", facts.keys == 0 || call.AtBackup()
+                       ? ""
+                       : fmt::format("db0:keys={},expires=0,avg_ttl=0\r\n", facts.keys)},
   };
 }
 
 // Those of Redis's settings that tools ask for, with the values that describe Gimbal.
-Settings ConfigSettings(const NodeView& node) {
+Settings ConfigSettings(const NodeCall& call) {
   return {
       {"appendonly", "no"},
       {"cluster-enabled", "yes"},
       {"cluster-require-full-coverage", "no"},
       {"databases", "1"},
-      {"maxmemory", std::to_string(node.Server().memory_budget)},
+      {"maxmemory", std::to_string(call.node.Server().memory_budget)},
       {"maxmemory-policy", "noeviction"},
-      {"port", std::to_string(node.Server().ClientPort(node.Self().shard))},
+      {"port", std::to_string(PortOf(call, call.client.role))},
       {"proto-max-bulk-len", std::to_string(kValueBytesMax)},
       {"save", ""},
       {"slowlog-log-slower-than", std::to_string(SlowLog::kThreshold / 1us)},
@@ -57,21 +68,6 @@ Settings ConfigSettings(const NodeView& node) {
       {"timeout", "0"},
   };
 }
-
-// Has no steps: being a procedure is what makes it wait for the connection's earlier writes.
-class CountLater final : public Procedure {
- public:
-  explicit CountLater(std::function<size_t()> count) : count_(std::move(count)) {}
-
-  std::vector<Slot> NextRound(const RoundOutcome& /*last*/, Reply& reply) override {
-    reply.Integer(static_cast<int64_t>(count_()));
-    return {};
-  }
-  void RunStep(Slot /*slot*/, Transaction& /*transaction*/) override {}
-
- private:
-  std::function<size_t()> count_;
-};
 
 }  // namespace
 
@@ -82,7 +78,7 @@ void Info(NodeCall& call) {
   };
   const bool all = wanted.empty() || wants("all") || wants("default") || wants("everything");
   std::string text;
-  for (const auto& [title, lines] : InfoSections(call.node)) {
+  for (const auto& [title, lines] : InfoSections(call)) {
     if (all || wants(title))
       text += fmt::format("{}# {}\r\n{}", text.empty() ? "" : "\r\n", title, lines);
   }
@@ -90,7 +86,7 @@ void Info(NodeCall& call) {
 }
 
 void ConfigGet(NodeCall& call) {
-  Settings settings = ConfigSettings(call.node);
+  Settings settings = ConfigSettings(call);
   std::erase_if(settings, [&](const auto& setting) {
     return std::ranges::none_of(call.args.subspan(2), [&](std::string_view pattern) {
       return GlobMatches(absl::AsciiStrToLower(std::string(pattern)), setting.first);
@@ -103,15 +99,17 @@ void ConfigGet(NodeCall& call) {
   }
 }
 
-void DbSize(NodeCall& call) {
-  call.client.procedure =
-      std::make_unique<CountLater>([&node = call.node] { return node.Facts().keys; });
-}
-
-void Wait(NodeCall& call) {
-  if (!IntegerArgument(call.args[1], call.reply) || !IntegerArgument(call.args[2], call.reply))
-    return;
-  call.client.procedure = std::make_unique<CountLater>([] { return kCopies - 1; });
+void ShowRole(NodeCall& call) {
+  Reply& reply = call.reply;
+  reply.Array(call.AtBackup() ? 5 : 3);
+  reply.Bulk(call.AtBackup() ? "slave" : "master");
+  if (call.AtBackup()) {
+    reply.Bulk(call.node.Server().host);
+    reply.Integer(PortOf(call, Role::kPrimary));
+    reply.Bulk("connected");
+  }
+  reply.Integer(0);
+  if (!call.AtBackup()) reply.Array(0);
 }
 
 }  // namespace gimbal::handlers

@@ -1,8 +1,10 @@
-// SCAN and FLUSHALL: the commands that go through every slot that the node owns.
+// The commands that concern every slot that the node owns. A backup's address owns none, so a
+// client that asks every node meets each key once.
 
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <memory>
 #include <utility>
@@ -35,6 +37,13 @@ struct ScanOptions {
   size_t count = 10;
 };
 
+void ReplyScan(uint64_t cursor, const std::vector<std::string>& keys, Reply& reply) {
+  reply.Array(2);
+  reply.Bulk(std::to_string(cursor));
+  reply.Array(keys.size());
+  for (const std::string& key : keys) reply.Bulk(key);
+}
+
 // A place in the scan is (slot << 32 | the hash to go on from), the same on every server. The
 // cursor is one more than that, since 0 must mean the end even when nothing has been visited.
 class ScanKeys final : public Procedure {
@@ -54,10 +63,7 @@ class ScanKeys final : public Procedure {
     const bool go_on =
         !last.waited && last.error.empty() && visited_ < options_.count && steps_++ < kScanSlotsMax;
     if (go_on && slot < kSlotCount) return {static_cast<Slot>(slot)};
-    reply.Array(2);
-    reply.Bulk(std::to_string(slot < kSlotCount ? place_ + 1 : 0));
-    reply.Array(keys_.size());
-    for (const std::string& key : keys_) reply.Bulk(key);
+    ReplyScan(slot < kSlotCount ? place_ + 1 : 0, keys_, reply);
     return {};
   }
 
@@ -168,6 +174,29 @@ class FlushSlots final : public Procedure {
   std::map<Slot, Progress> active_;
 };
 
+// Has no steps: being a procedure is what makes it wait for the connection's earlier writes.
+class CountLater final : public Procedure {
+ public:
+  explicit CountLater(std::function<size_t()> count) : count_(std::move(count)) {}
+
+  std::vector<Slot> NextRound(const RoundOutcome& /*last*/, Reply& reply) override {
+    reply.Integer(static_cast<int64_t>(count_()));
+    return {};
+  }
+  void RunStep(Slot /*slot*/, Transaction& /*transaction*/) override {}
+
+ private:
+  std::function<size_t()> count_;
+};
+
+// Returns true, having written the error, if the client would take this backup's answer for that of
+// its primaries. No answer can be right, since clients differ on which slots those are.
+bool RefuseToStandIn(NodeCall& call) {
+  if (!call.AtBackup() || !call.client.read_only) return false;
+  call.reply.Error("ERR a replica cannot list or count keys for its primaries: ask them");
+  return true;
+}
+
 }  // namespace
 
 void Scan(NodeCall& call) {
@@ -176,6 +205,8 @@ void Scan(NodeCall& call) {
   ScanOptions options;
   const std::string_view error = ParseScanOptions(call.args.subspan(2), options);
   if (!error.empty()) return call.reply.Error(error);
+  if (RefuseToStandIn(call)) return;
+  if (call.AtBackup()) return ReplyScan(0, {}, call.reply);
   call.client.procedure = std::make_unique<ScanKeys>(call.node, *cursor, std::move(options));
 }
 
@@ -185,7 +216,21 @@ void FlushAll(NodeCall& call) {
       (args.size() == 2 && !IsWord(args[1], "sync") && !IsWord(args[1], "async"))) {
     return call.reply.Error(kSyntaxError);
   }
+  if (call.AtBackup()) return call.reply.Ok();
   call.client.procedure = std::make_unique<FlushSlots>(call.node);
+}
+
+void DbSize(NodeCall& call) {
+  if (RefuseToStandIn(call)) return;
+  if (call.AtBackup()) return call.reply.Integer(0);
+  call.client.procedure =
+      std::make_unique<CountLater>([&node = call.node] { return node.Facts().keys; });
+}
+
+void Wait(NodeCall& call) {
+  if (!IntegerArgument(call.args[1], call.reply) || !IntegerArgument(call.args[2], call.reply))
+    return;
+  call.client.procedure = std::make_unique<CountLater>([] { return kCopies - 1; });
 }
 
 }  // namespace gimbal::handlers

@@ -13,15 +13,18 @@ constexpr Duration kCheckInterval = 25ms;
 
 }  // namespace
 
-Mesh::Mesh(EventLoop& loop, NodeId self, Socket listener, Node& node, PeerSecurity security,
-           Lane lane)
-    : loop_(loop),
-      self_(self),
-      lane_(lane),
-      security_(std::move(security)),
-      node_(node),
-      acceptor_(loop, std::move(listener),
-                [this](Socket socket) { AddLink(std::move(socket), std::nullopt); }) {}
+Mesh::Mesh(EventLoop& loop, NodeId self, std::optional<Socket> listener, Node& node,
+           PeerSecurity security, Lane lane)
+    : loop_(loop), self_(self), lane_(lane), security_(std::move(security)), node_(node) {
+  if (!listener) return;
+  acceptor_.emplace(loop, *std::move(listener),
+                    [this](Socket socket) { AddLink(std::move(socket), std::nullopt); });
+}
+
+void Mesh::Adopt(Stream stream) {
+  PeerLink::Owner& owner = *this;
+  links_.push_back(std::make_unique<PeerLink>(loop_, std::move(stream), owner, security_));
+}
 
 void Mesh::Send(NodeId to, const Message& message) {
   if (to == self_) {

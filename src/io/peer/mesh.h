@@ -30,8 +30,11 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   };
 
   // A coordinator answers to any coordinator's id, since each server numbers them for itself.
-  Mesh(EventLoop& loop, NodeId self, Socket listener, Node& node, PeerSecurity security,
-       Lane lane = Lane::kUrgent);
+  Mesh(EventLoop& loop, NodeId self, std::optional<Socket> listener, Node& node,
+       PeerSecurity security, Lane lane = Lane::kUrgent);
+
+  // For a mesh without a listener of its own: takes a connection that a peer has dialled.
+  void Adopt(Stream stream);
 
   void Send(NodeId to, const Message& message) override;
 
@@ -76,7 +79,7 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   bool any_closed_ = false;
   Instant next_check_;
   Instant next_warning_;
-  Acceptor acceptor_;
+  std::optional<Acceptor> acceptor_;
 };
 
 }  // namespace gimbal

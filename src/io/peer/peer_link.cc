@@ -44,6 +44,16 @@ PeerLink::PeerLink(EventLoop& loop, Socket socket, Owner& owner, const PeerSecur
   AskForFlush();
 }
 
+PeerLink::PeerLink(EventLoop& loop, Stream stream, Owner& owner, const PeerSecurity& security)
+    : loop_(loop),
+      owner_(owner),
+      stream_(std::move(stream)),
+      handshake_(security.secret),
+      opened_at_(loop.Now()),
+      open_by_(opened_at_ + kHelloWaitMax) {
+  stream_.PassTo(*this, kSpareBytes);
+}
+
 void PeerLink::Introduce(NodeId peer, Lane lane) {
   introduced_ = true;
   peer_ = peer;
@@ -71,6 +81,7 @@ void PeerLink::Flush() {
 void PeerLink::OnReady(Readiness ready) {
   if (closed_) return;
   if (ready.write) AskForFlush();
+  if (!introduced_) stream_.Reoffer([this](std::string_view input) { return TakeFrames(input); });
   if (!ready.read && !ready.failed) return;
   Read(handshake_.done() ? SIZE_MAX : kHandshakeReadBytesMax);
 }

@@ -2,7 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "io/stream.h"
+#include "base/check.h"
+#include "io/peer/handshake.h"
 
 namespace gimbal {
 namespace {
@@ -41,14 +42,31 @@ constexpr size_t kStrangersMax = 4096;
 // Frees the connections of a client machine that has vanished.
 constexpr Duration kSilenceMax = 120s;
 
+Socket Listening(Socket bound) {
+  CHECK(bound.StartListening());
+  return bound;
+}
+
+enum class Caller : uint8_t { kUnknown, kClient, kPeer };
+
+// A request starts with text. A peer starts with the length of its Hello, low byte first, so its
+// second byte is 0 or 1.
+Caller WhoSends(std::string_view first_bytes) {
+  static_assert(kHandshakeBytesMax >> 8 < '\t');
+  if (first_bytes.size() < 2) return Caller::kUnknown;
+  const auto is_text = [](char c) { return c >= '\t' && c <= '~'; };
+  return is_text(first_bytes[0]) && is_text(first_bytes[1]) ? Caller::kClient : Caller::kPeer;
+}
+
 }  // namespace
 
 class ClientPort::Connection final : private Watcher, private ClientLink {
  public:
-  Connection(ClientPort& port, Socket socket)
+  Connection(ClientPort& port, Role role, Socket socket)
       : port_(port),
         stream_(port.loop_, std::move(socket), port.tls_.Accept(), *this),
-        session_(port.shard_.Connect(*this)) {
+        caller_(role == Role::kBackup ? Caller::kUnknown : Caller::kClient),
+        session_(port.shard_.Connect(*this, role)) {
     if (!IsKnown())
       stranger_ = {port.strangers_.insert(port.strangers_.end(), this),
                    port.loop_.Now() + kStrangerTimeMax};
@@ -87,6 +105,10 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
 
   // Returns false when the connection is over.
   bool Flush() {
+    if (caller_ == Caller::kPeer) {
+      port_.on_peer_(std::move(stream_));
+      return false;
+    }
     const bool writable = std::exchange(writable_, false) || !stream_.Blocked();
     if (broken_ || (writable && !stream_.Flush()) || !WithinBudget()) return false;
     const bool finished = session_->Finished() || (input_ended_ && !stalled_ && session_->Idle());
@@ -150,6 +172,8 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   }
 
   size_t Receive(std::string_view input) {
+    if (caller_ == Caller::kUnknown) caller_ = WhoSends(input);
+    if (caller_ != Caller::kClient) return 0;
     const size_t taken = session_->Receive(input);
     stalled_ = taken < input.size() && !session_->Ready();
     return taken;
@@ -168,6 +192,7 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
 
   ClientPort& port_;
   Stream stream_;
+  Caller caller_;
   size_t buffered_bytes_ = 0;
   std::optional<Instant> send_by_;
   bool woken_ = false;
@@ -183,15 +208,20 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   std::unique_ptr<Session> session_;
 };
 
-ClientPort::ClientPort(EventLoop& loop, Socket listener, TlsContext tls, Shard& shard)
+ClientPort::ClientPort(EventLoop& loop, Listeners listeners, TlsContext tls, Shard& shard,
+                       std::function<void(Stream)> on_peer)
     : loop_(loop),
       tls_(std::move(tls)),
       shard_(shard),
-      acceptor_(loop, std::move(listener), [this](Socket socket) { Accept(std::move(socket)); }) {}
+      on_peer_(std::move(on_peer)),
+      primary_(loop, Listening(std::move(listeners.primary)),
+               std::bind_front(&ClientPort::Accept, this, Role::kPrimary)),
+      backup_(loop, Listening(std::move(listeners.backup)),
+              std::bind_front(&ClientPort::Accept, this, Role::kBackup)) {}
 
-void ClientPort::Accept(Socket socket) {
+void ClientPort::Accept(Role role, Socket socket) {
   socket.GiveUpAfter(kSilenceMax);
-  connections_.insert(std::make_unique<Connection>(*this, std::move(socket)));
+  connections_.insert(std::make_unique<Connection>(*this, role, std::move(socket)));
 }
 
 ClientPort::~ClientPort() = default;

@@ -2,21 +2,34 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <functional>
 #include <list>
 #include <memory>
 #include <vector>
 
 #include "crypto/tls.h"
 #include "io/acceptor.h"
+#include "io/stream.h"
 #include "shard/shard.h"
 
 namespace gimbal {
 
 // A shard's client connections. Requests run inside EventLoop::Poll(), or in the Resume() after it;
 // replies wait for Flush(), so that a batch of requests costs one read and one write.
+//
+// The backup's address is also the shard's port for peers. Those who dial it are taken for clients
+// until their first bytes show otherwise, and are then passed on.
 class ClientPort {
  public:
-  ClientPort(EventLoop& loop, Socket listener, TlsContext tls, Shard& shard);
+  // Bound, and not listening until the port is made, once the disk is loaded. That can take
+  // minutes: a client that is refused asks elsewhere, while one that is let in would wait.
+  struct Listeners {
+    Socket primary;
+    Socket backup;
+  };
+
+  ClientPort(EventLoop& loop, Listeners listeners, TlsContext tls, Shard& shard,
+             std::function<void(Stream)> on_peer);
   ~ClientPort();
 
   // Runs requests that were read and have not run: gathered, or more than their session could take.
@@ -30,11 +43,12 @@ class ClientPort {
  private:
   class Connection;
 
-  void Accept(Socket socket);
+  void Accept(Role role, Socket socket);
 
   EventLoop& loop_;
   const TlsContext tls_;
   Shard& shard_;
+  const std::function<void(Stream)> on_peer_;
   std::vector<Connection*> woken_;
   std::vector<Connection*> resumable_;
   Instant behind_at_ = Instant::min();
@@ -42,7 +56,8 @@ class ClientPort {
   std::list<Connection*> strangers_;
   size_t buffered_bytes_ = 0;
   absl::flat_hash_set<std::unique_ptr<Connection>> connections_;
-  Acceptor acceptor_;
+  Acceptor primary_;
+  Acceptor backup_;
 };
 
 }  // namespace gimbal

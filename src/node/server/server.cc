@@ -54,7 +54,7 @@ absl::StatusOr<ShardThread::Setup> PrepareShard(const ServerOptions& options,
                                                 const ServerInfo& info, uint16_t index) {
   auto clients = Socket::Bind(options.identity.Bound(info.ClientPort(index)));
   if (!clients.ok()) return clients.status();
-  auto peers = Socket::Listen(options.identity.Bound(info.PeerPort(index)));
+  auto peers = Socket::Bind(options.identity.Bound(info.PeerPort(index)));
   if (!peers.ok()) return peers.status();
 
   std::vector<Endpoint> coordinators = options.coordinators;
@@ -66,8 +66,7 @@ absl::StatusOr<ShardThread::Setup> PrepareShard(const ServerOptions& options,
                 .coordinators = static_cast<uint16_t>(coordinators.size()),
                 .users = options.identity.credentials.users.value_or(Users())},
       .credentials = options.identity.credentials,
-      .client_listener = *std::move(clients),
-      .peer_listener = *std::move(peers),
+      .listeners = {.primary = *std::move(clients), .backup = *std::move(peers)},
       .coordinators = coordinators,
       .cpu = options.cpus.empty() ? std::nullopt : std::optional(options.cpus[index])};
 }

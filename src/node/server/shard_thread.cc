@@ -8,7 +8,6 @@
 
 #include <csignal>
 
-#include "base/check.h"
 #include "wire/timing.h"
 
 namespace gimbal {
@@ -19,13 +18,6 @@ namespace {
 // this fraction of it. A half was too much; see journal/slices-or-threads.md.
 constexpr int kBackgroundShare = 8;
 constexpr Duration kBackgroundTimeMax = 50us;
-
-// Only once the disk is loaded, which can take minutes: a client that is refused asks elsewhere,
-// while one that is let in would wait.
-Socket Listening(Socket bound) {
-  CHECK(bound.StartListening());
-  return bound;
-}
 
 bool IsPartOfAPull(const Message& message) {
   return LaneOf(message) == Lane::kBulk || std::holds_alternative<KeyPull>(message) ||
@@ -38,12 +30,13 @@ bool IsPartOfAPull(const Message& message) {
 ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay)
     : coordinators_(std::move(setup.coordinators)),
       resolver_(resolver),
-      mesh_(loop_, {setup.shard.server.id, setup.shard.index}, std::move(setup.peer_listener),
-            *this, setup.credentials.ForPeers()),
+      mesh_(loop_, {setup.shard.server.id, setup.shard.index}, std::nullopt, *this,
+            setup.credentials.ForPeers()),
       bulk_(loop_, relay, setup.shard.index),
       disk_(setup.folder.empty() ? nullptr : std::make_unique<DiskThread>(setup.folder)),
       shard_(setup.shard, clock_, *this, pool, disk_ == nullptr ? nullptr : disk_->setup()),
-      clients_(loop_, Listening(std::move(setup.client_listener)), setup.credentials.tls, shard_),
+      clients_(loop_, std::move(setup.listeners), setup.credentials.tls, shard_,
+               std::bind_front(&Mesh::Adopt, &mesh_)),
       map_log_({setup.shard.server.id, setup.shard.index}),
       vigil_(setup.has_spare_core),
       thread_(&ShardThread::Run, this, setup.shard.index, setup.cpu) {}

@@ -27,9 +27,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
   struct Setup {
     ShardOptions shard;
     Credentials credentials;
-    // Bound, and not listening yet.
-    Socket client_listener;
-    Socket peer_listener;
+    ClientPort::Listeners listeners;
     // Their peer ports.
     std::vector<Endpoint> coordinators;
     std::optional<int> cpu;
