@@ -7,8 +7,8 @@ absl::Status FakeFolder::Outcome() const {
 }
 
 // A write that fails leaves a torn frame.
-absl::Status FakeFolder::Append(std::string_view head, std::string_view rest) {
-  const absl::Status appended = MemoryFolder::Append(head, Outcome().ok() ? rest : "");
+absl::Status FakeFolder::Append(std::span<const std::string_view> pieces) {
+  const absl::Status appended = MemoryFolder::Append(Outcome().ok() ? pieces : pieces.first(1));
   return appended.ok() ? Outcome() : appended;
 }
 

@@ -12,7 +12,7 @@ class FakeFolder : public MemoryFolder {
  public:
   enum class Health : uint8_t { kSound, kFailing, kHung };
 
-  absl::Status Append(std::string_view head, std::string_view rest) override;
+  absl::Status Append(std::span<const std::string_view> pieces) override;
   absl::Status Sync() override;
   absl::Status Remove(const std::string& name) override;
 

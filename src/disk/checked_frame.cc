@@ -1,6 +1,8 @@
 #include "disk/checked_frame.h"
 
 #define XXH_INLINE_ALL
+// A frame comes from the disk or from another core, and is not in the cache.
+#define XXH_PREFETCH_DIST 4096
 #include <xxhash.h>
 
 #include <array>

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,11 +20,13 @@ class Folder {
 
   // Sorted.
   virtual absl::StatusOr<std::vector<std::string>> List() = 0;
-  virtual absl::Status Read(const std::string& name, std::string& bytes) = 0;
+  // In that order. The bytes last only for the visit.
+  using Visit = absl::FunctionRef<void(const std::string& name, absl::StatusOr<std::string_view>)>;
+  virtual void ReadEach(std::span<const std::string> names, Visit visit) = 0;
 
   // Begins the file that Append() adds to, and replaces any of that name.
   virtual absl::Status Create(const std::string& name) = 0;
-  virtual absl::Status Append(std::string_view head, std::string_view rest) = 0;
+  virtual absl::Status Append(std::span<const std::string_view> pieces) = 0;
   // Until this returns, a loss of power may take any of what was appended to that file.
   virtual absl::Status Sync() = 0;
 

@@ -34,7 +34,7 @@ class Loader {
 
  private:
   // These return what is wrong with the file, if anything.
-  std::string LoadFile(const std::string& name);
+  std::string LoadFile(const absl::StatusOr<std::string_view>& bytes);
   std::string LoadBlock(std::string_view payload);
 
   void Gap() {
@@ -47,7 +47,6 @@ class Loader {
   Replay replay_;
   Loaded loaded_;
   uint64_t stream_ = 0;
-  std::string bytes_;
 };
 
 Loaded Loader::Run() {
@@ -55,14 +54,22 @@ Loaded Loader::Run() {
   if (!names.ok()) return {.complaints = {std::string(names.status().message())}};
   stream_ = ChooseStream(*names, owner_.server);
 
+  const auto complain = [this](const std::string& name, const std::string& wrong) {
+    if (!wrong.empty()) loaded_.complaints.push_back(folder_.PathOf(name) + " " + wrong);
+  };
+  std::vector<std::string> ours;
   StreamPosition past_all = 0;
   for (const std::string& name : *names) {
     const auto file = LogFileName::Parse(name);
-    const bool ours = file && file->server == owner_.server && file->stream == stream_;
-    const std::string wrong = ours ? LoadFile(name) : "is foreign, and is set aside";
-    if (!wrong.empty()) loaded_.complaints.push_back(folder_.PathOf(name) + " " + wrong);
-    if (ours) past_all = std::max(file->position + 1, loaded_.end.position);
+    if (file && file->server == owner_.server && file->stream == stream_) {
+      ours.push_back(name);
+      past_all = file->position + 1;
+    } else {
+      complain(name, "is foreign, and is set aside");
+    }
   }
+  folder_.ReadEach(
+      ours, [&](const std::string& name, const auto& bytes) { complain(name, LoadFile(bytes)); });
   if (past_all > loaded_.end.position) Gap();
   loaded_.end.stream = stream_;
   loaded_.end.position = std::max(loaded_.end.position, past_all);
@@ -71,13 +78,13 @@ Loaded Loader::Run() {
   return std::move(loaded_);
 }
 
-std::string Loader::LoadFile(const std::string& name) {
-  if (const absl::Status read = folder_.Read(name, bytes_); !read.ok()) {
+std::string Loader::LoadFile(const absl::StatusOr<std::string_view>& bytes) {
+  if (!bytes.ok()) {
     Gap();
-    return fmt::format("cannot be read ({})", std::string(read.message()));
+    return fmt::format("cannot be read ({})", std::string(bytes.status().message()));
   }
-  std::string first_wrong = bytes_.empty() ? "is empty" : "";
-  for (std::string_view rest = bytes_; !rest.empty();) {
+  std::string first_wrong = bytes->empty() ? "is empty" : "";
+  for (std::string_view rest = *bytes; !rest.empty();) {
     const CheckedFrame frame = CheckFrame(FileKind::kLog, rest);
     const bool sound = frame.verdict == CheckedFrame::Verdict::kSound;
     if (!sound) {
@@ -86,7 +93,7 @@ std::string Loader::LoadFile(const std::string& name) {
     }
     const std::string wrong(sound ? LoadBlock(frame.payload) : Describe(frame.verdict));
     if (first_wrong.empty() && !wrong.empty()) {
-      first_wrong = fmt::format("{} at byte {}", wrong, bytes_.size() - rest.size());
+      first_wrong = fmt::format("{} at byte {}", wrong, bytes->size() - rest.size());
     }
     rest.remove_prefix(sound ? frame.size : FindNextFrame(FileKind::kLog, rest));
   }

@@ -29,17 +29,20 @@ class MemoryFolder : public Folder {
     for (const auto& [name, file] : files) names.push_back(name);
     return names;
   }
-  absl::Status Read(const std::string& name, std::string& bytes) override {
-    bytes = files[name].bytes;
-    files[name].synced = bytes.size();
-    return absl::OkStatus();
+  void ReadEach(std::span<const std::string> names, Visit visit) override {
+    for (const std::string& name : names) {
+      File& file = files[name];
+      file.synced = file.bytes.size();
+      visit(name, std::string_view(file.bytes));
+    }
   }
   absl::Status Create(const std::string& name) override {
     return Change([&] { files[open_ = name] = {}; });
   }
-  absl::Status Append(std::string_view head, std::string_view rest) override {
-    Change([&] { files[open_].bytes += head; }).IgnoreError();
-    return Change([&] { files[open_].bytes += rest; });
+  absl::Status Append(std::span<const std::string_view> pieces) override {
+    absl::Status status;
+    for (const auto piece : pieces) status.Update(Change([&] { files[open_].bytes += piece; }));
+    return status;
   }
   absl::Status Sync() override {
     return Change([&] { files[open_].synced = files[open_].bytes.size(); });

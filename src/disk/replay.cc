@@ -1,11 +1,12 @@
 #include "disk/replay.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
-#include "base/check.h"
 #include "base/marks.h"
 #include "store/prefetch.h"
+#include "store/record_layout.h"
 #include "wire/codec.h"
 
 namespace gimbal {
@@ -13,9 +14,6 @@ namespace {
 
 // A count is only a hint, and must not be able to claim much memory.
 constexpr uint32_t kRecordsExpectedMax = 1 << 20;
-
-// With every slot in one shard, the batches take 64 MiB while it loads.
-constexpr size_t kBatchBytes = 4096;
 
 // Items are decoded in groups, so that their cache misses overlap.
 constexpr size_t kItemsAhead = 32;
@@ -42,32 +40,43 @@ bool Replay::Take(std::string_view items, StreamPosition position) {
     Gap();
     return false;
   }
-  while (store_.HasWork()) store_.Work();
+  // The rest of the upkeep can wait until the shard serves, and much of it will be undone by then.
+  while (store_.HasUrgentWork()) store_.Work();
   return true;
 }
 
-bool Replay::ReplayAhead() {
-  const auto each_batch = [this](auto visit) {
+// Entries come in no order of slots, and alone each would miss the cache several times in a row.
+void Replay::PrefetchAhead() const {
+  const auto each_entry = [this](auto visit) {
     for (const auto& [position, item] : ahead_) {
-      if (const auto* applied = std::get_if<item::Applied>(&item)) {
-        visit(batches_[applied->copy.slot]);
-      }
+      if (const auto* applied = std::get_if<item::Applied>(&item)) visit(*applied);
     }
   };
-  each_batch([](const Batch& batch) { PrefetchObject(batch); });
-  each_batch([](const Batch& batch) {
-    PrefetchLines(batch.records.data() + batch.records.size(), kLinesPerRecord + 1);
+  each_entry([this](const item::Applied& applied) {
+    for (const auto& copy : slots_[applied.copy.slot]) PrefetchLines(copy.get(), 2);
   });
+  std::array<SlotStore::Probe, kItemsAhead> probes{};
+  size_t count = 0;
+  each_entry([&](const item::Applied& applied) {
+    const Copy* copy = Following(applied.copy);
+    if (copy == nullptr || applied.records.empty()) return;
+    const Record first = EncodedRecord(applied.records.data()).Decode();
+    probes.at(count++) = {copy->records.get(), HashOf(first.key)};
+  });
+  SlotStore::Prefetch(std::span(probes).first(count), SlotStore::Purpose::kRestore);
+}
+
+bool Replay::ReplayAhead() {
+  PrefetchAhead();
   return std::ranges::all_of(ahead_, [this](const auto& next) {
     item_position_ = next.first;
     closed_.reset();
-    return std::visit([this](const auto& body) { return On(body); }, next.second);
+    return std::visit([this](const auto& body) { return this->On(body); }, next.second);
   });
 }
 
 void Replay::Gap() {
   if (Planted("disk.replays_across_a_gap")) return;
-  MergeBatches();
   ++run_;
   sweep_.reset();
   closed_.reset();
@@ -96,7 +105,6 @@ void Replay::Finish(std::unique_ptr<Copy> copy) {
 }
 
 bool Replay::On(const item::Image& image) {
-  MergeBatch(image.copy.slot);
   auto copy = std::make_unique<Copy>();
   copy->slot = image.copy.slot;
   copy->id = image.copy.id;
@@ -117,50 +125,21 @@ bool Replay::On(const item::Image& image) {
 
 bool Replay::On(const item::Swept& swept) {
   if (sweep_ == nullptr) return true;
-  MergeBatch(sweep_->slot);
   if (!sweep_->records->MergeRun(swept.records)) return false;
   if (swept.last) Finish(std::move(sweep_));
   return true;
 }
 
 bool Replay::On(const item::Applied& applied) {
-  Batch& batch = batches_[applied.copy.slot];
-  if (batch.copy != applied.copy.id ||
-      batch.records.size() + applied.records.size() > kBatchBytes) {
-    MergeBatch(applied.copy.slot);
-  }
-  batch.copy = applied.copy.id;
-  batch.through = std::max(batch.through, applied.version);
-  batch.records.reserve(kBatchBytes);
-  batch.records += applied.records;
-  if (batch.records.size() > kBatchBytes) {
-    MergeBatch(applied.copy.slot);
-    batch.records.shrink_to_fit();
+  for (Copy* copy : {Following(applied.copy), BeingSwept(applied.copy)}) {
+    if (copy == nullptr) continue;
+    copy->records->Restore(applied.records);
+    copy->through = std::max(copy->through, applied.version);
   }
   return true;
 }
 
-void Replay::MergeBatch(Slot slot) {
-  Batch& batch = batches_[slot];
-  if (batch.copy == 0) return;
-  const CopyName name{slot, std::exchange(batch.copy, 0)};
-  PrefetchLines(batch.records.data(),
-                std::min(batch.records.size(), kBatchBytes) / kCacheLineBytes);
-  for (Copy* copy : {Following(name), BeingSwept(name)}) {
-    if (copy == nullptr) continue;
-    CHECK(copy->records->MergeRun(batch.records));
-    copy->through = std::max(copy->through, batch.through);
-  }
-  batch.through = {};
-  batch.records.clear();
-}
-
-void Replay::MergeBatches() {
-  for (const Slot slot : kAllSlots.Each()) MergeBatch(slot);
-}
-
 bool Replay::On(const item::Advanced& advanced) {
-  MergeBatch(advanced.copy.slot);
   for (Copy* copy : {Following(advanced.copy), BeingSwept(advanced.copy)}) {
     if (copy == nullptr) continue;
     copy->installed = advanced.installed;
@@ -170,7 +149,6 @@ bool Replay::On(const item::Advanced& advanced) {
 }
 
 bool Replay::On(const item::Dropped& dropped) {
-  MergeBatch(dropped.copy.slot);
   if (BeingSwept(dropped.copy) != nullptr) sweep_.reset();
   Remove(dropped.copy);
   return true;
@@ -202,11 +180,11 @@ void Replay::RestoreTails() {
 }
 
 std::vector<std::unique_ptr<Copy>> Replay::TakeCopies() {
-  MergeBatches();
   if (closed_) RestoreTails();
   std::vector<std::unique_ptr<Copy>> all;
   for (Copies& copies : slots_) std::ranges::move(copies, std::back_inserter(all));
   for (const auto& copy : all) {
+    copy->records->EndRestoring();
     if (copy->saved.run != run_) copy->saved.run = 0;
     if (!closed_) copy->lacks_tail = true;
   }

@@ -4,7 +4,6 @@
 
 #include <memory>
 #include <optional>
-#include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -18,7 +17,7 @@ namespace gimbal {
 // Rebuilds copies from the items of a stream, which may begin anywhere and have gaps.
 class Replay {
  public:
-  explicit Replay(Store& store) : store_(store), slots_(kSlotCount), batches_(kSlotCount) {}
+  explicit Replay(Store& store) : store_(store), slots_(kSlotCount) {}
 
   // False if they are malformed, which is a gap.
   bool Take(std::string_view items, StreamPosition position);
@@ -33,17 +32,8 @@ class Replay {
  private:
   using Copies = absl::InlinedVector<std::unique_ptr<Copy>, 1>;
 
-  // Entries of one copy that are not merged yet. They come in no order of slots, and one at a time
-  // each would miss the cache several times over.
-  struct Batch {
-    uint64_t copy = 0;
-    Version through{};
-    std::string records;
-  };
-
+  void PrefetchAhead() const;
   bool ReplayAhead();
-  void MergeBatch(Slot slot);
-  void MergeBatches();
 
   bool On(const item::Image& image);
   bool On(const item::Swept& swept);
@@ -61,7 +51,6 @@ class Replay {
 
   Store& store_;
   std::vector<Copies> slots_;
-  std::vector<Batch> batches_;
   std::vector<std::pair<StreamPosition, Item>> ahead_;
   std::unique_ptr<Copy> sweep_;
   StreamPosition item_position_ = 0;

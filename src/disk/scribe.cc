@@ -1,11 +1,19 @@
 #include "disk/scribe.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/marks.h"
 #include "disk/checked_frame.h"
 
 namespace gimbal {
+namespace {
+
+// This thread may share a core with a shard, and keeps it from one wait for the disk to the next.
+// So a write is of one block, some tens of microseconds, and only a backlog makes it larger.
+constexpr size_t kWritesPerSync = 16;
+
+}  // namespace
 
 void Scribe::WriteQueued() {
   std::vector<LogBlock> blocks = queue_.Take();
@@ -26,21 +34,35 @@ void Scribe::WriteQueued() {
   queue_.Finish(std::move(blocks), progress_);
 }
 
-absl::Status Scribe::Write(const std::vector<LogBlock>& blocks) {
-  for (const LogBlock& block : blocks) {
-    const BlockHead& head = block.head;
-    const bool fits = open_ && head.stream == files_.back().stream &&
-                      head.position - files_.back().position < file_bytes_;
-    absl::Status status = fits ? absl::OkStatus() : BeginFile(head);
-    if (status.ok()) {
-      status = folder_.Append(FrameHead(FileKind::kLog, block.payload), block.payload);
-    }
+absl::Status Scribe::Write(std::span<const LogBlock> blocks) {
+  const size_t at_once = (blocks.size() + kWritesPerSync - 1) / kWritesPerSync;
+  for (std::span rest = blocks; !rest.empty();) {
+    absl::Status status = Fits(rest.front()) ? absl::OkStatus() : BeginFile(rest.front().head);
+    size_t count = 1;
+    while (count < std::min(at_once, rest.size()) && Fits(rest[count])) ++count;
+    if (status.ok()) status = Append(rest.first(count));
     if (!status.ok()) return status;
+    rest = rest.subspan(count);
   }
   if (!Planted("disk.never_syncs")) {
     if (absl::Status synced = folder_.Sync(); !synced.ok()) return synced;
   }
   return RemoveBefore(blocks.back().needed_from);
+}
+
+bool Scribe::Fits(const LogBlock& block) const {
+  return open_ && block.head.stream == files_.back().stream &&
+         block.head.position - files_.back().position < file_bytes_;
+}
+
+absl::Status Scribe::Append(std::span<const LogBlock> blocks) {
+  std::deque<std::string> heads;
+  std::vector<std::string_view> pieces;
+  for (const LogBlock& block : blocks) {
+    pieces.emplace_back(heads.emplace_back(FrameHead(FileKind::kLog, block.payload)));
+    pieces.emplace_back(block.payload);
+  }
+  return folder_.Append(pieces);
 }
 
 absl::Status Scribe::BeginFile(const BlockHead& head) {

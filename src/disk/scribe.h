@@ -1,7 +1,7 @@
 #pragma once
 
 #include <deque>
-#include <optional>
+#include <span>
 
 #include "disk/block_queue.h"
 #include "disk/folder.h"
@@ -12,7 +12,7 @@ namespace gimbal {
 // and syncs them, and removes the files that are no longer needed.
 class Scribe {
  public:
-  // Space comes back a file at a time, and loading holds one in memory.
+  // Space comes back a file at a time, and loading holds two in memory.
   static constexpr size_t kFileBytes = 16 * 1024 * 1024;
 
   Scribe(Folder& folder, BlockQueue& queue, size_t file_bytes = kFileBytes)
@@ -21,7 +21,10 @@ class Scribe {
   void WriteQueued();
 
  private:
-  absl::Status Write(const std::vector<LogBlock>& blocks);
+  absl::Status Write(std::span<const LogBlock> blocks);
+  // Into the open file.
+  bool Fits(const LogBlock& block) const;
+  absl::Status Append(std::span<const LogBlock> blocks);
   absl::Status BeginFile(const BlockHead& head);
   // Finds the stream's files, and sets all others aside.
   absl::Status TakeOverFolder(const BlockHead& head);

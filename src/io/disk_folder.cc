@@ -1,11 +1,12 @@
 #include "io/disk_folder.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
+#include <future>
 
 namespace gimbal {
 namespace {
@@ -42,46 +43,32 @@ absl::StatusOr<std::vector<std::string>> DiskFolder::List() {
   return names;
 }
 
-absl::Status DiskFolder::Read(const std::string& name, std::string& bytes) {
-  const Descriptor file(open(PathOf(name).c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat facts {};
-  if (!file.valid() || fstat(file.get(), &facts) != 0) return Failure(name);
-  bytes.resize(facts.st_size);
-  for (size_t have = 0; have < bytes.size();) {
-    const ssize_t got = read(file.get(), bytes.data() + have, bytes.size() - have);
-    if (got < 0) return Failure(name);
-    if (got == 0) bytes.resize(have);
-    have += got;
+// The next file is read while this one is visited.
+void DiskFolder::ReadEach(std::span<const std::string> names, Visit visit) {
+  std::array<PageBuffer, 2> buffers;
+  const auto read = [&](size_t at) -> absl::StatusOr<std::string_view> {
+    const auto bytes = ReadDirectly(path_ / names[at], buffers.at(at % 2));
+    if (!bytes) return Failure(names[at]);
+    return *bytes;
+  };
+  auto next = std::async(std::launch::deferred, read, 0);
+  for (size_t at = 0; at < names.size(); ++at) {
+    const auto bytes = next.get();
+    if (at + 1 < names.size()) next = std::async(std::launch::async, read, at + 1);
+    visit(names[at], bytes);
   }
-  // A killed process may have left it unsynced, and what is written next will count on it.
-  if (fdatasync(file.get()) != 0) return Failure(name);
-  posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
-  return absl::OkStatus();
 }
 
 absl::Status DiskFolder::Create(const std::string& name) {
   open_name_ = name;
-  open_file_ =
-      Descriptor(open(PathOf(name).c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  return open_file_.valid() ? SyncDirectory(path_) : Failure(name);
+  return writer_.Create(path_ / name) ? SyncDirectory(path_) : Failure(name);
 }
 
-absl::Status DiskFolder::Append(std::string_view head, std::string_view rest) {
-  for (std::string_view bytes : {head, rest}) {
-    while (!bytes.empty()) {
-      const ssize_t written = write(open_file_.get(), bytes.data(), bytes.size());
-      if (written < 0) return Failure(open_name_);
-      bytes.remove_prefix(written);
-    }
-  }
-  return absl::OkStatus();
+absl::Status DiskFolder::Append(std::span<const std::string_view> pieces) {
+  return writer_.Append(pieces) ? absl::OkStatus() : Failure(open_name_);
 }
 
-absl::Status DiskFolder::Sync() {
-  if (fdatasync(open_file_.get()) != 0) return Failure(open_name_);
-  posix_fadvise(open_file_.get(), 0, 0, POSIX_FADV_DONTNEED);
-  return absl::OkStatus();
-}
+absl::Status DiskFolder::Sync() { return writer_.Sync() ? absl::OkStatus() : Failure(open_name_); }
 
 absl::Status DiskFolder::Remove(const std::string& name) {
   return unlink(PathOf(name).c_str()) == 0 || errno == ENOENT ? absl::OkStatus() : Failure(name);

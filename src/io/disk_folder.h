@@ -3,21 +3,20 @@
 #include <filesystem>
 
 #include "disk/folder.h"
-#include "io/descriptor.h"
+#include "io/direct_file.h"
 
 namespace gimbal {
 
-// A real directory. What it has written or read is kept out of the page cache, since the memory is
-// for the data itself.
+// A real directory.
 class DiskFolder final : public Folder {
  public:
   explicit DiskFolder(std::filesystem::path path) : path_(std::move(path)) {}
 
   std::string PathOf(const std::string& name) const override { return path_ / name; }
   absl::StatusOr<std::vector<std::string>> List() override;
-  absl::Status Read(const std::string& name, std::string& bytes) override;
+  void ReadEach(std::span<const std::string> names, Visit visit) override;
   absl::Status Create(const std::string& name) override;
-  absl::Status Append(std::string_view head, std::string_view rest) override;
+  absl::Status Append(std::span<const std::string_view> pieces) override;
   absl::Status Sync() override;
   absl::Status Remove(const std::string& name) override;
   absl::Status SetAside(const std::string& name) override;
@@ -27,7 +26,7 @@ class DiskFolder final : public Folder {
 
   const std::filesystem::path path_;
   std::string open_name_;
-  Descriptor open_file_;
+  DirectWriter writer_;
 };
 
 // Makes a directory's entries survive a loss of power.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <memory>
 
 namespace gimbal {
 namespace {
@@ -54,8 +55,10 @@ bool IndexTable::IsFull() const {
 
 bool IndexTable::IsSparse() const { return size_ + kSmallStep < capacity_ / 2; }
 
-void IndexTable::Insert(IndexEntry entry) {
-  IndexEntry* at = From(entry.Hash()).data();
+bool IndexTable::IsRoomy() const { return capacity_ > CapacityFor(size_, 0); }
+
+void IndexTable::Insert(uint32_t hash, Location location) {
+  IndexEntry* at = From(hash).data();
   IndexEntry* end = Data() + capacity_;
   IndexEntry* gap = at;
   while (gap != end && !gap->IsEmpty()) ++gap;
@@ -65,7 +68,7 @@ void IndexTable::Insert(IndexEntry entry) {
     for (gap = at - 1; !gap->IsEmpty();) --gap;
     at = std::move(gap + 1, at, gap);
   }
-  *at = entry;
+  std::construct_at(at, hash, location);
   ++size_;
 }
 

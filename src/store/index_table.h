@@ -53,6 +53,8 @@ class IndexTable {
   int Depth() const { return depth_; }
   bool IsFull() const;
   bool IsSparse() const;
+  // Larger than if it were built now.
+  bool IsRoomy() const;
 
   // Empty entries included.
   Entries All() const { return capacity_ == 0 ? Entries{} : Entries{Data(), capacity_}; }
@@ -70,8 +72,9 @@ class IndexTable {
     if (capacity_ != 0) PrefetchLines(Data() + HomeOf(hash) - 1, 2);
   }
 
-  // It must not be full.
-  void Insert(IndexEntry entry);
+  // It must not be full. An IndexEntry would be passed through memory, and reading that back waits
+  // for the record that was just stored.
+  void Insert(uint32_t hash, Location location);
   void Erase(IndexEntry* entry);
 
  private:

@@ -9,6 +9,7 @@ namespace {
 // On average. The next table to split holds twice this, and takes some 10 us to rebuild.
 constexpr size_t kTableEntriesMax = 768;
 constexpr size_t kTableEntriesMin = kTableEntriesMax / 4;
+constexpr size_t kEntriesExpectedMin = 16;
 
 // The table that table `number` was split from.
 size_t ParentOf(size_t number) { return number - std::bit_floor(number); }
@@ -20,7 +21,7 @@ void SlotIndex::Insert(uint32_t hash, Location location) {
   if (size_ >= tables_.Size() * kTableEntriesMax) SplitNext();
   IndexTable& table = tables_[TableOf(hash)];
   if (table.IsFull()) Replace(table, Build(table.Depth(), table.All()));
-  table.Insert({hash, location});
+  table.Insert(hash, location);
   ++size_;
 }
 
@@ -35,6 +36,20 @@ void SlotIndex::Erase(IndexEntry* entry) {
     Replace(table, Build(table.Depth(), table.All()));
   } else if (tables_.Size() > 1 && size_ < tables_.Size() * kTableEntriesMin) {
     JoinLast();
+  }
+}
+
+void SlotIndex::ExpectToDouble() {
+  if (size_ < expected_) return;
+  const MemoryPool& pool = account_.Pool();
+  if (pool.Room() > pool.Budget() / 4) expected_ = 2 * size_ + kEntriesExpectedMin;
+}
+
+void SlotIndex::Trim() {
+  expected_ = 0;
+  for (size_t number = 0; number < tables_.Size(); ++number) {
+    IndexTable& table = tables_[number];
+    if (table.IsRoomy()) Replace(table, Build(table.Depth(), table.All()));
   }
 }
 

@@ -44,6 +44,10 @@ class SlotIndex {
   void Erase(IndexEntry* entry);
 
   void Expect(size_t entries) { expected_ = entries; }
+  // If it has outgrown what was expected, and memory is plentiful.
+  void ExpectToDouble();
+  // Gives back the room for entries that were expected and did not come.
+  void Trim();
 
   // Visits about `count` entries in the order of their hashes, and never only some of those with
   // one hash. Returns the next hash, if there is one.

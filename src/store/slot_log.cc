@@ -31,7 +31,7 @@ Location SlotLog::Append(const Record& record, Outlook outlook) {
   if (outlook.bytes > kPrefetchBytes) PrefetchLines(out + kPrefetchBytes, kLinesPerRecord);
   EncodedRecord::Write(record, out);
   head.size += bytes;
-  head.newest = std::max(head.newest, record.version);
+  Cover(head, record);
   head_room_ -= bytes;
   end_ += bytes;
   account_.Add(&Footprint::log_bytes, bytes);
@@ -39,12 +39,22 @@ Location SlotLog::Append(const Record& record, Outlook outlook) {
   if (record.IsTombstone()) {
     head.tombstone_bytes += bytes;
     tombstone_bytes_ += bytes;
-  } else if (record.expires_at != 0) {
-    head.earliest_expiry = std::min(head.earliest_expiry, record.expires_at);
-    earliest_expiry_ = std::min(earliest_expiry_, record.expires_at);
   }
   if (++head.records == kSegmentRecordsMax) SealHead();
   return at;
+}
+
+void SlotLog::Overwrite(Location at, const Record& record) {
+  Segment& segment = segments_[at.segment];
+  EncodedRecord::Write(record, segment.block.Data() + at.offset);
+  Cover(segment, record);
+}
+
+void SlotLog::Cover(Segment& segment, const Record& record) {
+  segment.newest = std::max(segment.newest, record.version);
+  if (record.expires_at == 0 || record.IsTombstone()) return;
+  segment.earliest_expiry = std::min(segment.earliest_expiry, record.expires_at);
+  earliest_expiry_ = std::min(earliest_expiry_, record.expires_at);
 }
 
 void SlotLog::Kill(Location at) {

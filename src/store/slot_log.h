@@ -67,6 +67,9 @@ class SlotLog {
 
   Location Append(const Record& record, Outlook outlook);
 
+  // Neither record may be a tombstone, and they must be of one size.
+  void Overwrite(Location at, const Record& record);
+
   // Marks the record dead, and frees its segment if it was the last alive there.
   void Kill(Location at);
 
@@ -127,6 +130,8 @@ class SlotLog {
     uint16_t loose_bytes = 0;
   };
 
+  // Keeps the bounds on versions and expiry times true of a record just written there.
+  void Cover(Segment& segment, const Record& record);
   void OpenHead(size_t record_bytes, Outlook outlook);
   size_t HeadBytesFor(size_t record_bytes, Outlook outlook) const;
   uint32_t TakeSegmentNumber();

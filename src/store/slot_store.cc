@@ -24,6 +24,12 @@ bool IsUsers(const Record& record) {
   return record.key.space == KeySpace::kUser && !record.IsTombstone();
 }
 
+bool CanOverwrite(const Record& old, const Record& record) {
+  return old.version < record.version && !old.IsTombstone() && !record.IsTombstone() &&
+         old.value.size() == record.value.size() &&
+         EncodedRecord::SizeOf(old) == EncodedRecord::SizeOf(record);
+}
+
 }  // namespace
 
 SlotStore::SlotStore(Store& store, Account account)
@@ -45,7 +51,7 @@ std::optional<Record> SlotStore::Find(const Key& key) const {
 
 // Each pass reads only what the one before it fetched.
 void SlotStore::Prefetch(std::span<const Probe> probes, Purpose purpose) {
-  const bool merging = purpose == Purpose::kMerge;
+  const bool merging = purpose != Purpose::kFind;
   for (const auto [store, hash] : probes) {
     if (merging) {
       PrefetchObject(*store);
@@ -70,7 +76,7 @@ void SlotStore::Prefetch(std::span<const Probe> probes, Purpose purpose) {
   }
   // A merge reads no further than the old record's key. Records start anywhere in a line.
   for (const auto& [log, at] : found) {
-    PrefetchLines(log->BytesAt(at), 1 + (merging ? 1 : kLinesPerRecord));
+    PrefetchLines(log->BytesAt(at), 1 + (purpose == Purpose::kMerge ? 1 : kLinesPerRecord));
   }
 }
 
@@ -96,6 +102,23 @@ bool SlotStore::MergeRun(std::string_view run) {
     }
   }
   return run.empty();
+}
+
+void SlotStore::Restore(std::string_view run) {
+  while (!run.empty()) {
+    const EncodedRecord encoded(run.data());
+    run.remove_prefix(encoded.Size());
+    const Record record = encoded.Decode();
+    const uint32_t hash = IndexHashOf(record.key);
+    IndexEntry* entry = Lookup(record.key, hash);
+    if (entry == nullptr) {
+      index_.ExpectToDouble();
+    } else if (CanOverwrite(log_.Read(entry->Where()), record)) {
+      log_.Overwrite(entry->Where(), record);
+      continue;
+    }
+    Merge(record, hash, {}, entry);
+  }
 }
 
 void SlotStore::Erase(const Key& key) {
@@ -146,10 +169,14 @@ IndexEntry* SlotStore::Lookup(const Key& key, uint32_t hash) const {
   return index_.Find(hash, [&](Location at) { return log_.Read(at).key == key; });
 }
 
-// `record` may be a view of this very log, so the old record goes only after the new is stored.
 void SlotStore::Merge(const Record& record, uint32_t hash, SlotLog::Outlook outlook) {
+  Merge(record, hash, outlook, Lookup(record.key, hash));
+}
+
+// `record` may be a view of this very log, so the old record goes only after the new is stored.
+void SlotStore::Merge(const Record& record, uint32_t hash, SlotLog::Outlook outlook,
+                      IndexEntry* entry) {
   ++store_->writes_;
-  IndexEntry* entry = Lookup(record.key, hash);
   const bool stays = !record.IsTombstone() || log_.KeepsTombstones();
   if (entry == nullptr) {
     if (!stays) return;

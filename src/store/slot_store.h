@@ -32,8 +32,8 @@ class SlotStore {
   // Finds kept tombstones too.
   std::optional<Record> Find(const Key& key) const;
 
-  // Starts fetching what a Find() or a Merge() of each key will touch.
-  enum class Purpose : uint8_t { kFind, kMerge };
+  // Starts fetching what a Find(), a Merge() or a Restore() of each key will touch.
+  enum class Purpose : uint8_t { kFind, kMerge, kRestore };
   struct Probe {
     const SlotStore* store;
     uint64_t key_hash;
@@ -46,6 +46,12 @@ class SlotStore {
 
   // Merge() for each record of a run, but much faster. Stops and returns false if it is malformed.
   bool MergeRun(std::string_view run);
+
+  // MergeRun() for a store that is being loaded, of a valid run. It writes over an older record of
+  // the same size, which leaves nothing to clean but which a sweep would miss; and the index grows
+  // in large steps, until EndRestoring() trims it.
+  void Restore(std::string_view run);
+  void EndRestoring() { index_.Trim(); }
 
   // Forgets the key whatever its version, leaving no tombstone.
   void Erase(const Key& key);
@@ -96,6 +102,8 @@ class SlotStore {
 
   IndexEntry* Lookup(const Key& key, uint32_t hash) const;
   void Merge(const Record& record, uint32_t hash, SlotLog::Outlook outlook);
+  // `entry` is the key's, if it has one.
+  void Merge(const Record& record, uint32_t hash, SlotLog::Outlook outlook, IndexEntry* entry);
   void Retire(Location location);
   void Count(const Record& record, int sign);
 

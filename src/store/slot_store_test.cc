@@ -47,6 +47,8 @@ class ModelledSlot {
       slot_->Expect(random_() % (2 * keys_));
     } else if (dice < 620) {
       ExportSome();
+    } else if (dice < 621) {
+      slot_->EndRestoring();
     } else {
       CheckFind(RandomName());
     }
@@ -108,6 +110,8 @@ class ModelledSlot {
       MergeIntoModel(record);
       run += record;
     }
+    // Only a sweep that has not begun can bear records being written over.
+    if (cursor_ == LogCursor{}) return slot_->Restore(run);
     EXPECT_TRUE(slot_->MergeRun(run));
   }
 
@@ -233,6 +237,20 @@ TEST_F(SlotStoreTest, HoldsTheLargestRecordAndRewritesItFromItsOwnView) {
   EXPECT_EQ(slot->Find({key})->value, value);
   EXPECT_EQ(slot->Find({key})->expires_at, 7);
   EXPECT_LT(pool.Used(), key.size() + value.size() + kKiB);
+}
+
+TEST_F(SlotStoreTest, RestoresOverARecordOfTheSameSizeAndStillFindsItByVersionAndExpiry) {
+  const Record newer{.key = {"k"}, .value = "new", .version = Version{9}, .expires_at = 5};
+  slot->Restore(Encode({.key = {"k"}, .value = "old", .version = Version{1}, .expires_at = 50}));
+  const size_t bytes = slot->MemoryBytes();
+  slot->Restore(Encode(newer));
+  slot->Restore(Encode({.key = {"k"}, .value = "mid", .version = Version{8}, .expires_at = 50}));
+  EXPECT_EQ(slot->MemoryBytes(), bytes);
+  EXPECT_TRUE(slot->MayHaveExpired(5));
+  LogCursor cursor{};
+  std::string exported;
+  slot->Export(cursor, 1000, {Version{8}}, exported);
+  EXPECT_EQ(exported, Encode(newer));
 }
 
 TEST_F(SlotStoreTest, StopsAtTheMalformedPartOfARun) {
