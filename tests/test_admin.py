@@ -68,6 +68,8 @@ def test_init_waits_for_its_servers_and_may_be_repeated(new_cluster):
     assert cluster.admin("init", "--servers", 4)["balancer"]
     records = load(cluster.client(), (0, 16383), 1000)
     cluster.admin("init", "--servers", 4)
+    refused = cluster.gimbal("init", "--servers", 9, "--timeout", 1)
+    assert refused.returncode == 1 and "4 of 9 servers are up" in refused.stderr
     assert_holds(cluster.client(), records)
 
 
@@ -158,6 +160,7 @@ def test_a_drained_server_holds_nothing(cluster):
     assert all("s3" in cluster.outsiders(tablet) for tablet in cluster.status()["tablets"])
     assert cluster.server_status("s3")["state"] == "draining"
     cluster.assert_copies_identical()
+    cluster.admin("init", "--servers", 5)
     cluster.admin("drain", "s3", "--cancel")
     assert cluster.server_status("s3")["state"] == "up"
 

@@ -173,7 +173,7 @@ class Admin {
   virtual ClusterStatus Status() const = 0;
 
   // Lays the tablets out over every live server; they serve once Status() is healthy. kUnavailable
-  // while there are fewer than `servers`. Succeeds, and changes nothing, if there are tablets.
+  // while there are fewer than `servers`. Changes nothing if there are tablets.
   virtual void Init(size_t servers, Done done) = 0;
 
   virtual void StartMove(const MoveRequest& request, Reply<MoveId> reply) = 0;

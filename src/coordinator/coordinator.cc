@@ -141,8 +141,9 @@ absl::StatusOr<Admin*> Coordinator::admin() {
   const Leader known = leader();
   if (known.is_self) {
     const std::string& amnesia = parts_->term->amnesia();
-    if (!amnesia.empty()) return absl::FailedPreconditionError(amnesia);
-    return parts_->term.get();
+    if (amnesia.empty()) return parts_->term.get();
+    if (parts_->term->amnesia_is_certain()) return absl::FailedPreconditionError(amnesia);
+    return absl::UnavailableError("the coordinator is checking that it is still the active one");
   }
   if (!known.name.empty()) {
     return absl::UnavailableError(

@@ -43,11 +43,8 @@ Term::Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, Meta
       moves_(context_, recorded.notes),
       repair_(context_, moves_),
       balancer_(context_, roster_, moves_) {
-  amnesia_ = FindAmnesia();
-  if (!amnesia_.empty()) {
-    context_.events.Add("election", "{}", amnesia_);
-    return;
-  }
+  ReviewAmnesia();
+  if (!amnesia_.empty()) return;
   for (const auto& [id, server] : senses.reports.servers()) {
     if (!senses.reports.Hears(id) || IsForeign(server, recorded.map)) continue;
     for (uint16_t shard = 0; shard < server.shards.size(); ++shard) {
@@ -57,10 +54,7 @@ Term::Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, Meta
 }
 
 void Term::Decide() {
-  if (std::string amnesia = FindAmnesia(); amnesia != amnesia_) {
-    amnesia_ = std::move(amnesia);
-    if (!amnesia_.empty()) context_.events.Add("election", "{}", amnesia_);
-  }
+  ReviewAmnesia();
   if (!amnesia_.empty()) return;
 
   roster_.Review();
@@ -89,7 +83,18 @@ void Term::NoteUnavailable() {
                       count);
 }
 
-// A deposed coordinator can think so too, until its next beat is refused.
+// A deposed coordinator sees the same signs, in its successor's maps. So it is not said until a
+// later write has shown that the term is still on.
+void Term::ReviewAmnesia() {
+  if (std::string amnesia = FindAmnesia(); amnesia != amnesia_) {
+    amnesia_ = std::move(amnesia);
+    amnesia_is_certain_ = false;
+    ledger_.Doubt();
+  }
+  if (amnesia_.empty() || ledger_.doubted() || std::exchange(amnesia_is_certain_, true)) return;
+  context_.events.Add("election", "{}", amnesia_);
+}
+
 std::string Term::FindAmnesia() const {
   if (Planted("coordinator.trusts_a_rolled_back_store")) return "";
   const ClusterMap& map = ledger_.map();
@@ -146,11 +151,16 @@ void Term::Init(size_t servers, Done done) {
   if (servers < kCopies) {
     return done(absl::InvalidArgumentError("a cluster needs at least three servers"));
   }
-  if (draft_.map().tablets().empty()) {
-    const size_t up = context_.Willing().size();
-    if (up < servers) {
-      return done(absl::UnavailableError(fmt::format("{} of {} servers are up", up, servers)));
-    }
+  const ClusterMap& map = draft_.map();
+  const bool is_new = map.tablets().empty();
+  const size_t up = is_new ? context_.Willing().size()
+                           : std::ranges::count_if(map.servers(), [&](const auto& entry) {
+                               return map.IsLive(entry.first);
+                             });
+  if (up < servers) {
+    return done(absl::UnavailableError(fmt::format("{} of {} servers are up", up, servers)));
+  }
+  if (is_new) {
     if (const auto holders = HoldersOf(context_, kAllSlots); !holders.empty()) {
       return done(absl::FailedPreconditionError(fmt::format(
           "{} has data of a cluster that etcd does not know. `gimbal recover` makes a map from the "

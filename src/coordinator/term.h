@@ -37,6 +37,8 @@ class Term : public Admin {
   // Why nothing may be changed or published; empty unless servers have seen a map that the store
   // does not have. Epochs and versions would then be given out twice.
   const std::string& amnesia() const { return amnesia_; }
+  // Otherwise this coordinator may only have been deposed.
+  bool amnesia_is_certain() const { return amnesia_is_certain_; }
 
   ClusterStatus Status() const override;
   void Init(size_t servers, Done done) override;
@@ -52,6 +54,7 @@ class Term : public Admin {
   void ShutDown(bool force, Done done) override;
 
  private:
+  void ReviewAmnesia();
   std::string FindAmnesia() const;
   void NoteUnavailable();
 
@@ -70,6 +73,7 @@ class Term : public Admin {
   Balancer balancer_;
 
   std::string amnesia_;
+  bool amnesia_is_certain_ = false;
   size_t unavailable_ = 0;
   Instant next_upkeep_;
 };

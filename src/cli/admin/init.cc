@@ -29,7 +29,7 @@ Action Define(CLI::App& app) {
       ->check(CLI::PositiveNumber);
   flags->AddTo(app);
   app.footer(
-      "On a cluster that already has tablets it changes nothing.\n\n"
+      "On a cluster that already has tablets it only waits, and changes nothing.\n\n"
       "Example:\n  gimbal init --servers 5");
   return [flags] {
     AdminClient client = flags->Client();

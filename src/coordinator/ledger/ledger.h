@@ -43,6 +43,9 @@ class Ledger {
 
   // A write has succeeded lately, so it is unlikely that anyone has taken over.
   bool Confirmed() const;
+  // Doubted from now until a call that is made later succeeds.
+  void Doubt() { doubted_at_ = clock_.Now(); }
+  bool doubted() const { return confirmed_at_ <= doubted_at_; }
   // The term is over, and no call is in flight.
   bool ended() const { return !why_ended_.empty(); }
   const std::string& why_ended() const { return why_ended_; }
@@ -79,6 +82,7 @@ class Ledger {
   Instant called_at_;
   Instant written_at_;
   Instant confirmed_at_;
+  Instant doubted_at_ = Instant::min();
   std::string why_ended_;
 };
 

@@ -37,6 +37,28 @@ TEST_F(Leadership, ADeposedCoordinatorRecordsNothing) {
   EXPECT_EQ(first->coordinator->leader().name, admin().Status().coordinator);
 }
 
+TEST_F(Leadership, ADeposedCoordinatorDoesNotBlameTheStore) {
+  Form(5, 2);
+  Process* first = Active();
+  first->reaches_store = false;
+  ASSERT_TRUE(RunUntil([&] {
+    return processes_[0]->coordinator->leader().is_self &&
+           processes_[1]->coordinator->leader().is_self;
+  }));
+  Process& second = *processes_[processes_[0].get() == first ? 1 : 0];
+  ASSERT_TRUE(
+      Call([&](auto done) { (*second.coordinator->admin())->SetBalancer(true, done); }).ok());
+  ASSERT_TRUE(RunUntil([&] { return marks_.contains("coordinator.store_behind"); }));
+  EXPECT_TRUE(absl::IsUnavailable(first->coordinator->admin().status()));
+
+  first->reaches_store = true;
+  Run(1s);
+  EXPECT_EQ(Active(), &second);
+  for (const Event& event : first->coordinator->EventsAfter(0)) {
+    EXPECT_THAT(event.text, Not(HasSubstr("rolled back")));
+  }
+}
+
 TEST_F(Leadership, FindsOutThatAWriteWithNoAnswerWasApplied) {
   Form(5);
   Active()->answers_to_lose = 2;
