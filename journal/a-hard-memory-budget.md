@@ -33,3 +33,26 @@ from the disk go early when the server is more than half full and two live membe
 
 **Not done:** finishing one fill at a time when room is short. The coordinator moves a stuck fill to a server where it
 fits, which frees the partial copy, and that was enough: the test passed three times of three, on a busy machine.
+
+## The rest of the process
+
+**The problem.** The budget covered the arenas only. Under overwrites at 85% full, a server with all 16,384 slots had 708 MiB resident
+with `--memory 600M`, and 1,132 with `1G`. The process's map showed that the arena was within 6 MiB of its account; the heap had grown.
+Near the limit a slot opened heads of 1/128 of its size, often one record, and it keeps a descriptor for each of the most segments that it
+ever had. So the rule that saved room in the arena spent more outside it, where nothing counted.
+
+| 600M, 2 M records, 8 s of overwrites, a busy machine | peak resident MiB |
+|---|---|
+| heads of 1/128 | 704 |
+| **heads of 1/32** | 649 |
+| 1/128, with tiny segments cleaned sooner (counted as 96 bytes of waste, not 24) | 659 |
+| both | 641 |
+
+Cleaning sooner served a quarter fewer writes in those runs, and was dropped. Heads of 1/32 cost the cleaner nothing in `store_benchmark`.
+
+**What is left is measured, not modelled.** The pager reads the resident size at each tick, and whatever is not in an arena comes off the
+room for writes and copies. Counting descriptors one by one would have missed buffers and the allocator's own waste. With `1G` and
+3.5 M records the peak is now 1,019 MiB of 1,024, at about the same rate of writes (218,000 a second against 226,000).
+
+Under 1 GiB nothing is charged, since the program alone is 25 MiB; at most a twelfth is, so that clients' buffers cannot stop the
+copies of a repair. A burst between two ticks is not seen.

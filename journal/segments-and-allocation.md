@@ -54,5 +54,5 @@ record's header is 13 bytes of it, and the limit is 48:
 ## Limits
 
 - A record over 32 KiB is a block of its own and moves in one piece, so a 1 MiB value makes a long slice.
-- Descriptors live on the ordinary heap, outside the budget: a few hundred bytes a slot and about
-  60 a segment.
+- Descriptors live on the ordinary heap: a few hundred bytes a slot and about 60 a segment. They count against
+  the budget only [from 1 GiB up](a-hard-memory-budget.md#the-rest-of-the-process).

@@ -1,6 +1,7 @@
 #include "store/memory_pool.h"
 
 #include "store/memory/pager.h"
+#include "store/memory/resident.h"
 
 namespace gimbal {
 namespace {
@@ -11,6 +12,12 @@ constexpr size_t kAllowancesShare = 16;
 
 // Below this, rounding each shard up to a huge page would overrun the headroom.
 constexpr size_t kHugePagesBudgetMin = 512 * kMiB;
+
+// The program alone takes 25 MiB, which a small budget cannot spare. Nor may a crowd of clients,
+// with their buffers, stop copies short of the nine tenths at which the coordinator calls a server
+// full.
+constexpr size_t kOverheadBudgetMin = 1024 * kMiB;
+constexpr size_t kOverheadShareMax = 12;
 
 // In a virtual machine whose host must find the pages too, one thread faults in only 0.5 GB/s.
 constexpr size_t kPagerHelpers = 3;
@@ -26,12 +33,22 @@ MemoryPool::MemoryPool(size_t budget_bytes, Backing backing)
       copied_max_(budget_bytes - budget_bytes / kCopiesHeadroomShare) {
   if (backing == Backing::kMapped) {
     const size_t helpers = budget_ >= kHugePagesBudgetMin ? kPagerHelpers : 0;
-    pager_ = std::make_unique<Pager>(regions_, helpers,
-                                     [this] { return budget_ - std::min(budget_, Used()); });
+    pager_ = std::make_unique<Pager>(
+        regions_, helpers, [this] { return budget_ - std::min(budget_, Taken()); },
+        [this] { MeasureOverhead(); });
   }
 }
 
 MemoryPool::~MemoryPool() = default;
+
+void MemoryPool::MeasureOverhead() {
+  if (budget_ < kOverheadBudgetMin) return;
+  // In this order, so that a region that grows meanwhile is not taken for overhead.
+  size_t rest = ResidentBytes();
+  regions_.ForEach(
+      [&](const Region& region) { rest -= std::min(rest, region.Top() + region.BytesAhead()); });
+  overhead_ = std::min(rest, budget_ / kOverheadShareMax);
+}
 
 size_t MemoryPool::Allowance() const {
   return Unreserved() / (kAllowancesShare * std::max<size_t>(reservations_, 1));

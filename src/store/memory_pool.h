@@ -26,17 +26,21 @@ class MemoryPool {
   // Segments and indexes, with the dead records and the gaps between them.
   size_t Used() const { return used_.load(std::memory_order_relaxed); }
 
+  // What else the process has resident: code, buffers, and the heap's notes on slots and segments.
+  // It counts against the budget too. Measured now and then; 0 if the budget is too small for it.
+  size_t Overhead() const { return overhead_.load(std::memory_order_relaxed); }
+
   // How many more bytes writes may take. It reaches 0 short of the budget: the rest is for copies,
   // the cleaner and deletions.
-  size_t Room() const { return admitted_max_ - std::min(admitted_max_, Used()); }
+  size_t Room() const { return admitted_max_ - std::min(admitted_max_, Taken()); }
   // The part of Room() that is in no Reservation.
-  size_t Unreserved() const { return admitted_max_ - std::min(admitted_max_, Used() + reserved_); }
+  size_t Unreserved() const { return admitted_max_ - std::min(admitted_max_, Taken() + reserved_); }
   // What the holder of a Reservation may admit without enlarging it. All of them together get so
   // small a part of the room that the figure can be used when it is a little out of date.
   size_t Allowance() const;
   // For records from other servers. It goes further than writes do, so that what a full server held
   // fits on another like it, though no two lay it out alike.
-  size_t RoomForCopies() const { return copied_max_ - std::min(copied_max_, Used() + reserved_); }
+  size_t RoomForCopies() const { return copied_max_ - std::min(copied_max_, Taken() + reserved_); }
 
   // Freed, and on its way back to the kernel.
   size_t Returning() const;
@@ -50,6 +54,9 @@ class MemoryPool {
   friend class Arena;
   friend class Reservation;
 
+  size_t Taken() const { return Used() + Overhead(); }
+  void MeasureOverhead();
+
   Region& AddRegion();
   // Region::SetTop(), accounted for.
   size_t SetTop(Region& region, size_t top);
@@ -58,6 +65,7 @@ class MemoryPool {
   size_t admitted_max_;
   size_t copied_max_;
   std::atomic<size_t> used_ = 0;
+  std::atomic<size_t> overhead_ = 0;
   std::atomic<size_t> reserved_ = 0;
   std::atomic<size_t> reservations_ = 0;
   RegionList regions_;

@@ -10,9 +10,10 @@ namespace {
 // sqrt(kHeadScale * S) bytes make the sum least.
 constexpr double kHeadScale = 384;
 
-// With the pool this close to full, heads are smaller still; the cleaner joins them up later.
+// With the pool this close to full, heads are smaller still; the cleaner joins them up later. Not
+// much smaller, since a slot keeps a descriptor for each of the most segments that it ever had.
 constexpr size_t kFrugalRoomShare = 16;
-constexpr size_t kFrugalHeadShare = 128;
+constexpr size_t kFrugalHeadShare = 32;
 
 constexpr size_t kTinySegmentBytes = 2048;
 constexpr uint16_t kTinySegmentWaste = 24;  // Its header and padding.

@@ -136,6 +136,17 @@ TEST(StoreTest, ResidentMemoryFollowsTheData) {
   EXPECT_TRUE(falls_to(220 + 100));
 }
 
+TEST(StoreTest, TheRestOfTheProcessCountsAgainstTheBudget) {
+  if (!kResidentSizeIsOurs) GTEST_SKIP();
+  MemoryPool pool(4096 * kMiB, Backing::kMapped);
+  NumberedRecords data(pool, 10);
+  data.Load(200'000);
+  const std::string buffer(100 * kMiB, 'b');
+  EXPECT_TRUE(Eventually([&] { return ResidentBytes() + pool.Room() < pool.Budget(); }));
+  EXPECT_LT(pool.Overhead(), ResidentBytes() - pool.Used() / 2);
+  EXPECT_EQ(buffer.find('a'), std::string::npos);
+}
+
 TEST(StoreTest, TheReserveIsLargeOnlyWhileBulkWorkAsksForIt) {
   if (!kResidentSizeIsOurs) GTEST_SKIP();
   const size_t before = ResidentBytes();

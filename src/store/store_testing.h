@@ -2,28 +2,19 @@
 
 // What the store's tests and its benchmark share.
 
-#include <unistd.h>
-
 #include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
-#include <fstream>
 #include <memory>
 #include <random>
 #include <string>
 #include <vector>
 
+#include "store/memory/resident.h"
 #include "store/store.h"
 
 namespace gimbal {
-
-inline size_t ResidentBytes() {
-  size_t mapped_pages = 0;
-  size_t resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
-  return resident_pages * static_cast<size_t>(getpagesize());
-}
 
 inline void Settle(Store& store) {
   while (store.HasWork()) store.Work();

@@ -32,7 +32,8 @@ Action Define(CLI::App& app) {
   app.add_option("--threads", options->threads, "Shards, one thread each [half the CPUs, up to 16]")
       ->check(CLI::Range(1, kThreadsMax));
   AddCpusFlag(app, options->cpus, "Pin the shards to these CPUs, as in 2,3,4,5");
-  AddSizeFlag(app, "--memory", options->memory_bytes, "The most that its data may take [4G]");
+  AddSizeFlag(app, "--memory", options->memory_bytes,
+              "The most that it may take; under 1G, only its data counts [4G]");
   app.add_option("--zone", options->zone, "A tablet's copies go to different zones if they can");
   app.add_option("--data-dir", options->data_dir,
                  "Where it keeps its data on disk [only in memory]")

@@ -55,6 +55,8 @@ Checkup CheckUpServer(const std::string& name, const MemoryPool& pool,
   Checkup checkup{WhetherReady(shards), {"server", name}};
   Metrics& out = checkup.metrics;
   out.Add("memory_used_bytes", "Memory taken by records and indexes.", pool.Used());
+  out.Add("memory_overhead_bytes", "Other resident memory that counts against the budget.",
+          pool.Overhead());
   out.Add("memory_budget_bytes", "Its --memory.", pool.Budget());
   out.Add("memory_room_bytes", "What may be written before writes are refused.", pool.Room());
   AddHistograms(out, shards);

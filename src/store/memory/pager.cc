@@ -31,8 +31,12 @@ constexpr auto kReleasePause = 400us;
 
 }  // namespace
 
-Pager::Pager(const RegionList& regions, size_t helpers, std::function<size_t()> unused_bytes)
-    : regions_(regions), unused_bytes_(std::move(unused_bytes)), crew_(helpers) {
+Pager::Pager(const RegionList& regions, size_t helpers, std::function<size_t()> unused_bytes,
+             std::function<void()> on_tick)
+    : regions_(regions),
+      unused_bytes_(std::move(unused_bytes)),
+      on_tick_(std::move(on_tick)),
+      crew_(helpers) {
   sem_init(&wakeup_, 0, 0);
   thread_ = std::thread([this] { Run(); });
   MakeIdleThread(thread_, "pager");
@@ -96,7 +100,10 @@ void Pager::Sleep(std::chrono::microseconds limit) {
 bool Pager::SizeReserves() {
   const Time now = std::chrono::steady_clock::now();
   const bool tick = now >= next_tick_;
-  if (tick) next_tick_ = now + kTick;
+  if (tick) {
+    next_tick_ = now + kTick;
+    on_tick_();
+  }
   if (bulk_asked_.exchange(false)) bulk_until_ = now + kBulkLinger;
   const size_t bulk = now < bulk_until_ ? kBulkBytes : 0;
   bool raised = false;

@@ -19,8 +19,10 @@ namespace gimbal {
 // take their own faults. It sleeps while nothing changes. See journal/faulting-and-freeing.md.
 class Pager {
  public:
-  // `unused_bytes` tells how much of the budget is left for reserves.
-  Pager(const RegionList& regions, size_t helpers, std::function<size_t()> unused_bytes);
+  // `unused_bytes` tells how much of the budget is left for reserves. `on_tick` is called on the
+  // pager's thread: every few milliseconds while memory grows, and otherwise every second.
+  Pager(const RegionList& regions, size_t helpers, std::function<size_t()> unused_bytes,
+        std::function<void()> on_tick);
   ~Pager();
 
   void OnTopMoved(const Region& region);
@@ -45,6 +47,7 @@ class Pager {
 
   const RegionList& regions_;
   std::function<size_t()> unused_bytes_;
+  std::function<void()> on_tick_;
   sem_t wakeup_{};
   std::atomic<bool> woken_ = false;
   std::atomic<bool> stopping_ = false;
