@@ -8,5 +8,14 @@ that scans a filling slot waits for it. If that takes too long, `SCAN` returns t
 already handles. `WATCH` is a procedure of one step; `DBSIZE` and `WAIT` have none, and only wait for the connection's earlier writes.
 
 **The price is a slow flush.** It logs a deletion for each key, 2,048 to a round trip. On a busy machine, for a shard of 493,484 keys,
-a scan took 0.6 s and a flush 2.3 s; an empty flush took 1 ms. So a large `FLUSHALL` is the one request that can take more than 2 s.
-A log entry that empties a slot would be instant, but every donor, pull and pending lookup would have to understand it. Not built.
+a scan took 0.6 s and a flush 2.3 s; an empty flush took 1 ms. At first it replied when it was done, and so was the one request that
+broke the promise of an answer within 2 s: 1,167,978 keys took 2.29 s.
+
+| option | |
+|---|---|
+| a log entry that empties a slot | instant, but every donor, pull, pending lookup and disk image would have to understand it; not built |
+| reply at once and go on deleting | a read after the `OK` could find a key, and a write after it could be deleted |
+| **stop after 1.4 s, with `UNCERTAIN`** | chosen: the same flush was answered in 1.40 s, and repeating it goes on with what is left |
+
+Every step of a procedure now times out by the arrival of its command, so a round that is held late cannot stretch the answer either.
+The cost is that a flush of more than about 700,000 keys on one shard, which used to succeed slowly, must be repeated.

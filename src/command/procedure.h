@@ -17,6 +17,8 @@ class Procedure {
   struct RoundOutcome {
     // Some step could not be answered at once.
     bool waited = false;
+    // The reply is due, and the steps of another round would time out.
+    bool late = false;
     // The encoded error of a step that failed. What its RunStep() saw then means nothing.
     std::string error;
   };

@@ -236,12 +236,12 @@ constexpr Command kServer[] = {
          "misses nothing in it.",
          "COUNT stops at 1,000 and a pattern at 1 KiB. As in Redis, a scan of every node can miss "
          "a slot that changes owner during it. A replica owns none, and after READONLY refuses."),
-    Needing(
-        Rights::kReadWrite,
-        Node("flushall [SYNC|ASYNC]", -1, h::FlushAll,
-             "Deletes the keys in the slots that this node owns.",
-             "Not atomic: it deletes a few thousand at a time, and replies when done, however long "
-             "that takes. A move or a fault can end it with UNCERTAIN.")),
+    Needing(Rights::kReadWrite,
+            Node("flushall [SYNC|ASYNC]", -1, h::FlushAll,
+                 "Deletes the keys in the slots that this node owns.",
+                 "Not atomic: it deletes a few thousand at a time, for at most 1.4 s. If keys are "
+                 "left then, or a move or a "
+                 "fault ends it, the reply is UNCERTAIN: repeat it until it is OK.")),
     Needing(Rights::kReadWrite,
             Node("flushdb [SYNC|ASYNC]", -1, h::FlushAll, "The same as FLUSHALL.")),
     Family("slowlog", "Shows slow requests."),

@@ -20,6 +20,9 @@ constexpr size_t kBufferedBytesMax = size_t{1} * 1024 * 1024;
 // Requests that were already read and held may go further, but not without end.
 constexpr size_t kBufferedBytesHardMax = size_t{32} * 1024 * 1024;
 
+// Leaves a last round the time to commit.
+constexpr Duration kProcedureTimeMax = kHoldMax - 100ms;
+
 }  // namespace
 
 Session::Session(SessionServices& services, ClientLink& link, Role role)
@@ -75,7 +78,9 @@ void Session::Dispatch(Args args) {
   if (call.route.command == nullptr) return CountNextReply();
   if (!call.route.slot) {
     services_.commands.RunOnNode(*call.route.command, args, client_, out);
-    return client_.procedure ? AdvanceProcedure() : CountNextReply();
+    if (!client_.procedure) return CountNextReply();
+    procedure_arrived_ = services_.clock.Now();
+    return AdvanceProcedure();
   }
   if (held_ > 0 && MustFollowHeld(call, nullptr)) {
     Mark("request.followed_a_held_one");
@@ -104,6 +109,7 @@ Executor::Result Session::RunFirst(const Call& call, Args args, bool follows_pen
 void Session::AdvanceProcedure() {
   while (client_.procedure && queue_.empty()) {
     Reply reply(link_.Output(), client_.protocol);
+    round_.late = round_.waited && services_.clock.Now() >= procedure_arrived_ + kProcedureTimeMax;
     const std::vector<Slot> slots = client_.procedure->NextRound(std::exchange(round_, {}), reply);
     if (slots.empty()) client_.procedure.reset();
     for (const Slot slot : slots) RunStep(slot);
@@ -138,7 +144,8 @@ void Session::QueueWaiting(const Call& call, Args args, const Executor::Result& 
   if (request.was_held) request.args.assign(args.begin(), args.end());
   ++held_;
   ++queued_requests_;
-  services_.waitlist.Enter(request, services_.clock.Now());
+  services_.waitlist.Enter(
+      request, call.route.procedure != nullptr ? procedure_arrived_ : services_.clock.Now());
   Advance(request, result);
 }
 

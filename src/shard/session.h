@@ -109,6 +109,8 @@ class Session {
   ClientState client_;
   // The requests that had to wait, from the oldest that is not in the output yet.
   std::list<Request> queue_;
+  // Its steps all count their time from then, so that it is answered as soon as any request is.
+  Instant procedure_arrived_;
   Procedure::RoundOutcome round_;
   StuckSlots stuck_;
   size_t held_ = 0;

@@ -19,15 +19,15 @@ constexpr uint64_t kAnyValue = std::numeric_limits<uint64_t>::max();
 
 }  // namespace
 
-void Waitlist::Enter(Request& request, Instant now) {
+void Waitlist::Enter(Request& request, Instant arrived) {
   request.serial = ++arrivals_;
-  request.deadline = now + kHoldMax;
-  by_age_.emplace_hint(by_age_.end(), request.serial, &request);
+  request.deadline = arrived + kHoldMax;
+  by_age_.emplace_hint(by_age_.end(), std::pair(request.deadline, request.serial), &request);
 }
 
 void Waitlist::Leave(Request& request) {
   Await(request, {});
-  by_age_.erase(request.serial);
+  by_age_.erase({request.deadline, request.serial});
 }
 
 void Waitlist::Await(Request& request, const Wait& wait) {

@@ -16,8 +16,8 @@ namespace gimbal {
 // refused, because several stock clients pass TRYAGAIN straight to the application.
 class Waitlist {
  public:
-  // From its arrival until it is answered or its connection closes.
-  void Enter(Request& request, Instant now);
+  // Until it is answered or its connection closes. It times out kHoldMax after it `arrived`.
+  void Enter(Request& request, Instant arrived);
   void Leave(Request& request);
   void Await(Request& request, const Wait& wait);
 
@@ -44,7 +44,7 @@ class Waitlist {
   const std::vector<Request*>& Take(const Wait& first, const Wait& last);
 
   absl::btree_map<std::pair<Wait, uint64_t>, Request*> by_wait_;
-  absl::btree_map<uint64_t, Request*> by_age_;
+  absl::btree_map<std::pair<Instant, uint64_t>, Request*> by_age_;
   uint64_t arrivals_ = 0;
   size_t bytes_ = 0;
   std::vector<Session*> woken_;

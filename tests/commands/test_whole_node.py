@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness import Connection, key_in, load, wait_until
+from harness import Connection, key_in, load, run_gimbal, wait_until
 
 SLOTS = (10, 109)
 
@@ -53,6 +53,24 @@ def test_flushall_deletes_every_copy_and_versions_go_on_rising(cluster):
     cluster.wait_for(lambda status: not any(s["records"] for s in status["servers"]), "no records")
     assert client.call("SETV", key_in(7), "v", "ONCE", 1, 1) == version
     assert client.call("SETV", key_in(7), "v", "NX") > version
+
+
+def test_a_large_flush_is_answered_in_time_and_repeating_it_ends_it(new_cluster):
+    cluster = new_cluster(servers=3)
+    cluster.admin("move", "0-16383", "--to", "s1")
+    loaded = run_gimbal("bench", "--servers", cluster["s1"].address, "--load", "--duration", 0,
+                        "--keys", 1_500_000, "--value-size", 32)
+    assert loaded.returncode == 0, loaded.stderr
+    connection = cluster.connect("s1")
+
+    def flush():
+        began, reply = time.monotonic(), connection.call("FLUSHALL")
+        assert time.monotonic() - began < 2
+        assert reply == "OK" or reply.code == "UNCERTAIN"
+        return reply == "OK"
+
+    wait_until(flush, "the flush to end")
+    assert connection.call("DBSIZE") == 0
 
 
 @pytest.mark.sanitized

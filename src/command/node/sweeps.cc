@@ -146,6 +146,12 @@ class FlushSlots final : public Procedure {
       return {};
     }
     std::erase_if(active_, [](const auto& entry) { return !entry.second.next; });
+    if (last.late && !(active_.empty() && waiting_.empty())) {
+      reply.Error(
+          "UNCERTAIN only some keys have been deleted in the time that a request may take: repeat "
+          "it");
+      return {};
+    }
     for (; active_.size() < kFlushSlotsPerRound && !waiting_.empty(); waiting_.pop_back()) {
       active_[waiting_.back()].next = 0;
     }
