@@ -39,7 +39,7 @@ def running(*args):
 
 
 @pytest.mark.parametrize("kind", [Cluster, SecureCluster])
-def test_rolling_upgrade_of_every_process_fails_no_request(new_cluster, tmp_path, kind):
+def test_rolling_upgrade_and_rollback_of_every_process_fails_no_request(new_cluster, tmp_path, kind):
     cluster = new_cluster(servers=5, coordinators=3, etcd=3, threads=2, kind=kind)
     cluster.admin("balancer", "on")
     login = cluster.secrets.client_flags() if kind is SecureCluster else []
@@ -52,6 +52,7 @@ def test_rolling_upgrade_of_every_process_fails_no_request(new_cluster, tmp_path
         try:
             wait_until(began.exists, "the load to start")
             roll(cluster, ahead(1))
+            roll(cluster, str(GIMBAL))
             for member in cluster.etcd:
                 member.kill(signal.SIGTERM)
                 member.start()
@@ -63,7 +64,7 @@ def test_rolling_upgrade_of_every_process_fails_no_request(new_cluster, tmp_path
     print({name: phase["all"] for name, phase in summary["phases"].items()}, verdict["outcomes"], verdict["unavailable"])
     assert bench.returncode == 0 and not any(phase["all"]["failed"] for phase in summary["phases"].values())
     assert verdict["passed"], verdict["examples"]
-    assert all("leaving: its tablets are handed over" in server.log() for server in cluster.servers)
+    assert all(server.log().count("leaving: its tablets are handed over") == 2 for server in cluster.servers)
 
 
 @pytest.mark.sanitized
@@ -121,3 +122,44 @@ def test_a_program_two_formats_away_is_refused_and_both_sides_say_why(new_cluste
                "the newer coordinator to refuse")
     cluster["c1"].start()
     assert cluster.wait_settled()["coordinator"] == "c1"
+
+
+def restart_all_as(cluster, program):
+    cluster.admin("shutdown")
+    for server in cluster.servers:
+        assert server.wait() == 0
+    for process in cluster.coordinators:
+        process.kill(signal.SIGTERM)
+    for process in cluster.coordinators + cluster.servers:
+        process.command[0] = program
+        process.start()
+
+
+def test_a_stopped_cluster_is_upgraded_and_rolled_back_from_its_disks(new_cluster):
+    cluster = new_cluster(servers=3)
+    records = load(cluster.client(), (0, 99), 500)
+    for program, slots in ((ahead(1), (100, 199)), (str(GIMBAL), (200, 299))):
+        restart_all_as(cluster, program)
+        cluster.wait_settled()
+        assert_holds(cluster.client(), records)
+        records |= load(cluster.client(), slots, 500)
+    assert all(server.log().count("as they were at a clean stop") == 2 for server in cluster.servers)
+
+
+def test_files_two_formats_away_are_refused_and_left_as_they_are(new_cluster, tmp_path):
+    cluster = new_cluster(servers=3)
+    records = load(cluster.client(), (0, 99), 500)
+    why = "has file format 1, too far from this program's 3"
+    backup, seeds = tmp_path / "backup", ("--servers", cluster["s1"].address)
+    assert run_gimbal("backup", backup, *seeds).returncode == 0
+    restored = [subprocess.run([ahead(formats), "restore", backup, *seeds], capture_output=True, text=True)
+                for formats in (1, 2)]
+    assert restored[0].returncode == 0 and restored[1].returncode != 0 and why in restored[1].stderr
+
+    restart_all_as(cluster, ahead(2))
+    assert all(server.wait() != 0 and f".log {why}" in server.log() for server in cluster.servers)
+    for process in cluster.coordinators + cluster.servers:
+        process.command[0] = GIMBAL
+        process.restart()
+    cluster.wait_settled()
+    assert_holds(cluster.client(), records)

@@ -57,6 +57,13 @@ void EncodeOperation(const Operation& operation, std::optional<WriteName> name, 
   }
 }
 
+Duration RetryHintIn(std::string_view error) {
+  uint16_t milliseconds = 0;
+  const std::string_view rest = error.substr(error.find(' ') + 1);
+  std::from_chars(rest.begin(), rest.end(), milliseconds);
+  return milliseconds * 1ms;
+}
+
 Result Request::Interpret(const RespValue& reply) const {
   using Type = RespValue::Type;
   if (reply.type == Type::kError) return InterpretError(reply.text);

@@ -34,6 +34,9 @@ struct WriteName {
 
 void EncodeOperation(const Operation& operation, std::optional<WriteName> name, std::string& out);
 
+// "TRYAGAIN <ms> <why>" from Gimbal; Redis gives no number.
+Duration RetryHintIn(std::string_view error);
+
 // An operation on its way, through however many attempts.
 struct Request {
   class Owner {

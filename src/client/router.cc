@@ -1,6 +1,5 @@
 #include "client/router.h"
 
-#include <charconv>
 #include <utility>
 
 #include "client/login.h"
@@ -28,14 +27,6 @@ RemoteSettings SettingsFor(const Options& options, const RoutingPolicy& policy) 
   }
   policy.Configure(settings);
   return settings;
-}
-
-// "TRYAGAIN <ms> <why>" from Gimbal; Redis gives no number.
-Duration HintIn(std::string_view error) {
-  uint16_t milliseconds = 0;
-  const std::string_view rest = error.substr(error.find(' ') + 1);
-  std::from_chars(rest.begin(), rest.end(), milliseconds);
-  return milliseconds * 1ms;
 }
 
 }  // namespace
@@ -137,7 +128,7 @@ bool Router::HandleError(Request& request, Remote& from, std::string_view error)
   }
   last_trouble_ = error;
   request.progress.maybe_applied |= code == "UNCERTAIN";
-  Retry(request, &from, HintIn(error));
+  Retry(request, &from, RetryHintIn(error));
   return true;
 }
 

@@ -5,10 +5,13 @@
 #define XXH_PREFETCH_DIST 4096
 #include <xxhash.h>
 
+#include <fmt/format.h>
+
 #include <array>
 
 #include "base/fields.h"
 #include "wire/codec.h"
+#include "wire/format.h"
 
 namespace gimbal {
 namespace {
@@ -30,8 +33,8 @@ uint64_t Checksum(uint32_t format, std::string_view payload) {
 
 std::string FrameHead(FileKind kind, std::string_view payload) {
   std::string head;
-  Encode(Head{kind, kFileFormat, static_cast<uint32_t>(payload.size()),
-              Checksum(kFileFormat, payload)},
+  Encode(Head{kind, OwnFileFormat(), static_cast<uint32_t>(payload.size()),
+              Checksum(OwnFileFormat(), payload)},
          head);
   return head;
 }
@@ -42,10 +45,10 @@ CheckedFrame CheckFrame(FileKind kind, std::string_view bytes) {
   if (!Decode(bytes, head)) return {kCutShort, kFrameHeadBytes};
   if (head.kind != kind || head.size > kFramePayloadMax) return {kCorrupt};
   const size_t size = kFrameHeadBytes + head.size;
-  if (bytes.size() < head.size) return {kCutShort, size};
+  if (bytes.size() < head.size) return {kCutShort, size, {}, head.format};
   const std::string_view payload = bytes.substr(0, head.size);
   if (Checksum(head.format, payload) != head.checksum) return {kCorrupt};
-  return {head.format == kFileFormat ? kSound : kOtherFormat, size, payload};
+  return {ReadsFileFormat(head.format) ? kSound : kOtherFormat, size, payload, head.format};
 }
 
 size_t FindNextFrame(FileKind kind, std::string_view bytes) {
@@ -57,10 +60,13 @@ size_t FindNextFrame(FileKind kind, std::string_view bytes) {
   return bytes.size();
 }
 
-std::string_view Describe(CheckedFrame::Verdict verdict) {
-  constexpr std::array kWords = {"is sound", "is cut short", "is corrupt",
-                                 "has a format that this version cannot read"};
-  return kWords.at(static_cast<size_t>(verdict));
+std::string Describe(const CheckedFrame& frame) {
+  if (frame.verdict == CheckedFrame::Verdict::kOtherFormat) {
+    return fmt::format("has file format {}, too far from this program's {}", frame.format,
+                       OwnFileFormat());
+  }
+  constexpr std::array kWords = {"is sound", "is cut short", "is corrupt"};
+  return kWords.at(static_cast<size_t>(frame.verdict));
 }
 
 }  // namespace gimbal

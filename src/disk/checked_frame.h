@@ -12,7 +12,6 @@ namespace gimbal {
 // "GMLG" and "GMBK", as they appear in a file.
 enum class FileKind : uint32_t { kLog = 0x474c4d47, kBackup = 0x4b424d47 };
 
-inline constexpr uint32_t kFileFormat = 1;
 inline constexpr size_t kFrameHeadBytes = 20;
 inline constexpr size_t kFramePayloadMax = 256 * 1024 * 1024;
 
@@ -26,6 +25,8 @@ struct CheckedFrame {
   // With its head. For kCutShort, how many bytes it would take to know more.
   size_t size = 0;
   std::string_view payload;
+  // What the head says, if that is whole.
+  uint32_t format = 0;
 };
 
 // Looks at the frame that begins `bytes`. Safe on any bytes.
@@ -35,6 +36,6 @@ CheckedFrame CheckFrame(FileKind kind, std::string_view bytes);
 size_t FindNextFrame(FileKind kind, std::string_view bytes);
 
 // Finishes "the file ...".
-std::string_view Describe(CheckedFrame::Verdict verdict);
+std::string Describe(const CheckedFrame& frame);
 
 }  // namespace gimbal

@@ -91,7 +91,7 @@ std::string Loader::LoadFile(const absl::StatusOr<std::string_view>& bytes) {
       Mark("disk.found_damage");
       Gap();
     }
-    const std::string wrong(sound ? LoadBlock(frame.payload) : Describe(frame.verdict));
+    const std::string wrong(sound ? LoadBlock(frame.payload) : Describe(frame));
     if (first_wrong.empty() && !wrong.empty()) {
       first_wrong = fmt::format("{} at byte {}", wrong, bytes->size() - rest.size());
     }

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "coordinator/decide/moves.h"
 #include "coordinator/ledger/schema.h"
 #include "io/etcd/etcd_replies.h"
 
@@ -14,6 +15,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   ClusterMap map;
   for (const KeyValue& pair : PairsInEtcdReply(*reply).value_or(std::vector<KeyValue>())) {
     coordination::FromStored<coordination::Head>(pair.value);
+    coordination::FromStored<coordination::Moves::Record>(pair.value);
+    coordination::FromStored<std::vector<ServerId>>(pair.value);
     if (const auto update = coordination::FromStored<MapUpdate>(pair.value)) map.Apply(*update);
   }
   return 0;

@@ -52,7 +52,7 @@ absl::Status ReadBackup(std::istream& in, absl::FunctionRef<absl::Status(std::st
   };
   for (uint64_t index = 0;; ++index) {
     CheckedFrame frame = ReadFrame(in, bytes);
-    if (frame.verdict != CheckedFrame::Verdict::kSound) return damage(Describe(frame.verdict));
+    if (frame.verdict != CheckedFrame::Verdict::kSound) return damage(Describe(frame));
     Part part;
     if (!Decode(frame.payload, part) || part.index != index)
       return damage("has a part out of place");

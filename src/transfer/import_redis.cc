@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 
 #include "client/resp_writer.h"
@@ -90,7 +91,7 @@ absl::Status Source::Copy(const std::string& key) {
   if (!reply.ok()) return reply.status();
 
   constexpr int64_t kGone = -2;
-  const int64_t lives_for = (*reply)->integer;
+  const int64_t lives_for = std::min((*reply)->integer, INT64_MAX / 2);
   if (lives_for == kGone || (!type && !is_other_type)) return absl::OkStatus();
   if (is_other_type || key.size() > kKeyBytesMax || value.size() > kValueBytesMax) {
     if (sink_.tally().unsupported++ == 0) sink_.tally().unsupported_example = key.substr(0, 100);

@@ -8,12 +8,19 @@
 #endif
 
 namespace gimbal {
+namespace {
+
+bool AreAdjacent(uint32_t own, uint32_t other) {
+  return other > 0 && other >= own - 1 && other <= own + 1;
+}
+
+}  // namespace
 
 uint32_t OwnFormat() { return 1 + GIMBAL_FORMATS_AHEAD; }
+bool WorksWithFormat(uint32_t other) { return AreAdjacent(OwnFormat(), other); }
 
-bool WorksWithFormat(uint32_t other) {
-  return other > 0 && other >= OwnFormat() - 1 && other <= OwnFormat() + 1;
-}
+uint32_t OwnFileFormat() { return 1 + GIMBAL_FORMATS_AHEAD; }
+bool ReadsFileFormat(uint32_t other) { return AreAdjacent(OwnFileFormat(), other); }
 
 std::string WhyFormatIsRefused(uint32_t other) {
   return fmt::format(

@@ -38,7 +38,7 @@ class Moves {
   // The ranges that operators have placed lately, which the balancer leaves alone.
   std::vector<SlotRange> Pinned() const;
 
- private:
+  // What a note holds.
   struct Piece {
     SlotRange slots;
     Epoch epoch{};
@@ -59,6 +59,7 @@ class Moves {
     GIMBAL_FIELDS(status, target, began_at, pieces, donors, settled_in)
   };
 
+ private:
   struct Waiting {
     MoveRequest request;
     Admin::Reply<MoveId> reply;

@@ -79,10 +79,14 @@ GuardedHttp::GuardedHttp(const Identity& identity) : identity_(identity) {
 
 bool GuardedHttp::process_and_close_socket(socket_t fd) {
   fcntl(fd, F_SETFL, O_NONBLOCK);
-  BoundedStream stream({Socket(Descriptor(fd)), identity_.credentials.tls.Accept()});
+  Socket socket{Descriptor(fd)};
+  return svr_sock_ != INVALID_SOCKET && Serve(std::move(socket));
+}
+
+bool GuardedHttp::Serve(Socket socket) {
+  BoundedStream stream({std::move(socket), identity_.credentials.tls.Accept()});
   bool closed = false;
-  return svr_sock_ != INVALID_SOCKET &&
-         process_request(stream, /*close_connection=*/true, closed, nullptr);
+  return process_request(stream, /*close_connection=*/true, closed, nullptr);
 }
 
 bool GuardedHttp::Admit(const httplib::Request& request, httplib::Response& response) const {

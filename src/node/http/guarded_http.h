@@ -16,8 +16,11 @@ class GuardedHttp final : public httplib::Server {
 
   const char* scheme() const { return identity_.credentials.tls.enabled() ? "https" : "http"; }
 
+  // Answers one request. The socket must not block.
+  bool Serve(Socket socket);
+
  private:
-  // Serves one request, in place of the library's way, which has no bounds.
+  // In place of the library's way, which has no bounds.
   bool process_and_close_socket(socket_t fd) override;
 
   // Returns false, and writes the refusal, if the request may not go on to its route.

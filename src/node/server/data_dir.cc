@@ -4,9 +4,12 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 
+#include <fstream>
 #include <regex>
 
+#include "disk/checked_frame.h"
 #include "io/disk_folder.h"
+#include "wire/format.h"
 
 namespace gimbal {
 namespace {
@@ -30,6 +33,23 @@ absl::Status CheckShardCount(const fs::path& path, uint16_t shards) {
   return absl::OkStatus();
 }
 
+// To the loader such a file would be damage, to be replaced and removed. One program writes the
+// whole of a file, so its first frame speaks for it.
+absl::Status CheckFormat(const fs::path& file) {
+  const auto read = [&](size_t size) {
+    std::string bytes(size, 0);
+    bytes.resize(std::ifstream(file).read(bytes.data(), std::ssize(bytes)).gcount());
+    return bytes;
+  };
+  const CheckedFrame head = CheckFrame(FileKind::kLog, read(kFrameHeadBytes));
+  if (ReadsFileFormat(head.format)) return absl::OkStatus();
+  const std::string bytes = read(head.size);
+  const CheckedFrame frame = CheckFrame(FileKind::kLog, bytes);
+  if (frame.verdict != CheckedFrame::Verdict::kOtherFormat) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("{} {}; upgrade one format at a time", file.string(), Describe(frame)));
+}
+
 }  // namespace
 
 absl::StatusOr<DataDir> DataDir::Open(const fs::path& path, uint16_t shards) try {
@@ -44,6 +64,9 @@ absl::StatusOr<DataDir> DataDir::Open(const fs::path& path, uint16_t shards) try
   for (uint16_t shard = 0; shard < shards; ++shard) {
     dir.shard_folders.push_back(path / fmt::format("shard-{}-of-{}", shard, shards));
     fs::create_directory(dir.shard_folders.back());
+    for (const fs::directory_entry& entry : fs::directory_iterator(dir.shard_folders.back())) {
+      if (entry.is_regular_file()) status.Update(CheckFormat(entry.path()));
+    }
   }
   status.Update(SyncDirectory(path));
   // It may be a mount point in a directory that is not ours to read.
