@@ -36,7 +36,8 @@ def test_up_serves_down_leaves_nothing_running_and_up_resumes(tmp_path, port):
         client = Client(port)
         assert client.call("INCR", "starts") == start
         client.close()
-        assert run_gimbal("status", "--at", f"127.0.0.1:{port + 400}").returncode == 0
+        assert "Coordinator c1 is active" in run_gimbal("status", "--at", f"127.0.0.1:{port + 400}").stdout
+        assert f"http://127.0.0.1:{port + 400}/" in result.stdout
         assert "is running" in up(tmp_path, port).stderr
 
         assert run_gimbal("local", "down", "--dir", tmp_path).returncode == 0

@@ -33,7 +33,8 @@ std::string Describe(const Json& move) {
   }
   const std::string why = move["why"];
   return fmt::format(
-      "{} {}: {} records, {}, in {}.\nThe handover took {:.1f} ms; {} keys were fetched early, in "
+      "{} {}, copying {} records, {}, in {}.\nThe handover took {:.1f} ms; {} keys were fetched "
+      "early, in "
       "{} priority pulls.{}",
       IsIn(move, MoveState::kDone) ? "Moved" : "Did not finish moving", what,
       ShowCount(move["records"]), ShowBytes(move["bytes"]), ShowSeconds(move["seconds"]),

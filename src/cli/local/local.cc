@@ -92,9 +92,9 @@ absl::Status ClearEarlierCluster(const fs::path& dir, const LocalPlan& plan) {
   return absl::OkStatus();
 }
 
-absl::Status CheckAlive(const fs::path& dir) {
+absl::Status CheckAlive(const std::vector<LocalProcess>& processes) {
   if (interrupted != 0) return absl::CancelledError("interrupted");
-  for (const LocalProcess& process : LocalProcess::In(dir)) {
+  for (const LocalProcess& process : processes) {
     if (process.RunningPid()) continue;
     return absl::AbortedError(fmt::format("{} has stopped; its log ends: {}",
                                           process.folder().string(), process.LastLogLine()));
@@ -114,18 +114,31 @@ AdminLogin LoginFor(const fs::path& dir, const LocalOptions& options) {
   return options.secure ? LocalSecrets(dir).Login() : AdminLogin{};
 }
 
+absl::Status Start(const fs::path& dir, const LocalPlan& plan, bool standbys,
+                   std::vector<LocalProcess>& running) {
+  for (const LocalPlan::Process& process : plan.processes) {
+    if (process.standby != standbys) continue;
+    absl::Status started = running.emplace_back(dir / process.name).Start(process.command);
+    if (!started.ok()) return started;
+  }
+  return absl::OkStatus();
+}
+
 absl::Status StartAndInit(const fs::path& dir, const LocalPlan& plan, const LocalOptions& options) {
   if (absl::Status made = options.secure ? LocalSecrets(dir).Make() : absl::OkStatus(); !made.ok())
     return made;
-  for (const LocalPlan::Process& process : plan.processes) {
-    absl::Status started = LocalProcess(dir / process.name).Start(process.command);
-    if (!started.ok()) return started;
-  }
-  AdminClient client(plan.coordinators, LoginFor(dir, options));
+  std::vector<LocalProcess> running;
+  if (absl::Status started = Start(dir, plan, false, running); !started.ok()) return started;
+  AdminClient client({plan.coordinators.front()}, LoginFor(dir, options));
   const Instant deadline = SystemClock().Now() + kStartPatience;
+  while (absl::IsUnavailable(client.Get("/v1/status", 1s).status()) &&
+         SystemClock().Now() < deadline) {
+    if (absl::Status alive = CheckAlive(running); !alive.ok()) return alive;
+  }
+  if (absl::Status started = Start(dir, plan, true, running); !started.ok()) return started;
   while (true) {
     absl::Status serving = InitCluster(client, options.servers, 1s).status();
-    if (absl::Status alive = CheckAlive(dir); !alive.ok()) return alive;
+    if (absl::Status alive = CheckAlive(running); !alive.ok()) return alive;
     if (!serving.ok() && NeedsRecovery(client.Get("/v1/status", 1s))) {
       return absl::DataLossError(fmt::format(
           "the cluster was not stopped cleanly. It is running now, but its slots wait for "
@@ -153,13 +166,14 @@ void PrintWelcome(const Flags& flags, const LocalPlan& plan) {
   }
   fmt::print(
       "A cluster of {0} servers is serving. Each process has its log, its pid and a script that\n"
-      "restarts it in {1}/NAME.\n\n"
+      "restarts it in {1}/NAME. The dashboard is at {5}://{6}/\n\n"
       "{4} -c -p {2} set greeting hello\n"
       "  export GIMBAL_AT={3}\n"
       "  gimbal status\n"
       "  gimbal local down --dir {1}\n",
       flags.options.servers, flags.dir, flags.options.port, plan.coordinator_list,
-      flags.options.secure ? HowToLogIn(LocalSecrets(fs::absolute(flags.dir))) : "  redis-cli");
+      flags.options.secure ? HowToLogIn(LocalSecrets(fs::absolute(flags.dir))) : "  redis-cli",
+      flags.options.secure ? "https" : "http", plan.coordinators.front().ToString());
 }
 
 absl::Status Up(Flags flags, const CLI::App& up) {

@@ -105,6 +105,7 @@ absl::StatusOr<LocalPlan> LocalPlan::For(const LocalOptions& options) {
            {{"--etcd-ca", LocalSecrets::kCertificate},
             {"--etcd-cert", LocalSecrets::kCertificate},
             {"--etcd-key", LocalSecrets::kKey}});
+    plan.processes.back().standby = i > 0;
     plan.coordinators.push_back({kLocalHost, static_cast<uint16_t>(port)});
     plan.coordinator_list += (i > 0 ? "," : "") + plan.coordinators.back().ToString();
   }

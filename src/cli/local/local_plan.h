@@ -28,6 +28,8 @@ struct LocalPlan {
     int first_port = 0;
     int port_count = 0;
     std::vector<std::string> command;
+    // It starts only once the first coordinator is active, so that the dashboard is found there.
+    bool standby = false;
   };
 
   static absl::StatusOr<LocalPlan> For(const LocalOptions& options);
