@@ -46,6 +46,7 @@ struct ClientState {
 
 struct NodeFacts {
   size_t clients = 0;
+  uint64_t connections_made = 0;
   size_t memory_used = 0;
   // In the slots that this shard owns.
   size_t keys = 0;

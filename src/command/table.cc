@@ -10,6 +10,7 @@ namespace {
 namespace h = handlers;
 
 constexpr KeyPositions kOneKey{1, 1, 1};
+constexpr KeyPositions kTwoKeys{1, 2, 1};
 constexpr KeyPositions kAllKeys{1, -1, 1};
 constexpr KeyPositions kKeysAndValues{1, -1, 2};
 
@@ -79,6 +80,7 @@ constexpr Command kStrings[] = {
     Read("get key", 2, kOneKey, h::Get, "Returns the value."),
     Read("mget key...", -2, kAllKeys, h::MGet, "Returns several values as of one moment."),
     Read("strlen key", 2, kOneKey, h::Strlen, "Returns the value's length."),
+    Read("getrange key first last", 4, kOneKey, h::GetRange, "Returns a part of the value."),
     Write("set key value [NX|XX|IFEQ old] [GET] [EX s|PX ms|EXAT s|PXAT ms|KEEPTTL]", -3, kOneKey,
           h::Set, "Sets the value.", "Has IFEQ, from Redis 8.4, but not IFNE, IFDEQ or IFDNE."),
     Write("setex key seconds value", 4, kOneKey, h::SetEx, "Sets a value that expires."),
@@ -92,6 +94,8 @@ constexpr Command kStrings[] = {
     Write("getex key [EX s|PX ms|EXAT s|PXAT ms|PERSIST]", -2, kOneKey, h::GetEx,
           "Returns the value and changes its expiry."),
     Write("append key value", 3, kOneKey, h::Append, "Adds to the end of the value.",
+          "Rewrites the whole value."),
+    Write("setrange key offset bytes", 4, kOneKey, h::SetRange, "Overwrites a part of the value.",
           "Rewrites the whole value."),
     Write("incr key", 2, kOneKey, h::Incr, "Adds one."),
     Write("decr key", 2, kOneKey, h::Decr, "Subtracts one."),
@@ -125,6 +129,10 @@ constexpr Command kHashes[] = {
     Read("hgetall key", 2, kOneKey, h::HGetAll, "Returns every field and value."),
     Read("hexists key field", 3, kOneKey, h::HExists, "Says whether a field exists."),
     Read("hlen key", 2, kOneKey, h::HLen, "Counts the fields."),
+    Read("hstrlen key field", 3, kOneKey, h::HStrlen, "Returns the length of a field's value."),
+    Read("hscan key cursor [MATCH pattern] [COUNT n]", -3, kOneKey, h::HScan,
+         "Returns the fields that match, with their values.",
+         "All at once, as Redis does for a small hash."),
     Read("hkeys key", 2, kOneKey, h::HKeys, "Returns every field's name."),
     Read("hvals key", 2, kOneKey, h::HVals, "Returns every field's value."),
     Write("hset key field value...", -4, kOneKey, h::HSet, "Sets fields and counts the new ones.",
@@ -133,13 +141,19 @@ constexpr Command kHashes[] = {
     Write("hsetnx key field value", 4, kOneKey, h::HSetNx, "Sets a field if it is absent."),
     Write("hdel key field...", -3, kOneKey, h::HDel, "Deletes fields, and the key with the last."),
     Write("hincrby key field n", 4, kOneKey, h::HIncrBy, "Adds an integer to a field."),
+    Write("hincrbyfloat key field x", 4, kOneKey, h::HIncrByFloat,
+          "Adds a floating-point number to a field."),
 };
 
 constexpr Command kKeys[] = {
     Read("exists key...", -2, kAllKeys, h::Exists, "Counts the keys that exist."),
+    Read("touch key...", -2, kAllKeys, h::Exists, "The same as EXISTS, since nothing is evicted."),
     Read("type key", 2, kOneKey, h::Type, "Returns string, hash or none."),
     Write("del key...", -2, kAllKeys, h::Del, "Deletes keys and counts them."),
     Write("unlink key...", -2, kAllKeys, h::Del, "The same as DEL."),
+    Write("rename key new", 3, kTwoKeys, h::Rename,
+          "Gives the value and its expiry to another key."),
+    Write("renamenx key new", 3, kTwoKeys, h::RenameNx, "The same, if that key is absent."),
     Write("expire key seconds [NX|XX|GT|LT]", -3, kOneKey, h::Expire, "Sets the time to live."),
     Write("pexpire key ms [NX|XX|GT|LT]", -3, kOneKey, h::PExpire, "Sets the time to live."),
     Write("expireat key seconds [NX|XX|GT|LT]", -3, kOneKey, h::ExpireAt,

@@ -23,14 +23,14 @@ constexpr MissingFeature kMissingFeatures[] = {
     {"bitmaps, HyperLogLogs or geospatial indexes",
      "SETBIT GETBIT BITCOUNT BITPOS BITOP BITFIELD PFADD PFCOUNT PFMERGE GEOADD GEOPOS GEODIST "
      "GEOSEARCH"},
-    {"operations on parts of strings", "GETRANGE SETRANGE SUBSTR LCS"},
-    {"hash commands beyond the basic ones", "HINCRBYFLOAT HRANDFIELD HSCAN HSTRLEN HEXPIRE HTTL"},
+    {"string commands beyond the basic ones", "SUBSTR LCS"},
+    {"hash commands beyond the basic ones", "HRANDFIELD HEXPIRE HTTL"},
     {"publish and subscribe",
      "PUBLISH SUBSCRIBE UNSUBSCRIBE PSUBSCRIBE PUNSUBSCRIBE SPUBLISH SSUBSCRIBE SUNSUBSCRIBE "
      "PUBSUB"},
     {"scripts", "EVAL EVALSHA EVAL_RO EVALSHA_RO SCRIPT FUNCTION FCALL FCALL_RO"},
-    {"commands that list, copy, rename or inspect keys",
-     "KEYS RANDOMKEY RENAME RENAMENX COPY MOVE DUMP RESTORE MIGRATE SORT OBJECT MEMORY TOUCH"},
+    {"listing of keys but by SCAN", "KEYS RANDOMKEY"},
+    {"commands that copy or inspect keys", "COPY MOVE DUMP RESTORE MIGRATE SORT OBJECT MEMORY"},
     {"administration through the data port",
      "ACL SAVE BGSAVE BGREWRITEAOF LASTSAVE REPLICAOF SLAVEOF SYNC PSYNC FAILOVER SHUTDOWN SWAPDB "
      "DEBUG MONITOR MODULE TIME RESET"},

@@ -125,6 +125,7 @@ Vitals Shard::TakeVitals() const {
 
 NodeFacts Shard::Facts() const {
   NodeFacts facts{.clients = services_.sessions,
+                  .connections_made = services_.sessions_opened,
                   .memory_used = context_.pool.Used(),
                   .commands = services_.requests,
                   .stalls = meters_.stalls,

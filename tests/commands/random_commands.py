@@ -16,7 +16,10 @@ CLOCK_READERS = {"TTL": 1, "PTTL": 1000, "EXPIRETIME": 1, "PEXPIRETIME": 1000}
 SHAPES = {
     "GET GETDEL STRLEN INCR DECR TYPE PERSIST HGETALL HLEN HKEYS HVALS": "key",
     " ".join(CLOCK_READERS): "key",
-    "MGET EXISTS DEL UNLINK": "* key",
+    "RENAME RENAMENX": "key key",
+    "GETRANGE": "key integer integer",
+    "SETRANGE": "key offset value",
+    "MGET EXISTS TOUCH DEL UNLINK": "* key",
     "MSET MSETNX": "* key value",
     "SETNX GETSET APPEND": "key value",
     "SET SET SET": "key value set_options",
@@ -30,8 +33,9 @@ SHAPES = {
     "INCRBY DECRBY": "key integer",
     "INCRBYFLOAT": "key value",
     "HSET HSET HMSET": "key * field value",
-    "HSETNX": "key field value",
-    "HGET HEXISTS": "key field",
+    "HSETNX HINCRBYFLOAT": "key field value",
+    "HGET HEXISTS HSTRLEN": "key field",
+    "HSCAN": "key hscan_options",
     "HMGET HDEL": "key * field",
     "HINCRBY": "key field integer",
     "ECHO PING": "value",
@@ -88,6 +92,12 @@ class RandomCommands:
 
     def integer(self):
         return [self.random.choice(NOT_INTEGERS if self.chance(0.15) else INTEGERS)]
+
+    def offset(self):
+        return [self.random.choice(["0", "1", "5", "40", "-1", "x"])]
+
+    def hscan_options(self):
+        return self.random.choice(["0", "0", "x", "0 MATCH [fn]", "0 count 1 match ?", "0 COUNT 0", "0 TYPE hash"]).split()
 
     def value(self):
         if self.chance(0.5):

@@ -1,12 +1,9 @@
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
-#include <cerrno>
-#include <cmath>
-#include <cstdlib>
 #include <limits>
 
 #include "command/arguments.h"
+#include "command/data/floats.h"
 #include "command/data/handlers.h"
 #include "command/data/values.h"
 
@@ -22,32 +19,6 @@ void Add(std::string_view key, int64_t increment, Transaction& transaction, Repl
   if (!sum) return;
   transaction.Put({key}, ValueType::kString, fmt::format_int(*sum).c_str(), found.ExpiresAt());
   reply.Integer(*sum);
-}
-
-// Long doubles and the C library's conversions, because clients expect Redis's very digits.
-constexpr size_t kFloatBytesMax = 5 * 1024;
-
-std::optional<long double> ParseFloat(std::string_view text) {
-  if (text.empty() || text.size() >= kFloatBytesMax || absl::ascii_isspace(text.front())) {
-    return std::nullopt;
-  }
-  const std::string terminated(text);
-  char* end = nullptr;
-  errno = 0;
-  const long double value = std::strtold(terminated.c_str(), &end);
-  const bool out_of_range = errno == ERANGE && (std::isinf(value) || value == 0);
-  if (end != terminated.c_str() + text.size() || out_of_range || std::isnan(value)) {
-    return std::nullopt;
-  }
-  return value;
-}
-
-std::string FormatFloat(long double value) {
-  std::string text(kFloatBytesMax, '\0');
-  text.resize(std::snprintf(text.data(), text.size(), "%.17Lf", value));
-  text.erase(text.find_last_not_of('0') + 1);
-  if (text.back() == '.') text.pop_back();
-  return text == "-0" ? "0" : text;
 }
 
 }  // namespace
@@ -77,12 +48,11 @@ void IncrByFloat(Args args, Transaction& transaction, Reply& reply) {
   if (found.refused) return;
   const std::optional<long double> old = ParseFloat(found.ValueOr("0"));
   const std::optional<long double> increment = ParseFloat(args[2]);
-  if (!old || !increment) return reply.Error("ERR value is not a valid float");
-  const long double sum = *old + *increment;
-  if (!std::isfinite(sum)) return reply.Error("ERR increment would produce NaN or Infinity");
-  const std::string text = FormatFloat(sum);
-  transaction.Put({args[1]}, ValueType::kString, text, found.ExpiresAt());
-  reply.Bulk(text);
+  if (!old || !increment) return reply.Error(kNotAFloat);
+  const std::optional<std::string> sum = AddFloatsOrRefuse(*old, *increment, reply);
+  if (!sum) return;
+  transaction.Put({args[1]}, ValueType::kString, *sum, found.ExpiresAt());
+  reply.Bulk(*sum);
 }
 
 }  // namespace gimbal::handlers

@@ -1,10 +1,15 @@
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "command/arguments.h"
+#include "command/data/floats.h"
 #include "command/data/handlers.h"
 #include "command/data/hash_value.h"
 #include "command/data/values.h"
+#include "command/glob.h"
+#include "command/scan_options.h"
 
 namespace gimbal::handlers {
 namespace {
@@ -65,6 +70,13 @@ void ReplyField(std::optional<std::string_view> value, Reply& reply) {
   value ? reply.Bulk(*value) : reply.Nil();
 }
 
+void ReplyPairs(const HashValue::Fields& fields, Reply& reply) {
+  for (const auto& [name, value] : fields) {
+    reply.Bulk(name);
+    reply.Bulk(value);
+  }
+}
+
 void ReplyEach(std::string_view HashValue::Field::*part, Args args, Transaction& transaction,
                Reply& reply) {
   OpenHash hash(args, transaction, reply);
@@ -121,6 +133,20 @@ void HIncrBy(Args args, Transaction& transaction, Reply& reply) {
   if (hash.Save()) reply.Integer(*sum);
 }
 
+void HIncrByFloat(Args args, Transaction& transaction, Reply& reply) {
+  const std::optional<long double> increment = ParseFloat(args[3]);
+  if (!increment) return reply.Error(kNotAFloat);
+  if (std::isinf(*increment)) return reply.Error("ERR value is NaN or Infinity");
+  OpenHash hash(args, transaction, reply);
+  if (hash.refused()) return;
+  const std::optional<long double> old = ParseFloat(hash->Find(args[2]).value_or("0"));
+  if (!old) return reply.Error("ERR hash value is not a float");
+  const std::optional<std::string> sum = AddFloatsOrRefuse(*old, *increment, reply);
+  if (!sum) return;
+  hash->Set(args[2], *sum);
+  if (hash.Save()) reply.Bulk(*sum);
+}
+
 void HGet(Args args, Transaction& transaction, Reply& reply) {
   OpenHash hash(args, transaction, reply);
   if (!hash.refused()) ReplyField(hash->Find(args[2]), reply);
@@ -140,10 +166,7 @@ void HGetAll(Args args, Transaction& transaction, Reply& reply) {
   OpenHash hash(args, transaction, reply);
   if (hash.refused()) return;
   reply.Map(hash->fields().size());
-  for (const auto& [name, value] : hash->fields()) {
-    reply.Bulk(name);
-    reply.Bulk(value);
-  }
+  ReplyPairs(hash->fields(), reply);
 }
 
 void HExists(Args args, Transaction& transaction, Reply& reply) {
@@ -154,6 +177,29 @@ void HExists(Args args, Transaction& transaction, Reply& reply) {
 void HLen(Args args, Transaction& transaction, Reply& reply) {
   OpenHash hash(args, transaction, reply);
   if (!hash.refused()) reply.Integer(std::ssize(hash->fields()));
+}
+
+void HStrlen(Args args, Transaction& transaction, Reply& reply) {
+  OpenHash hash(args, transaction, reply);
+  if (!hash.refused()) reply.Integer(std::ssize(hash->Find(args[2]).value_or("")));
+}
+
+void HScan(Args args, Transaction& transaction, Reply& reply) {
+  if (!ParseInteger<uint64_t>(args[2])) return reply.Error(kInvalidCursor);
+  OpenHash hash(args, transaction, reply);
+  if (hash.refused()) return;
+  HashValue::Fields fields = hash->fields();
+  ScanOptions options;
+  // As in Redis, the options of an absent key are not looked at.
+  const std::string_view error = fields.empty() ? "" : ParseScanOptions(args.subspan(3), options);
+  if (!error.empty() || options.type) return reply.Error(error.empty() ? kSyntaxError : error);
+  const auto unwanted = std::ranges::remove_if(
+      fields, [&](const auto& field) { return !GlobMatches(options.pattern, field.name); });
+  fields.erase(unwanted.begin(), unwanted.end());
+  reply.Array(2);
+  reply.Bulk("0");
+  reply.Array(2 * fields.size());
+  ReplyPairs(fields, reply);
 }
 
 void HKeys(Args args, Transaction& transaction, Reply& reply) {

@@ -154,6 +154,38 @@ void Strlen(Args args, Transaction& transaction, Reply& reply) {
   if (!found.refused) reply.Integer(std::ssize(found.ValueOr("")));
 }
 
+void GetRange(Args args, Transaction& transaction, Reply& reply) {
+  const std::optional<int64_t> first = IntegerArgument(args[2], reply);
+  const std::optional<int64_t> last = first ? IntegerArgument(args[3], reply) : std::nullopt;
+  if (!last) return;
+  const Found found = Find(args[1], kString, transaction, reply);
+  if (found.refused) return;
+  const std::string_view value = found.ValueOr("");
+  const auto place = [&](int64_t index) {
+    return static_cast<size_t>(index < 0 ? std::max<int64_t>(index + std::ssize(value), 0) : index);
+  };
+  const size_t begin = place(*first);
+  const size_t end = std::min(place(*last) + 1, value.size());
+  const bool backwards = begin >= end || (*first < 0 && *last < *first);
+  reply.Bulk(backwards ? "" : value.substr(begin, end - begin));
+}
+
+void SetRange(Args args, Transaction& transaction, Reply& reply) {
+  const std::optional<int64_t> offset = IntegerArgument(args[2], reply);
+  if (!offset) return;
+  if (*offset < 0) return reply.Error("ERR offset is out of range");
+  const Found found = Find(args[1], kString, transaction, reply);
+  if (found.refused) return;
+  if (args[3].empty()) return reply.Integer(std::ssize(found.ValueOr("")));
+  const size_t end = static_cast<size_t>(*offset) + args[3].size();
+  if (end > kValueBytesMax) return reply.Error(kValueTooLarge);
+  std::string value(found.ValueOr(""));
+  value.resize(std::max(value.size(), end));
+  value.replace(*offset, args[3].size(), args[3]);
+  transaction.Put({args[1]}, kString, value, found.ExpiresAt());
+  reply.Integer(std::ssize(value));
+}
+
 void Append(Args args, Transaction& transaction, Reply& reply) {
   const Found found = Find(args[1], kString, transaction, reply);
   if (found.refused) return;

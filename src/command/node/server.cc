@@ -36,13 +36,15 @@ Settings InfoSections(const NodeCall& call) {
            "arch_bits:64\r\nrun_id:{}\r\ntcp_port:{}\r\nuptime_in_seconds:{}\r\n",
            kRedisVersion, GIMBAL_VERSION, server.name, ClientNodeId(node.Self(), call.client.role),
            PortOf(call, call.client.role), facts.uptime / 1s)},
-      {"Clients", fmt::format("connected_clients:{}\r\n", facts.clients)},
+      {"Clients", fmt::format("connected_clients:{}\r\nblocked_clients:0\r\n", facts.clients)},
       {"Memory", fmt::format("used_memory:{}\r\nmaxmemory:{}\r\nmaxmemory_policy:noeviction\r\n",
                              facts.memory_used, server.memory_budget)},
       {"Persistence", "loading:0\r\n"},
-      {"Stats", fmt::format("total_commands_processed:{}\r\nevicted_keys:0\r\n"
+      {"Stats", fmt::format("total_connections_received:{}\r\ntotal_commands_processed:{}\r\n"
+                            "evicted_keys:0\r\n"
                             "gimbal_stalls:{}\r\ngimbal_longest_slice_usec:{}\r\n",
-                            facts.commands, facts.stalls, facts.longest_slice / 1us)},
+                            facts.connections_made, facts.commands, facts.stalls,
+                            facts.longest_slice / 1us)},
       {"Replication", Replication(call) + "connected_slaves:0\r\nmaster_repl_offset:0\r\n"},
       {"Cluster", "cluster_enabled:1\r\n"},
       {"Keyspace", facts.keys == 0 || call.AtBackup()

@@ -13,6 +13,7 @@
 #include "command/data/values.h"
 #include "command/glob.h"
 #include "command/node/handlers.h"
+#include "command/scan_options.h"
 
 namespace gimbal::handlers {
 namespace {
@@ -26,16 +27,8 @@ size_t NextOwnedSlot(const NodeView& node, size_t from) {
   return kSlotCount;
 }
 
-// Other requests wait while one SCAN runs, and these bound its work.
-constexpr size_t kScanKeysMax = 1000;
+// Other requests wait while one SCAN runs.
 constexpr size_t kScanSlotsMax = 512;
-constexpr size_t kPatternBytesMax = 1024;
-
-struct ScanOptions {
-  std::string pattern = "*";
-  std::optional<std::string> type;
-  size_t count = 10;
-};
 
 void ReplyScan(uint64_t cursor, const std::vector<std::string>& keys, Reply& reply) {
   reply.Array(2);
@@ -103,27 +96,6 @@ class ScanKeys final : public Procedure {
   size_t steps_ = 0;
   Step step_;
 };
-
-// Returns the error, if there is one.
-std::string_view ParseScanOptions(Args words, ScanOptions& options) {
-  if (words.size() % 2 != 0) return kSyntaxError;
-  for (size_t i = 0; i < words.size(); i += 2) {
-    if (IsWord(words[i], "match")) {
-      if (words[i + 1].size() > kPatternBytesMax) return "ERR a pattern may have 1024 bytes";
-      options.pattern = words[i + 1];
-    } else if (IsWord(words[i], "type")) {
-      options.type = words[i + 1];
-    } else if (IsWord(words[i], "count")) {
-      const std::optional<int64_t> count = ParseInteger(words[i + 1]);
-      if (!count) return kNotAnInteger;
-      if (*count < 1) return kSyntaxError;
-      options.count = std::min<size_t>(*count, kScanKeysMax);
-    } else {
-      return kSyntaxError;
-    }
-  }
-  return {};
-}
 
 // Enough for each round trip to the backups to carry a few thousand deletions.
 constexpr size_t kFlushSlotsPerRound = 64;
@@ -207,7 +179,7 @@ bool RefuseToStandIn(NodeCall& call) {
 
 void Scan(NodeCall& call) {
   const std::optional<uint64_t> cursor = ParseInteger<uint64_t>(call.args[1]);
-  if (!cursor) return call.reply.Error("ERR invalid cursor");
+  if (!cursor) return call.reply.Error(kInvalidCursor);
   ScanOptions options;
   const std::string_view error = ParseScanOptions(call.args.subspan(2), options);
   if (!error.empty()) return call.reply.Error(error);

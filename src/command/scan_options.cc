@@ -1,0 +1,36 @@
+#include "command/scan_options.h"
+
+#include <algorithm>
+
+#include "command/arguments.h"
+
+namespace gimbal {
+namespace {
+
+// Other requests wait while one scan runs, and these bound its work.
+constexpr size_t kScanKeysMax = 1000;
+constexpr size_t kPatternBytesMax = 1024;
+
+}  // namespace
+
+std::string_view ParseScanOptions(Args words, ScanOptions& options) {
+  if (words.size() % 2 != 0) return kSyntaxError;
+  for (size_t i = 0; i < words.size(); i += 2) {
+    if (IsWord(words[i], "match")) {
+      if (words[i + 1].size() > kPatternBytesMax) return "ERR a pattern may have 1024 bytes";
+      options.pattern = words[i + 1];
+    } else if (IsWord(words[i], "type")) {
+      options.type = words[i + 1];
+    } else if (IsWord(words[i], "count")) {
+      const std::optional<int64_t> count = ParseInteger(words[i + 1]);
+      if (!count) return kNotAnInteger;
+      if (*count < 1) return kSyntaxError;
+      options.count = std::min<size_t>(*count, kScanKeysMax);
+    } else {
+      return kSyntaxError;
+    }
+  }
+  return {};
+}
+
+}  // namespace gimbal
