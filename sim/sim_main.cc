@@ -24,8 +24,11 @@ struct Options {
 
 std::vector<Case> SelectCases(const Options& options) {
   std::vector<Case> all = Stories();
-  all.push_back({"swarm", [](World& world) { return RunSwarm(world, false); }});
-  all.push_back({"swarm-with-disks", [](World& world) { return RunSwarm(world, true); }});
+  all.push_back({"swarm", [](World& world) { return RunSwarm(world, {}); }});
+  all.push_back(
+      {"swarm-with-disks", [](World& world) { return RunSwarm(world, {.disks = true}); }});
+  all.push_back(
+      {"swarm-compound", [](World& world) { return RunSwarm(world, {.compound = true}); }});
   all.push_back({"swarm-of-restarts", RunRestartSwarm});
   std::ranges::move(AimedCrashes(), std::back_inserter(all));
   all.push_back({"large", RunLargeCluster, 600});

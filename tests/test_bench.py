@@ -66,6 +66,18 @@ def test_a_stall_is_charged_to_every_request_that_was_due(floor, tmp_path):
     assert xml.etree.ElementTree.parse(tmp_path / "timeline.svg").findall("{*}polyline")
 
 
+def test_the_moving_slots_are_reported_apart_and_window_by_window(cluster):
+    tablet = cluster.tablet(0)
+    owner = cluster[tablet["owner"]]
+    _, summary = bench(cluster["s1"].address, "--load", "--writes", 0, "--no-control",
+                       "--moving", "{}-{}".format(*tablet["slots"]),
+                       "--event", f"kill -STOP {owner.pid}; sleep 1; kill -CONT {owner.pid}")
+    during = summary["phases"]["during"]
+    assert 0 < during["moving"]["count"] < during["all"]["count"] / 4
+    assert during["moving"]["p99_us"] > 300_000
+    assert max(summary["timeline"]["moving"]) > 300_000
+
+
 def test_a_request_that_fails_is_infinitely_late(floor):
     _, summary = bench(floor.address, "--writes", 0, "--timeout", 2, "--no-control",
                        "--event", f"kill -KILL {floor.pid}")

@@ -71,8 +71,7 @@ bool HoldsOnlyCurrentCopies(const SlotTable& slots) {
 }
 
 bool StaleCopiesAreFreed(Scenario& scenario) {
-  for (ServerNumber number = 0; number < scenario.cluster.shape().servers; ++number) {
-    ServerProcess& server = scenario.cluster.server(number);
+  for (ServerProcess& server : scenario.cluster.servers()) {
     for (uint16_t index = 0; index < server.info().shards; ++index) {
       const Shard& shard = server.loop(index).shard();
       if (!HoldsOnlyCurrentCopies(shard.tablets().slots())) return false;
@@ -124,8 +123,9 @@ void ExpectNoFlapping(Scenario& scenario) {
 }
 
 void ExpectNoErrorsYet(Scenario& scenario) {
+  using enum check::Outcome;
   for (const check::Operation& op : scenario.traffic.history()) {
-    if (op.Answered() || op.outcome == check::Outcome::kMoved) continue;
+    if (op.Answered() || op.outcome == kMoved || op.outcome == kAborted) continue;
     throw Failure("an error without a fault: " + check::Describe(op, Instant{}));
   }
 }

@@ -113,29 +113,13 @@ void DiskScenario::MoveSlots(bool slowly, bool new_backups) {
 void DiskScenario::ShutDown() {
   const absl::Status told = Insist([](Admin& admin, auto done) { admin.ShutDown(true, done); });
   Expect(told.ok(), "the shutdown was refused: {}", told.ToString());
-  for (ServerNumber number = 0; number < cluster.shape().servers; ++number)
-    faults.Stop(cluster.server(number));
-  for (ServerNumber number = 0; number < cluster.shape().servers; ++number) {
-    Await("the servers to exit", [&] { return !cluster.server(number).alive(); });
-  }
+  StopEveryServer();
   CutPower();
 }
 
 void DiskScenario::CutPower() {
-  for (ServerNumber number = 0; number < cluster.shape().servers; ++number) {
-    faults.Crash(cluster.server(number));
-  }
-  if (world.random.Chance(0.5)) return;
-  for (uint16_t index = 0; index < cluster.shape().coordinators; ++index) {
-    faults.Crash(cluster.coordinator(index));
-  }
-}
-
-void DiskScenario::Recover() {
-  const absl::Status status = Insist([](Admin& admin, Admin::Done done) {
-    admin.Recover([done](const auto& ranges) { done(ranges.status()); });
-  });
-  Expect(status.ok(), "the recovery was refused: {}", status.ToString());
+  faults.CrashEveryServer();
+  if (!world.random.Chance(0.5)) faults.CrashEveryCoordinator();
 }
 
 }  // namespace gimbal::sim

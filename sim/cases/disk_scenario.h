@@ -33,7 +33,6 @@ class DiskScenario : public Scenario {
 
   void ShutDown();
   void CutPower();
-  void Recover();
 
  private:
   struct Past {

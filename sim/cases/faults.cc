@@ -27,6 +27,14 @@ void Faults::Stop(ServerProcess& server) {
   stopping_.push_back(&server);
 }
 
+void Faults::CrashEveryServer() {
+  for (ServerProcess& server : cluster_.servers()) Crash(server);
+}
+
+void Faults::CrashEveryCoordinator() {
+  for (uint16_t i = 0; i < cluster_.shape().coordinators; ++i) Crash(cluster_.coordinator(i));
+}
+
 void Faults::Pause(Process& process) {
   ++count_;
   NoteOutage(process.host());

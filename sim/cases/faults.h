@@ -18,6 +18,8 @@ class Faults {
 
   void Crash(Process& process);
   void Stop(ServerProcess& server);
+  void CrashEveryServer();
+  void CrashEveryCoordinator();
   void Pause(Process& process);
   void CrashEtcdLeader();
   // The direction is as seen from `host`.

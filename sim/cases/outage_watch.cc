@@ -32,7 +32,7 @@ bool OutageWatch::CanCommitAt(NodeId owner, Slot slot) const {
 
 const Replica* OutageWatch::ReplicaAt(NodeId node, Slot slot) const {
   if (!cluster_.IsRunning(node)) return nullptr;
-  return cluster_.server(NumberOf(node)).loop(node.shard).shard().tablets().slots()[slot].replica;
+  return cluster_.ShardOf(node).tablets().slots()[slot].replica;
 }
 
 }  // namespace gimbal::sim

@@ -103,6 +103,19 @@ void Scenario::Move(const MoveRequest& request) {
   Expect(status.ok(), "a move was refused: {}", status.ToString());
 }
 
+void Scenario::Recover() {
+  const absl::Status status = Insist([](Admin& admin, Admin::Done done) {
+    admin.Recover([done](const auto& ranges) { done(ranges.status()); });
+  });
+  Expect(status.ok(), "the recovery was refused: {}", status.ToString());
+}
+
+void Scenario::StopEveryServer() {
+  for (ServerProcess& server : cluster.servers()) faults.Stop(server);
+  Await("the servers to exit",
+        [&] { return std::ranges::none_of(cluster.servers(), &Process::alive); });
+}
+
 ServerNumber Scenario::Outsider(Slot slot) {
   const Tablet& tablet = cluster.TabletOf(slot);
   std::vector<ServerNumber> outsiders;

@@ -43,6 +43,11 @@ class Scenario {
   absl::Status TryMove(const MoveRequest& request);
   void Move(const MoveRequest& request);
 
+  // As `gimbal recover`, which must be accepted.
+  void Recover();
+  // Returns when they have all exited.
+  void StopEveryServer();
+
   // A running server that holds no copy of the slot.
   ServerNumber Outsider(Slot slot);
   ServerProcess& ServerOf(NodeId node) { return cluster.server(NumberOf(node)); }

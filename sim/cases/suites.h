@@ -7,8 +7,14 @@
 
 namespace gimbal::sim {
 
+struct SwarmOptions {
+  bool disks = false;
+  // Hashes, MULTI, WATCH and SCAN, instead of single commands on strings.
+  bool compound = false;
+};
+
 // A run whose cluster, load, moves and faults are all drawn from its seed.
-Tally RunSwarm(World& world, bool disks);
+Tally RunSwarm(World& world, SwarmOptions options);
 
 // The same for shutdowns, losses of power and recoveries of the whole cluster.
 Tally RunRestartSwarm(World& world);

@@ -6,6 +6,7 @@
 #include "sim/cases/checks.h"
 #include "sim/cases/nemesis.h"
 #include "sim/cases/suites.h"
+#include "sim/clients/scanner.h"
 
 namespace gimbal::sim {
 namespace {
@@ -51,6 +52,16 @@ class Swarm {
         scenario_(world, DrawShape(random_, disks), traffic),
         nemesis_(scenario_, hot_) {}
 
+  void AddScans() {
+    std::vector<std::string> keys;
+    while (keys.size() < 24) {
+      const Slot slot = hot_.first + random_.Below(4) * (hot_.Size() / 4);
+      keys.push_back(KeyIn(slot, fmt::format("scanned-{}", keys.size())));
+      Expect(scenario_.Ask({"HSET", keys.back(), "field", "x"}) == ":1\r\n", "HSET failed");
+    }
+    scanner_.emplace(scenario_.world, scenario_.cluster, std::move(keys));
+  }
+
   Tally Run() {
     scenario_.cluster.on_new_map = [this] { Crowd(); };
     // A chunk for each round trip must still outrun the writes, or no copy could ever complete.
@@ -79,7 +90,9 @@ class Swarm {
   // Puts requests into the next few round trips, where a handover is about to be.
   void Crowd() {
     if (scenario_.cluster.IsSettled() || ++crowds_ > 25) return;
-    scenario_.traffic.Burst(40, 12 * scenario_.world.network.weather.latency + 500us);
+    const Duration span = 12 * scenario_.world.network.weather.latency + 500us;
+    scenario_.traffic.Burst(40, span);
+    if (scanner_) scanner_->ScanSoon(random_.Between(0ns, span));
   }
 
   // Stops within a handover, within a failover, or after both.
@@ -212,6 +225,7 @@ class Swarm {
   const double upkeep_ = random_.OneOf({0.0, 0.0, 0.0, 0.3});
   Scenario scenario_;
   Nemesis nemesis_;
+  std::optional<Scanner> scanner_;
   Losses losses_ = Losses::kTolerable;
   int crowds_ = 0;
   bool upkeep_running_ = false;
@@ -220,9 +234,13 @@ class Swarm {
 
 }  // namespace
 
-Tally RunSwarm(World& world, bool disks) {
+Tally RunSwarm(World& world, SwarmOptions options) {
   world.network.weather = DrawWeather(world.random);
-  return Swarm(world, DrawTraffic(world.random), disks).Run();
+  TrafficOptions traffic = DrawTraffic(world.random);
+  traffic.workload.compound = options.compound;
+  Swarm swarm(world, traffic, options.disks);
+  if (options.compound) swarm.AddScans();
+  return swarm.Run();
 }
 
 }  // namespace gimbal::sim

@@ -17,7 +17,8 @@ std::optional<Address> RedirectIn(std::string_view reply) {
   const bool parsed = absl::SimpleAtoi(std::string(reply.substr(host, colon - host)), &server) &&
                       absl::SimpleAtoi(std::string(reply.substr(colon + 1)), &port);
   if (!parsed) throw Failure("a malformed redirect: " + Describe(reply));
-  return Address{server, static_cast<uint16_t>(port - 7000)};
+  port -= kFirstPort;
+  return Address{server + port / kPortsPerServer, static_cast<uint16_t>(port % kPortsPerServer)};
 }
 
 std::shared_ptr<Connection> Client::Connect(Address to, bool read_only) {

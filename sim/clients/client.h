@@ -8,11 +8,13 @@
 #include <string>
 #include <string_view>
 
-#include "check/operation.h"
+#include "check/workload/commands.h"
 #include "sim/clients/connection.h"
 #include "sim/cluster/cluster.h"
 
 namespace gimbal::sim {
+
+using check::Command;
 
 // A client port. Whichever incarnation is running answers there.
 struct Address {

@@ -26,8 +26,7 @@ Connection::Connection(Host client, ShardLoop& loop)
 
 void Connection::Call(std::span<const std::string> arguments, Done done) {
   std::string bytes;
-  AppendCommandHeader(arguments.size(), bytes);
-  for (const std::string& argument : arguments) AppendArgument(argument, bytes);
+  AppendWords(arguments, bytes);
   Send(requests_, bytes);
   waiting_.push_back(std::move(done));
   world_.scheduler.After(kPatience, [self = shared_from_this(), call = calls_++] {

@@ -9,8 +9,6 @@
 
 namespace gimbal::sim {
 
-using Command = std::vector<std::string>;
-
 // Filled in when the reply comes, with its RESP; an empty string if the connection broke.
 using Awaited = std::shared_ptr<std::optional<std::string>>;
 

@@ -47,21 +47,31 @@ void Traffic::Issue(User& user) {
   if (!next) return;
   const auto request = std::make_shared<check::Request>(std::move(*next));
   const Address to = Route(user, *request);
-  auto done = [this, &user, request, to](std::optional<std::string_view> reply) {
-    if (!reply) return Finish(user, workload_.OnNoReply(*request, to.AsEndpoint(), world_.now()));
-    if (reply->starts_with('-') && world_.trace.Shows(Verbosity::kMessages)) {
-      world_.trace.Note("s{} answers {}", to.server, Describe(*reply));
-    }
-    Finish(user, workload_.OnReply(*request, to.AsEndpoint(), *reply, world_.now()));
-    if (const auto redirect = RedirectIn(*reply)) {
-      user.redirects[request->op.slot] = *redirect;
-      if (world_.random.Chance(0.8)) world_.scheduler.After(0ns, [this, &user] { Issue(user); });
-    }
-  };
+  const auto replies = std::make_shared<std::string>();
   ++in_flight_;
-  if (!user.client.Call(to, request->any_member, request->arguments, std::move(done))) {
-    Finish(user, workload_.OnNotSent(*request, to.AsEndpoint(), world_.now()));
+  for (const Command& command : request->commands) {
+    const bool last = &command == &request->commands.back();
+    auto done = [=, this, &user](std::optional<std::string_view> reply) {
+      *replies += reply.value_or("");
+      if (!last) return;
+      if (!reply) return Finish(user, workload_.OnNoReply(*request, to.AsEndpoint(), world_.now()));
+      Finish(user, workload_.OnReply(*request, to.AsEndpoint(), *replies, world_.now()));
+      if (reply->starts_with('-')) OnError(user, request->op.slot, to, *reply);
+    };
+    if (!user.client.Call(to, request->any_member, command, std::move(done))) {
+      return Finish(user, workload_.OnNotSent(*request, to.AsEndpoint(), world_.now()));
+    }
   }
+}
+
+void Traffic::OnError(User& user, Slot slot, Address from, std::string_view error) {
+  if (world_.trace.Shows(Verbosity::kMessages)) {
+    world_.trace.Note("s{} answered {}", from.server, Describe(error));
+  }
+  const std::optional<Address> redirect = RedirectIn(error);
+  if (!redirect) return;
+  user.redirects[slot] = *redirect;
+  if (world_.random.Chance(0.8)) world_.scheduler.After(0ns, [this, &user] { Issue(user); });
 }
 
 Address Traffic::Route(const User& user, const check::Request& request) {

@@ -49,6 +49,7 @@ class Traffic {
 
   void Tick();
   void Issue(User& user);
+  void OnError(User& user, Slot slot, Address from, std::string_view error);
   Address Route(const User& user, const check::Request& request);
   void Finish(User& user, const check::Operation& op);
 

@@ -69,11 +69,12 @@ ServerProcess& Cluster::StartNamesake(ServerNumber number) {
   constexpr uint64_t kStride = 617;
   const uint64_t incarnation =
       last == nullptr ? 1 : (static_cast<uint64_t>(last->info().id) + kStride) % kIncarnationsMax;
+  const size_t place = number % shape_.servers_per_machine;
   const ServerInfo info{.id = ServerId{number * kIncarnationsMax + incarnation},
                         .name = fmt::format("s{}", number),
-                        .host = fmt::format("h{}", number),
+                        .host = fmt::format("h{}", number - place),
                         .zone = fmt::format("z{}", number % shape_.zones),
-                        .port = 7000,
+                        .port = static_cast<uint16_t>(kFirstPort + place * kPortsPerServer),
                         .shards = shape_.shards,
                         .memory_budget = shape_.memory_budget};
   if (last != nullptr) world_.trace.Note("{} starts again", info.name);

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <vector>
 
 #include "sim/cluster/coordinator_process.h"
@@ -17,6 +18,8 @@ struct Shape {
   uint16_t shards = 1;
   uint16_t coordinators = 2;
   size_t zones = 1;
+  // Only by name: each server still has a Host of its own in the network.
+  size_t servers_per_machine = 1;
   size_t tablets_per_shard = 1;
   size_t chunk_bytes = 256;
   uint64_t memory_budget = uint64_t{1} << 30;
@@ -25,6 +28,10 @@ struct Shape {
 
 // Servers are numbered from 0, and server n runs on host n under the name "sn".
 using ServerNumber = Host;
+
+// A machine is named "hn" after its first server, and its servers' ports are this far apart.
+inline constexpr uint16_t kFirstPort = 7000;
+inline constexpr uint16_t kPortsPerServer = 100;
 
 ServerNumber NumberOf(NodeId node);
 
@@ -37,6 +44,11 @@ class Cluster {
   FakeEtcd& etcd() { return *etcd_; }
   // The latest incarnation, dead or alive.
   ServerProcess& server(ServerNumber number) { return *servers_[number]; }
+  auto servers() {
+    return servers_ | std::views::transform([](auto* each) -> ServerProcess& { return *each; });
+  }
+  // It must be running.
+  const Shard& ShardOf(NodeId node) { return server(NumberOf(node)).loop(node.shard).shard(); }
   // Swap it only while the server is down.
   Disk& disk(ServerNumber number) { return disks_[number]; }
   CoordinatorProcess& coordinator(uint16_t index) { return *coordinators_[index]; }

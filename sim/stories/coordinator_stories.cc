@@ -1,8 +1,10 @@
 // What can go wrong with the coordinators, and with what they keep in etcd.
 
 #include <algorithm>
+#include <set>
 
 #include "sim/stories/story.h"
+#include "sim/world/describe.h"
 
 namespace gimbal::sim {
 namespace {
@@ -14,7 +16,7 @@ void HandoverNeedsNoCoordinator(Story& s) {
   s.RunFor(10ms);
   // The old epoch serves until the seals arrive.
   s.See(s.BeginAt(s.tablet().history.front().members.front(), "SET k old"), "+OK");
-  s.CrashCoordinators();
+  s.faults.CrashEveryCoordinator();
   s.cluster.etcd().Stall(3s);
   seals.Lift();
   s.See("GET k", "old");
@@ -111,7 +113,7 @@ void AServerWithNoPeersIsMissed(Story& s) {
 void ExpectNothingChangesWith(Story& s, FakeEtcd::Values wrong, std::string_view mark) {
   s.MoveTo(s.Outsider());
   s.AwaitSettled();
-  s.CrashCoordinators();
+  s.faults.CrashEveryCoordinator();
   s.RunFor(20ms);
   std::swap(s.cluster.etcd().values, wrong);
   s.faults.EndAll();
@@ -215,6 +217,33 @@ void ARebalanceWaitsForCalmAfterARepair(Story& s) {
   Expect(s.RunUntil(is_moving, 3s), "the rebalance was forgotten");
 }
 
+void ExpectCopiesOnThreeMachines(Story& s) {
+  s.AwaitSettled();
+  const ClusterMap& map = s.cluster.map();
+  for (const Tablet& tablet : map.tablets()) {
+    std::set<std::string> machines;
+    for (const NodeId member : tablet.members) machines.insert(map.FindServer(member.server)->host);
+    Expect(machines.size() == kCopies, "copies share a machine: {}", Describe(tablet));
+  }
+}
+
+// Three servers on one machine are one copy.
+void ALostMachineTakesOneCopy(Story& s) {
+  s.See("SET k kept", "+OK");
+  ExpectCopiesOnThreeMachines(s);
+  for (const bool new_backups : {false, false, false, true}) {
+    s.MoveTo(s.Outsider(), new_backups);
+    ExpectCopiesOnThreeMachines(s);
+  }
+  const std::string machine = s.ServerOf(s.tablet().Owner()).info().host;
+  for (ServerProcess& server : s.cluster.servers()) {
+    if (server.info().host == machine) s.faults.Crash(server);
+  }
+  ExpectServiceBy(s, s.world.now() + kRecoveryBound);
+  s.See("GET k", "kept");
+  ExpectCopiesOnThreeMachines(s);
+}
+
 }  // namespace
 
 std::vector<Script> CoordinatorStories() {
@@ -228,6 +257,7 @@ std::vector<Script> CoordinatorStories() {
           {"a-server-with-no-peers-is-missed", AServerWithNoPeersIsMissed},
           {"an-overtaken-capped-move-still-ends", AnOvertakenCappedMoveStillEnds},
           {"a-rebalance-waits-for-calm-after-a-repair", ARebalanceWaitsForCalmAfterARepair},
+          {"a-lost-machine-takes-one-copy", ALostMachineTakesOneCopy, {.servers_per_machine = 3}},
           {"etcd-is-rolled-back", EtcdIsRolledBack},
           {"etcd-is-emptied", EtcdIsEmptied},
           {"a-standby-starts-from-a-snapshot", AStandbyStartsFromASnapshot},

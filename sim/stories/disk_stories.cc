@@ -13,18 +13,7 @@ void SetHealthOfEveryDisk(Story& s, FakeFolder::Health health) {
 
 void CrashEveryServer(Story& s) {
   s.losses = Losses::kBeyondPromise;
-  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
-    s.faults.Crash(s.cluster.server(server));
-  }
-}
-
-void StopEveryServer(Story& s) {
-  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
-    s.faults.Stop(s.cluster.server(server));
-  }
-  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
-    s.Await("the servers to exit", [&] { return !s.cluster.server(server).alive(); });
-  }
+  s.faults.CrashEveryServer();
 }
 
 void ShutDown(Story& s) {
@@ -32,7 +21,7 @@ void ShutDown(Story& s) {
   s.Await("a shutdown", [&] {
     return s.Insist([](Admin& admin, Admin::Done done) { admin.ShutDown(false, done); }).ok();
   });
-  StopEveryServer(s);
+  s.StopEveryServer();
 }
 
 // A loss of power takes the last moments' writes, so the history must have none.
@@ -44,10 +33,7 @@ void LetTheDisksCatchUp(Story& s) {
 void Recover(Story& s) {
   s.faults.EndAll();
   s.RunFor(kRecoveryBound);
-  const absl::Status status = s.Insist([](Admin& admin, Admin::Done done) {
-    admin.Recover([done](const auto& ranges) { done(ranges.status()); });
-  });
-  Expect(status.ok(), "recovery was refused: {}", status.ToString());
+  s.Recover();
   s.Await("a map", [&] { return s.cluster.IsRunning(s.tablet().Owner()); });
   s.AwaitSettled();
 }
@@ -74,7 +60,7 @@ void HeirsThatNeverSawAMapHaveHeirs(Story& s) {
   s.faults.EndAll();
   s.Await("the heirs to be seated", [&] { return s.tablet().epoch > epoch; });
   s.RunFor(200ms);
-  StopEveryServer(s);
+  s.StopEveryServer();
   maps.Lift();
   s.faults.EndAll();
   s.AwaitSettled();
@@ -169,7 +155,7 @@ void TheMapIsRebuiltFromTheDisks(Story& s) {
   const int64_t version = IntegerIn(s.Do("SETV k kept"));
   LetTheDisksCatchUp(s);
   CrashEveryServer(s);
-  s.CrashCoordinators();
+  s.faults.CrashEveryCoordinator();
   s.RunFor(20ms);
   s.cluster.etcd().values.clear();
   Recover(s);
@@ -243,7 +229,7 @@ void AnotherClustersDiskIsSetAside(Story& s) {
   s.faults.Crash(s.cluster.server(owner));
   {
     World elsewhere(s.world.random.Next(), Verbosity::kSilent);
-    Story other(elsewhere, /*disks=*/true);
+    Story other(elsewhere, {.disks = true});
     other.See("SET k foreign", "+OK");
     other.RunFor(1s);
     s.cluster.disk(owner) = other.cluster.disk(owner);
@@ -273,7 +259,7 @@ std::vector<Script> DiskStories() {
       {"a-bad-disk-costs-requests-nothing", ABadDiskCostsRequestsNothing},
       {"an-old-disk-revives-nothing", AnOldDiskRevivesNothing},
       {"another-clusters-disk-is-set-aside", AnotherClustersDiskIsSetAside}};
-  for (Script& script : scripts) script.disks = true;
+  for (Script& script : scripts) script.shape.disks = true;
   return scripts;
 }
 

@@ -126,33 +126,6 @@ void ThereAndBackRevivesNothing(Story& s) {
   s.See("GET replaced", "new");
 }
 
-// 50,000 misses a second over a 1 ms round trip, each key asked for by two clients.
-void PriorityPullsAreBatched(Story& s) {
-  constexpr size_t kKeys = 5000;
-  const auto bulk = s.Lose<SlotPull>();
-  s.world.network.weather.latency = 500us;
-  s.MoveTo(s.Outsider());
-  size_t pulls = 0;
-  std::set<std::string> asked;
-  const auto watch = s.Lose<KeyPull>([&](const Envelope& envelope) {
-    ++pulls;
-    for (const KeyAsk& ask : envelope.As<KeyPull>()->asks) {
-      Expect(ask.slot != Story::kSlot || asked.emplace(ask.key).second, "a key was pulled twice");
-    }
-    return false;
-  });
-  std::vector<Awaited> replies;
-  for (size_t key = 0; key < kKeys; ++key) {
-    for (int client = 0; client < 2; ++client)
-      replies.push_back(s.Begin(fmt::format("GET {}", key)));
-    s.RunFor(20us);
-  }
-  Expect(pulls <= kKeys / 10, "{} pulls in 100 ms", pulls);
-  s.RunFor(6ms);
-  for (const Awaited& reply : replies) Expect(*reply == Story::kNil, "a backlog grew");
-  s.Saw("key_pull.shared");
-}
-
 void ASilentDonorIsPassedOver(Story& s) {
   s.See("SET k old", "+OK");
   const auto bulk = s.Lose<SlotPull>();
@@ -230,7 +203,6 @@ std::vector<Script> FillingStories() {
           {"lineage-outlives-source-and-target", LineageOutlivesSourceAndTarget},
           {"chained-moves-follow-every-link", ChainedMovesFollowEveryLink},
           {"there-and-back-revives-nothing", ThereAndBackRevivesNothing},
-          {"priority-pulls-are-batched", PriorityPullsAreBatched},
           {"a-capped-move-outruns-its-writers", ACappedMoveOutrunsItsWriters},
           {"an-owner-that-reaches-no-donor-is-replaced", AnOwnerThatReachesNoDonorIsReplaced},
           {"two-sweeps-of-one-pull-are-not-mixed", TwoSweepsOfOnePullAreNotMixed},

@@ -303,6 +303,14 @@ void ATargetThatHearsNoOldMemberSealsNone(Story& s) {
   Expect(s.tablet().started && !Includes(old, s.tablet().Owner()), "the move was left undone");
 }
 
+// It still asks for promises, and blaming its links takes longer than finding it silent.
+void ADeafMemberGetsNoPromise(Story& s) {
+  s.faults.Isolate(NumberOf(s.tablet().Owner()), Direction::kIncoming);
+  const Duration outage = s.WatchFor(kRecoveryBound);
+  Expect(outage <= kSuspicion + 2 * kPingInterval + kPromise + kPromiseMargin,
+         "writes stalled for {} ms", outage / 1ms);
+}
+
 }  // namespace
 
 std::vector<Script> HandoverStories() {
@@ -327,6 +335,7 @@ std::vector<Script> HandoverStories() {
       {"a-move-across-an-unnoticed-cut-waits-only-for-a-promise",
        AMoveAcrossAnUnnoticedCutWaitsOnlyForAPromise},
       {"a-target-that-hears-no-old-member-seals-none", ATargetThatHearsNoOldMemberSealsNone},
+      {"a-deaf-member-gets-no-promise", ADeafMemberGetsNoPromise},
       {"a-late-install-meets-the-fence", ALateInstallMeetsTheFence}};
 }
 

@@ -10,10 +10,9 @@ constexpr uint64_t kSmallBudget = 8 << 20;
 void OwnersSideBySideKeepToTheBudget(Story& s) {
   const std::string value(200'000, 'x');
   const auto is_over = [&] {
-    for (ServerNumber number = 0; number < s.cluster.shape().servers; ++number) {
-      if (s.cluster.server(number).pool().Used() > kSmallBudget) return true;
-    }
-    return false;
+    return std::ranges::any_of(s.cluster.servers(), [](const ServerProcess& server) {
+      return server.pool().Used() > kSmallBudget;
+    });
   };
   std::vector<std::string> stored;
   for (size_t before = 1, round = 0; stored.size() != before; ++round) {
@@ -43,7 +42,7 @@ void OwnersSideBySideKeepToTheBudget(Story& s) {
 std::vector<Script> MemoryStories() {
   return {{.name = "owners-side-by-side-keep-to-the-budget",
            .tell = OwnersSideBySideKeepToTheBudget,
-           .memory_budget = kSmallBudget}};
+           .shape = {.memory_budget = kSmallBudget}}};
 }
 
 }  // namespace gimbal::sim

@@ -149,7 +149,9 @@ std::vector<Script> ReturnStories() {
   return {{"empty-slots-are-caught-up-many-at-a-time", EmptySlotsAreCaughtUpManyAtATime},
           {"an-owner-is-sent-only-what-it-missed", OnlyWhatWasMissedIsCopied<0>},
           {"a-backup-is-sent-only-what-it-missed", OnlyWhatWasMissedIsCopied<1>},
-          {"a-backup-with-a-disk-is-sent-only-what-it-missed", OnlyWhatWasMissedIsCopied<2>, true},
+          {"a-backup-with-a-disk-is-sent-only-what-it-missed",
+           OnlyWhatWasMissedIsCopied<2>,
+           {.disks = true}},
           {"too-many-deletions-mean-a-full-copy", TooManyDeletionsMeanAFullCopy},
           {"a-sweep-begins-again-when-its-horizon-goes", ASweepBeginsAgainWhenItsHorizonGoes},
           {"a-member-that-keeps-leaving-is-recalled-once", AMemberThatKeepsLeavingIsRecalledOnce}};

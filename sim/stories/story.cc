@@ -7,12 +7,14 @@
 #include "sim/world/describe.h"
 
 namespace gimbal::sim {
+
 namespace {
 
-Command Parse(std::string_view line) {
-  Command command = absl::StrSplit(std::string(line), ' ');
-  command[1] = KeyIn(Story::kSlot, command[1]);
-  return command;
+// Enough for a tablet to take new backups twice, and for two coordinators to fail.
+Shape WithRoomToMove(Shape shape) {
+  shape.servers = 10;
+  shape.coordinators = 3;
+  return shape;
 }
 
 }  // namespace
@@ -30,9 +32,8 @@ void Obstacle::Lift() {
   if (tap_) network_.RemoveTap(*std::exchange(tap_, std::nullopt));
 }
 
-Story::Story(World& world, bool disks, uint64_t memory_budget)
-    : Scenario(world,
-               {.servers = 10, .coordinators = 3, .memory_budget = memory_budget, .disks = disks},
+Story::Story(World& world, Shape shape)
+    : Scenario(world, WithRoomToMove(shape),
                {.workload = {.seed = world.random.Next(),
                              .slots = {kSlot + 1, kSlots.last},
                              .cold_keys_max = 50}}) {
@@ -46,6 +47,12 @@ bool Story::SharesATablet(ServerNumber server, const Nodes& with) const {
     return std::ranges::count(tablet.members, server, NumberOf) > 0 &&
            std::ranges::find_first_of(tablet.members, with) != tablet.members.end();
   });
+}
+
+Command Story::Parse(std::string_view line) {
+  Command command = absl::StrSplit(std::string(line), ' ');
+  if (command.size() > 1) command[1] = KeyIn(kSlot, command[1]);
+  return command;
 }
 
 Awaited Story::Begin(std::string_view line) { return console.Send(Parse(line)); }
@@ -78,10 +85,6 @@ NodeId Story::AwaitEpochAfter(Epoch epoch) {
   return tablet().Owner();
 }
 
-void Story::CrashCoordinators() {
-  for (uint16_t i = 0; i < cluster.shape().coordinators; ++i) faults.Crash(cluster.coordinator(i));
-}
-
 void Story::AwaitMark(std::string_view mark) {
   RunUntil([&] { return world.trace.marks().contains(mark); }, 10s);
   Saw(mark);
@@ -96,11 +99,12 @@ int64_t IntegerIn(std::string_view reply) {
 
 std::vector<Case> Stories() {
   std::vector<Case> cases;
-  for (const auto& scripts : {FillingStories(), HandoverStories(), CoordinatorStories(),
-                              LossStories(), DiskStories(), MemoryStories(), ReturnStories()}) {
+  for (const auto& scripts :
+       {FillingStories(), HandoverStories(), CoordinatorStories(), LossStories(), DiskStories(),
+        MemoryStories(), ReturnStories(), CompoundStories(), CostStories()}) {
     for (const Script& script : scripts) {
       cases.push_back({fmt::format("story/{}", script.name), [script](World& world) {
-                         Story story(world, script.disks, script.memory_budget);
+                         Story story(world, script.shape);
                          script.tell(story);
                          return Conclude(story, story.losses);
                        }});

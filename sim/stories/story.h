@@ -37,14 +37,16 @@ class Story : public Scenario {
   static constexpr SlotRange kSlots{kSlot, kSlot + 15};
   static constexpr std::string_view kNil = "$-1\r\n";
 
-  Story(World& world, bool disks, uint64_t memory_budget = Shape().memory_budget);
+  // The numbers of servers and coordinators in `shape` are ignored.
+  Story(World& world, Shape shape);
 
   const Tablet& tablet() const { return cluster.TabletOf(kSlot); }
   ServerNumber Outsider() { return Scenario::Outsider(kSlot); }
 
   bool SharesATablet(ServerNumber server, const Nodes& with) const;
 
-  // `line` is a command whose second word is a key.
+  // `line` is a command whose second word, if it has one, is a key.
+  static Command Parse(std::string_view line);
   Awaited Begin(std::string_view line);
   Awaited BeginAt(NodeId node, std::string_view line);
   std::string Do(std::string_view line) { return Await(Begin(line)); }
@@ -66,7 +68,6 @@ class Story : public Scenario {
 
   void Crash(NodeId node) { faults.Crash(ServerOf(node)); }
   void Pause(NodeId node) { faults.Pause(ServerOf(node)); }
-  void CrashCoordinators();
   void Saw(std::string_view mark) const { ExpectMark(*this, mark); }
   void AwaitMark(std::string_view mark);
 
@@ -97,13 +98,14 @@ int64_t IntegerIn(std::string_view reply);
 struct Script {
   std::string_view name;
   void (*tell)(Story&);
-  bool disks = false;
-  uint64_t memory_budget = Shape().memory_budget;
+  Shape shape;
 };
 
 std::vector<Script> FillingStories();
 std::vector<Script> HandoverStories();
 std::vector<Script> CoordinatorStories();
+std::vector<Script> CompoundStories();
+std::vector<Script> CostStories();
 std::vector<Script> LossStories();
 std::vector<Script> DiskStories();
 std::vector<Script> MemoryStories();

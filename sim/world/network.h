@@ -63,7 +63,6 @@ class Network {
       : scheduler_(scheduler), random_(random), trace_(trace) {}
 
   Host AddHost() { return hosts_++; }
-  Host hosts() const { return hosts_; }
 
   void Attach(NodeId node, Host host, Receiver& receiver) { nodes_[node] = {host, &receiver}; }
   // What the node has sent, and is still on its way, may or may not arrive.

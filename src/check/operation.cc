@@ -15,6 +15,9 @@ std::string DescribeRequest(const Operation& op) {
   if (op.condition == Condition::kIfVersion) text += fmt::format(" IFVERSION {}", op.if_version);
   if (op.ttl_ms != 0) text += fmt::format(" PX {}", op.ttl_ms);
   if (op.once != 0) text += fmt::format(" ONCE {}", op.once);
+  if (op.form == Form::kHash) text += " (as a hash)";
+  if (op.form == Form::kTransaction) text += " (in MULTI)";
+  if (op.form == Form::kWatched) text += " (after WATCH)";
   if (op.read_back) text += " (read-back)";
   return text;
 }
@@ -44,8 +47,8 @@ std::string_view NameOf(Verb verb) {
 
 std::string_view NameOf(Outcome outcome) {
   static constexpr std::array<std::string_view, kOutcomeCount> kNames = {
-      "ok",       "no_effect", "moved",    "tryagain", "clusterdown", "refused",
-      "not_sent", "uncertain", "no_reply", "torn",     "malformed"};
+      "ok",      "no_effect", "moved",     "tryagain", "clusterdown", "refused",
+      "aborted", "not_sent",  "uncertain", "no_reply", "torn",        "malformed"};
   return kNames.at(static_cast<size_t>(outcome));
 }
 

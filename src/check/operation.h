@@ -24,6 +24,14 @@ using EndpointId = uint64_t;
 
 enum class Verb : uint8_t { kGet, kGetV, kMGet, kSet, kSetV, kMSet, kDel, kDelV, kIncr };
 
+// How a verb is put to the server. The judge need not know: every form of a verb means the same.
+enum class Form : uint8_t {
+  kString,
+  kHash,         // A group is the fields of one hash, and a counter is one field.
+  kTransaction,  // A group is two strings and a hash, used between MULTI and EXEC.
+  kWatched,      // A write between MULTI and EXEC, after a WATCH and a read of its key.
+};
+
 enum class Condition : uint8_t { kNone, kIfAbsent, kIfPresent, kIfVersion };
 
 enum class Outcome : uint8_t {
@@ -35,12 +43,13 @@ enum class Outcome : uint8_t {
   kTryAgain,
   kClusterDown,
   kRefused,  // Any other documented refusal.
+  kAborted,  // An EXEC, because of its WATCH.
   kNotSent,  // No connection could be made.
   // It may be applied, at any later time.
   kUncertain,
   kNoReply,  // The connection broke, or the client gave up.
   // The reply is wrong in itself.
-  kTorn,       // The keys of a group differed.
+  kTorn,       // The keys of a group differed, or a watched key changed and EXEC went ahead.
   kMalformed,  // An undocumented error, a reply of the wrong shape, or a damaged value.
 };
 inline constexpr size_t kOutcomeCount = static_cast<size_t>(Outcome::kMalformed) + 1;
@@ -59,6 +68,7 @@ struct Operation {
   uint16_t ttl_ms = 0;
   Slot slot = 0;
   Verb verb = Verb::kGet;
+  Form form = Form::kString;
   Condition condition = Condition::kNone;
   Outcome outcome = Outcome::kNoReply;
   bool read_back = false;  // Part of the last reading of every key.

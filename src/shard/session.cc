@@ -79,7 +79,7 @@ void Session::Dispatch(Args args) {
   if (!call.route.slot) {
     services_.commands.RunOnNode(*call.route.command, args, client_, out);
     if (!client_.procedure) return CountNextReply();
-    procedure_arrived_ = services_.clock.Now();
+    procedure_arrived_ = lateness_.Arrival(services_.clock.Now());
     return AdvanceProcedure();
   }
   if (held_ > 0 && MustFollowHeld(call, nullptr)) {
@@ -97,16 +97,19 @@ void Session::Dispatch(Args args) {
 
 Executor::Result Session::RunFirst(const Call& call, Args args, bool follows_pending,
                                    std::string& out) {
-  if (!stuck_.Contains(*call.route.slot, services_.clock)) {
+  if (!stuck_.Contains(*call.route.slot, services_.clock) &&
+      !lateness_.IsTooLate(services_.clock)) {
     return services_.executor.Run(call, args, follows_pending, out);
   }
   Mark("request.refused_behind_a_time_out");
   Reply reply(out, call.protocol);
-  ReplyTryAgain(reply, "earlier requests for this tablet have timed out");
+  ReplyTryAgain(reply, "earlier requests on this connection have timed out");
   return {};
 }
 
 void Session::AdvanceProcedure() {
+  if (!client_.procedure) return;
+  if (queue_.empty()) lateness_.EndWait(services_.clock.Now());
   while (client_.procedure && queue_.empty()) {
     Reply reply(link_.Output(), client_.protocol);
     round_.late = round_.waited && services_.clock.Now() >= procedure_arrived_ + kProcedureTimeMax;
@@ -114,6 +117,7 @@ void Session::AdvanceProcedure() {
     if (slots.empty()) client_.procedure.reset();
     for (const Slot slot : slots) RunStep(slot);
   }
+  if (client_.procedure) lateness_.BeginWait(services_.clock.Now());
 }
 
 void Session::RunStep(Slot slot) {
@@ -144,8 +148,9 @@ void Session::QueueWaiting(const Call& call, Args args, const Executor::Result& 
   if (request.was_held) request.args.assign(args.begin(), args.end());
   ++held_;
   ++queued_requests_;
-  services_.waitlist.Enter(
-      request, call.route.procedure != nullptr ? procedure_arrived_ : services_.clock.Now());
+  services_.waitlist.Enter(request, call.route.procedure != nullptr
+                                        ? procedure_arrived_
+                                        : lateness_.Arrival(services_.clock.Now()));
   Advance(request, result);
 }
 

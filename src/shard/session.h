@@ -7,6 +7,7 @@
 
 #include "command/command.h"
 #include "shard/executor.h"
+#include "shard/lateness.h"
 #include "shard/lookahead.h"
 #include "shard/meters.h"
 #include "shard/request.h"
@@ -113,6 +114,7 @@ class Session {
   Instant procedure_arrived_;
   Procedure::RoundOutcome round_;
   StuckSlots stuck_;
+  Lateness lateness_;
   size_t held_ = 0;
   size_t awaiting_commit_ = 0;
   // With those that were answered at once.

@@ -38,10 +38,7 @@ constexpr size_t kCostOfCleaningASlot = 16;
 }  // namespace
 
 Store::Store(MemoryPool& pool)
-    : pool_(pool),
-
-      negligible_bytes_(std::min(pool.Budget() / 2048, 128 * kKiB)),
-      arena_(pool) {}
+    : pool_(pool), negligible_bytes_(std::min(pool.Budget() / 2048, 128 * kKiB)), arena_(pool) {}
 
 std::unique_ptr<SlotStore> Store::Create() {
   std::unique_ptr<SlotStore> slot(new SlotStore(*this, Account(pool_, arena_, usage_)));

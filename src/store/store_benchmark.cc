@@ -3,7 +3,6 @@
 
 #include <benchmark/benchmark.h>
 #include <malloc.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <chrono>
@@ -25,12 +24,6 @@ double Seconds() {
 template <typename A, typename B>
 double Ratio(A a, B b) {
   return static_cast<double>(a) / static_cast<double>(b);
-}
-
-long FaultsOfThisThread() {
-  rusage usage{};
-  getrusage(RUSAGE_THREAD, &usage);
-  return usage.ru_minflt;
 }
 
 // Counts calls by the microseconds they took.

@@ -13,23 +13,6 @@ namespace {
 
 using Backing = MemoryPool::Backing;
 
-// Sanitizers keep memory of their own for every page that the program touches.
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-constexpr bool kResidentSizeIsOurs = false;
-#else
-constexpr bool kResidentSizeIsOurs = true;
-#endif
-
-template <typename Condition>
-bool Eventually(Condition condition) {
-  const auto deadline = std::chrono::steady_clock::now() + 120s;
-  while (!condition()) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
-    std::this_thread::sleep_for(1ms);
-  }
-  return true;
-}
-
 TEST(StoreTest, EmptySlotsTakeNothing) {
   MemoryPool pool(kMiB, Backing::kHeap);
   NumberedRecords data(pool, 1000);

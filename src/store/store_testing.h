@@ -2,6 +2,9 @@
 
 // What the store's tests and its benchmark share.
 
+#include <sys/resource.h>
+
+#include <chrono>
 #include <cmath>
 #include <cstddef>
 #include <cstdint>
@@ -9,12 +12,36 @@
 #include <memory>
 #include <random>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "store/memory/resident.h"
 #include "store/store.h"
 
 namespace gimbal {
+
+inline long FaultsOfThisThread() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_minflt;
+}
+
+// Sanitizers keep memory of their own for every page that the program touches.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+inline constexpr bool kResidentSizeIsOurs = false;
+#else
+inline constexpr bool kResidentSizeIsOurs = true;
+#endif
+
+template <typename Condition>
+bool Eventually(Condition condition) {
+  const auto deadline = std::chrono::steady_clock::now() + 120s;
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(1ms);
+  }
+  return true;
+}
 
 inline void Settle(Store& store) {
   while (store.HasWork()) store.Work();

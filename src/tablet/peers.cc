@@ -66,6 +66,8 @@ void Peers::OnPing(NodeId from, const Ping& ping) {
       if (Planted("promise.given_when_sealed")) pong.promised.push_back(tablet);
       continue;
     }
+    // It is unlikely to hear this answer either, and its successor would wait the promise out.
+    if (IsSilent(from)) continue;
     replica->promises().Give(from, now);
     pong.promised.push_back(tablet);
     // It has just been installed, perhaps after this shard first asked.

@@ -69,12 +69,13 @@ uint64_t SlotTransaction::StampOf(const Key& key) {
   if (const std::optional<Record> record = Get(key)) return static_cast<uint64_t>(record->version);
   // Within one epoch, every deletion in the slot is made by this shard.
   constexpr uint64_t kAbsent = uint64_t{1} << 63;
+  if (Planted("watch.outlives_the_epoch")) return kAbsent | deletions_.Of(key);
   return kAbsent | static_cast<uint64_t>(replica_->ref().epoch) << 32 | deletions_.Of(key);
 }
 
 std::optional<uint32_t> SlotTransaction::Scan(uint32_t hash_from, size_t count,
                                               absl::FunctionRef<void(const Record&)> visit) {
-  if (!copy_->IsComplete()) {
+  if (!copy_->IsComplete() && !Planted("scan.lists_an_incomplete_slot")) {
     missed_slot_ = true;
     return hash_from;
   }

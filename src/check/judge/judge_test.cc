@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "check/workload/commands.h"
+#include "check/workload/replies.h"
 
 namespace gimbal::check {
 namespace {
@@ -145,6 +145,38 @@ TEST_F(JudgeTest, VersionsRiseOverAnExpiryWhichTakesNoneItself) {
 TEST_F(JudgeTest, TornGroup) {
   Ask({.verb = Verb::kMGet}, "*3\r\n$1\r\n1\r\n$-1\r\n$1\r\n1");
   EXPECT_THAT(Broken(), ElementsAre(kAtomicGroups));
+}
+
+TEST_F(JudgeTest, HashWriteShowsWhetherTheKeyWasThere) {
+  const auto hset = [&](ValueId value, std::string reply) {
+    Ask({.value = value, .verb = Verb::kMSet, .form = Form::kHash}, reply);
+  };
+  hset(1, ":3"), hset(2, ":0"), Ask({.verb = Verb::kDel, .form = Form::kHash}, ":3"), hset(3, ":3");
+  EXPECT_THAT(Broken(), IsEmpty());
+  hset(4, ":3");
+  EXPECT_THAT(Broken(), ElementsAre(kDurable));
+}
+
+TEST_F(JudgeTest, TornTransaction) {
+  Ask({.verb = Verb::kDel, .form = Form::kTransaction},
+      "+OK\r\n+QUEUED\r\n+QUEUED\r\n+QUEUED\r\n*3\r\n:1\r\n:0\r\n:1");
+  EXPECT_THAT(Broken(), ElementsAre(kAtomicGroups));
+}
+
+TEST_F(JudgeTest, WatchedWriteAppliesOnlyIfNothingChanged) {
+  const auto story = [&](std::string watch, std::string exec, std::string read_after) {
+    history_.clear();
+    Set(1);
+    Ask({.value = 2, .verb = Verb::kSet, .form = Form::kWatched},
+        watch + "\r\n$1\r\n1\r\n+OK\r\n+QUEUED\r\n+QUEUED\r\n" + exec);
+    Get(read_after);
+    return Broken();
+  };
+  EXPECT_THAT(story("+OK", "*2\r\n$1\r\n1\r\n+OK", "2"), IsEmpty());
+  EXPECT_THAT(story("+OK", "*-1", "1"), IsEmpty());
+  EXPECT_THAT(story("+OK", "*-1", "2"), ElementsAre(kLinearizable));
+  EXPECT_THAT(story("+OK", "*2\r\n$1\r\n7\r\n+OK", "2"), ElementsAre(kAtomicGroups));
+  EXPECT_THAT(story("-TRYAGAIN 50 busy", "*2\r\n$1\r\n1\r\n+OK", "2"), ElementsAre(kAtomicGroups));
 }
 
 TEST_F(JudgeTest, UndocumentedReplies) {

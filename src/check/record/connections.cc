@@ -15,6 +15,18 @@ constexpr size_t kConnectionsPerPoolMax = 32;
 // Some are pipelined in any case, since a server can get that wrong.
 constexpr uint32_t kPipelineOneIn = 10;
 
+// 0 until they have all come. A malformed one takes whatever is left, for the judge to see.
+size_t SizeOfReplies(std::string_view input, size_t count) {
+  size_t size = 0;
+  for (RespValue value; count > 0; --count) {
+    const RespRead read = ReadResp(input.substr(size), value);
+    if (read.status == RespRead::Status::kIncomplete) return 0;
+    if (read.status == RespRead::Status::kMalformed) return input.size();
+    size += read.size;
+  }
+  return size;
+}
+
 }  // namespace
 
 class Connections::Connection final : private Watcher {
@@ -22,11 +34,11 @@ class Connections::Connection final : private Watcher {
   Connection(EventLoop& loop, Socket socket, std::unique_ptr<TlsSession> tls)
       : stream_(loop, std::move(socket), std::move(tls), *this) {}
 
-  void Send(std::span<const std::string> arguments, Instant deadline, Callback callback) {
+  void Send(std::span<const Command> commands, Instant deadline, Callback callback) {
     std::string& output = stream_.Output();
     const size_t before = output.size();
-    AppendWords(arguments, output);
-    waiting_.push_back({bytes_queued_, deadline, std::move(callback)});
+    for (const Command& command : commands) AppendWords(command, output);
+    waiting_.push_back({bytes_queued_, commands.size(), deadline, std::move(callback)});
     bytes_queued_ += output.size() - before;
     Flush();
   }
@@ -48,6 +60,7 @@ class Connections::Connection final : private Watcher {
  private:
   struct Waiting {
     size_t offset;
+    size_t commands;
     Instant deadline;
     Callback callback;
   };
@@ -61,13 +74,11 @@ class Connections::Connection final : private Watcher {
 
   size_t Consume(std::string_view input) {
     size_t consumed = 0;
-    for (RespValue value; !waiting_.empty();) {
-      RespRead read = ReadResp(input.substr(consumed), value);
-      if (read.status == RespRead::Status::kIncomplete) break;
-      if (read.status == RespRead::Status::kMalformed) read.size = input.size() - consumed;
-      waiting_.front().callback(Fate::kReplied, input.substr(consumed, read.size));
-      waiting_.pop_front();
-      consumed += read.size;
+    for (; !waiting_.empty(); waiting_.pop_front()) {
+      const size_t size = SizeOfReplies(input.substr(consumed), waiting_.front().commands);
+      if (size == 0) break;
+      waiting_.front().callback(Fate::kReplied, input.substr(consumed, size));
+      consumed += size;
     }
     return consumed;
   }
@@ -83,10 +94,10 @@ Connections::Connections(EventLoop& loop, const client::Login& login, Duration p
 
 Connections::~Connections() = default;
 
-void Connections::Send(const Endpoint& to, bool read_only, std::span<const std::string> arguments,
+void Connections::Send(const Endpoint& to, bool read_only, std::span<const Command> commands,
                        Callback callback) {
   if (Connection* connection = Choose(to, read_only)) {
-    connection->Send(arguments, loop_.Now() + patience_, std::move(callback));
+    connection->Send(commands, loop_.Now() + patience_, std::move(callback));
   } else {
     unsent_.push_back(std::move(callback));
   }
@@ -108,8 +119,8 @@ Connections::Connection* Connections::Choose(const Endpoint& to, bool read_only)
   absl::StatusOr<Socket> socket = address.ok() ? Socket::Connect(*address) : address.status();
   if (!socket.ok()) return nullptr;
   Connection& connection = pool.emplace_back(loop_, *std::move(socket), tls_.Dial(to.host));
-  const auto greet = [&](const std::vector<std::string>& arguments) {
-    connection.Send(arguments, loop_.Now() + patience_, [](Fate, std::string_view) {});
+  const auto greet = [&](const Command& command) {
+    connection.Send({&command, 1}, loop_.Now() + patience_, [](Fate, std::string_view) {});
   };
   if (!auth_.empty()) greet(auth_);
   if (read_only) greet({"READONLY"});

@@ -10,6 +10,7 @@
 #include <span>
 #include <string>
 
+#include "check/workload/commands.h"
 #include "client/login.h"
 #include "io/address.h"
 #include "io/event_loop.h"
@@ -19,13 +20,13 @@ namespace gimbal::check {
 class Connections {
  public:
   enum class Fate : uint8_t { kReplied, kNoReply, kNotSent };
-  // Never called from within Send(), and must not call it.
+  // Gets the replies to all of the commands. Never called from within Send(), and must not call it.
   using Callback = std::function<void(Fate, std::string_view reply)>;
 
   Connections(EventLoop& loop, const client::Login& login, Duration patience);
   ~Connections();
 
-  void Send(const Endpoint& to, bool read_only, std::span<const std::string> arguments,
+  void Send(const Endpoint& to, bool read_only, std::span<const Command> commands,
             Callback callback);
   // Ends the requests that are overdue or whose connections broke. Call it after each poll.
   void Sweep();

@@ -86,7 +86,7 @@ class Recorder {
 
   void RefreshMap() {
     refresh_at_ = Now() + kRefreshMapEvery;
-    const std::vector<std::string> command = {"CLUSTER", "SLOTS"};
+    const std::vector<Command> command{Command{"CLUSTER", "SLOTS"}};
     connections_.Send(
         routes_.Anyone(), false, command,
         [this](Connections::Fate, std::string_view reply) { routes_.Learn(reply, Now()); });
@@ -97,9 +97,9 @@ class Recorder {
     const auto [id, is_new] = ids_.try_emplace(to);
     if (is_new) id->second = IdOf(to).value_or(0);
     const bool read_only = request.any_member;
-    const std::vector<std::string> arguments = std::move(request.arguments);
+    const std::vector<Command> commands = std::move(request.commands);
     ++in_flight_;
-    connections_.Send(to, read_only, arguments,
+    connections_.Send(to, read_only, commands,
                       std::bind_front(&Recorder::OnEnded, this, std::move(request), id->second));
   }
 

@@ -14,7 +14,7 @@ static_assert(std::is_trivially_copyable_v<Operation> && sizeof(Operation) == 80
               "A change to Operation needs a new kMagic");
 
 using Text = std::array<char, 64>;
-constexpr Text kMagic{"gimbal check recording 1\n"};
+constexpr Text kMagic{"gimbal check recording 2\n"};
 constexpr Text kWallClock{"wall clock"};
 
 struct Header {
@@ -54,7 +54,7 @@ absl::Status CheckHeaders(std::span<const std::string> paths, const JudgeOptions
     if (!header.finished) return refuse("was cut short");
     if (!first) first = header;
     if (header.key_names_hash != first->key_names_hash)
-      return refuse("has another --prefix, --slots or --hot-keys");
+      return refuse("has another --prefix, --slots, --hot-keys or --compound");
     if (!recorders.insert(header.recorder).second) return refuse("repeats a --recorder number");
     if (header.clock != first->clock) return refuse("has another clock; record with --wall-clock");
     if (recorders.size() > 1 && header.clock == kWallClock && options.clock_uncertainty == 0ns) {
@@ -88,9 +88,9 @@ absl::StatusOr<RecordingWriter> RecordingWriter::Create(const std::string& path,
   RecordingWriter writer;
   writer.file_.open(path, std::ios::binary);
   Write(writer.file_, Header{.clock = wall_clock ? kWallClock : BootId(),
-                             .key_names_hash = std::hash<std::string>{}(
-                                 fmt::format("{} {} {} {}", workload.prefix, workload.slots.first,
-                                             workload.slots.last, workload.hot_keys)),
+                             .key_names_hash = std::hash<std::string>{}(fmt::format(
+                                 "{} {} {} {} {}", workload.compound, workload.prefix,
+                                 workload.slots.first, workload.slots.last, workload.hot_keys)),
                              .recorder = workload.recorder});
   if (!writer.file_.flush()) return absl::UnavailableError("cannot write " + path);
   return writer;

@@ -1,7 +1,8 @@
 #pragma once
 
-// How an Operation looks on the wire, in both directions.
+// How an Operation is put on the wire.
 
+#include <array>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -10,15 +11,18 @@
 
 namespace gimbal::check {
 
+using Command = std::vector<std::string>;
+
+// The keys of a group, or the fields of a hash, end in these.
+inline constexpr std::array<std::string_view, 3> kParts = {"0", "1", "2"};
+
 struct Spelling {
   std::string_view key_name;
   uint64_t once_client = 0;
   uint32_t value_bytes = 0;  // Roughly.
 };
 
-std::vector<std::string> ArgumentsOf(const Operation& op, const Spelling& spelling);
-
-// Returns `op` with what the reply says. `plain` also accepts the refusals that only Redis has.
-Operation Interpret(Operation op, std::string_view reply, bool plain);
+// To be sent together, on one connection.
+std::vector<Command> CommandsFor(const Operation& op, const Spelling& spelling);
 
 }  // namespace gimbal::check

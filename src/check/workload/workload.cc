@@ -4,19 +4,37 @@
 
 #include <array>
 
-#include "check/workload/commands.h"
+#include "check/workload/replies.h"
 
 namespace gimbal::check {
 namespace {
 
-// A KeyId is its kind, then its index. Recorders share hot keys; a cold key's index, like a
-// ValueId, starts with its recorder's number.
+// A KeyId is its form, its kind, then its index. Recorders share hot keys; a cold key's index, like
+// a ValueId, starts with its recorder's number.
 enum class Kind : uint8_t { kRegister, kCounter, kGroup, kExpiring, kCold };
+constexpr int kFormShift = 60;
 constexpr int kKindShift = 56;
 constexpr int kRecorderShift = 40;
 
-constexpr std::array kHotKinds = {Kind::kRegister, Kind::kCounter,  Kind::kRegister,
-                                  Kind::kGroup,    Kind::kExpiring, Kind::kRegister};
+struct Sort {
+  Kind kind;
+  Form form = Form::kString;
+};
+
+using HotSorts = std::array<Sort, 6>;
+constexpr HotSorts kStrings = {{{Kind::kRegister},
+                                {Kind::kCounter},
+                                {Kind::kRegister},
+                                {Kind::kGroup},
+                                {Kind::kExpiring},
+                                {Kind::kRegister}}};
+constexpr HotSorts kCompounds = {{{Kind::kRegister, Form::kWatched},
+                                  {Kind::kGroup, Form::kTransaction},
+                                  {Kind::kGroup, Form::kHash},
+                                  {Kind::kCounter, Form::kWatched},
+                                  {Kind::kCounter, Form::kHash},
+                                  {Kind::kRegister, Form::kWatched}}};
+constexpr std::array kColdCompounds = {Form::kHash, Form::kTransaction, Form::kWatched};
 
 // Well inside the 60 s for which a ONCE outcome is kept.
 constexpr Duration kRepeatWithin = 30s;
@@ -24,11 +42,16 @@ constexpr Duration kRepeatWithin = 30s;
 // Requests stuck at a paused server must not keep their key from being tried at its successor.
 constexpr Duration kStuckAfter = 500ms;
 
-KeyId KeyOf(Kind kind, uint64_t index) { return static_cast<uint64_t>(kind) << kKindShift | index; }
-Kind KindOf(KeyId key) { return static_cast<Kind>(key >> kKindShift); }
+KeyId KeyOf(Sort sort, uint64_t index) {
+  return static_cast<uint64_t>(sort.form) << kFormShift |
+         static_cast<uint64_t>(sort.kind) << kKindShift | index;
+}
+Kind KindOf(KeyId key) { return static_cast<Kind>(key >> kKindShift & 0xF); }
+Form FormOf(KeyId key) { return static_cast<Form>(key >> kFormShift); }
 
-std::string Name(std::string_view prefix, KeyId key, uint32_t salt) {
-  return fmt::format("{}:{:x}:{}", prefix, key, salt);
+bool IsGroup(KeyId key) {
+  return KindOf(key) == Kind::kGroup || FormOf(key) == Form::kTransaction ||
+         (FormOf(key) == Form::kHash && KindOf(key) != Kind::kCounter);
 }
 
 }  // namespace
@@ -39,7 +62,7 @@ Workload::Workload(WorkloadOptions options)
       serial_(uint64_t{options_.recorder} << kRecorderShift) {}
 
 std::string Workload::NameOf(KeyId key) const {
-  return Name(options_.prefix, key, keys_.at(key).salt);
+  return fmt::format("{}:{:x}:{}", options_.prefix, key, keys_.at(key).salt);
 }
 
 Workload::KeyUse& Workload::Use(KeyId key) {
@@ -81,43 +104,61 @@ bool Workload::Busy(KeyId key, Instant now) {
 Operation Workload::Draw(Instant now) {
   const uint64_t generation = now.time_since_epoch() / options_.hot_period;
   const uint64_t index = Below(options_.hot_keys);
-  Kind kind = kHotKinds[index % kHotKinds.size()];
-  if (kind == Kind::kExpiring && !options_.expiry) kind = Kind::kRegister;
-  const KeyId hot = KeyOf(kind, generation * options_.hot_keys + index);
-  if (Chance(70) && !Busy(hot, now)) return DrawHot(hot);
-  return DrawCold(now);
+  Sort sort = (options_.compound ? kCompounds : kStrings)[index % kStrings.size()];
+  if (sort.kind == Kind::kExpiring && !options_.expiry) sort.kind = Kind::kRegister;
+  const KeyId hot = KeyOf(sort, generation * options_.hot_keys + index);
+  if (!Chance(70) || Busy(hot, now)) return DrawCold(now);
+  return Chance(50) ? DrawRead(hot) : DrawWrite(hot);
 }
-
-Operation Workload::DrawHot(KeyId key) { return Chance(50) ? DrawRead(key) : DrawWrite(key); }
 
 // Keys that have been left alone are the ones that a move has not brought yet, and whose loss no
 // later write hides.
 Operation Workload::DrawCold(Instant now) {
   if (written_.empty() || (cold_keys_ < options_.cold_keys_max && Chance(30))) {
+    const Form form =
+        options_.compound ? kColdCompounds[cold_keys_ % kColdCompounds.size()] : Form::kString;
     const KeyId key =
-        KeyOf(Kind::kCold, uint64_t{options_.recorder} << kRecorderShift | cold_keys_++);
+        KeyOf({Kind::kCold, form}, uint64_t{options_.recorder} << kRecorderShift | cold_keys_++);
     if (Chance(5)) return DrawRead(key);
-    return {.key = key, .value = ++serial_, .verb = Verb::kSet};
+    return {.key = key,
+            .value = ++serial_,
+            .verb = IsGroup(key) ? Verb::kMSet : Verb::kSet,
+            .form = form};
   }
   const KeyId key = written_[Below(written_.size())];
   return Busy(key, now) || Chance(70) ? DrawRead(key) : DrawWrite(key);
 }
 
 Operation Workload::DrawRead(KeyId key) {
-  if (KindOf(key) == Kind::kGroup) return {.key = key, .verb = Verb::kMGet};
+  const Form form = FormOf(key);
+  if (IsGroup(key)) return {.key = key, .verb = Verb::kMGet, .form = form};
+  if (form == Form::kHash) return {.key = key, .verb = Verb::kGet, .form = form};
   return {.key = key, .verb = options_.plain || Chance(30) ? Verb::kGet : Verb::kGetV};
 }
 
 Operation Workload::DrawWrite(KeyId key) {
-  const Kind kind = KindOf(key);
-  if (kind == Kind::kCounter) return {.key = key, .verb = Verb::kIncr};
-  if (kind == Kind::kGroup) return {.key = key, .value = ++serial_, .verb = Verb::kMSet};
+  Operation op{.key = key, .verb = Verb::kIncr};
+  if (IsGroup(key) && options_.compound && Chance(20)) {
+    op.verb = Verb::kDel;
+  } else if (IsGroup(key)) {
+    op.verb = Verb::kMSet;
+    op.value = ++serial_;
+  } else if (KindOf(key) != Kind::kCounter) {
+    op = DrawStringWrite(key);
+  }
+  op.form = FormOf(key);
+  // The writes that are not watched are the ones that a watch must notice.
+  if (op.form == Form::kWatched && (op.once != 0 || Chance(30))) op.form = Form::kString;
+  return op;
+}
+
+Operation Workload::DrawStringWrite(KeyId key) {
   Operation op{.key = key, .verb = Verb::kDel};
   if (Chance(80)) {
     op.verb = Verb::kSet;
     op.value = ++serial_;
     if (Chance(30)) op.condition = Chance(50) ? Condition::kIfAbsent : Condition::kIfPresent;
-    if (kind == Kind::kExpiring && Chance(80)) op.ttl_ms = 1 + Below(Chance(50) ? 20 : 1000);
+    if (KindOf(key) == Kind::kExpiring && Chance(80)) op.ttl_ms = 1 + Below(Chance(50) ? 20 : 1000);
   }
   if (!options_.plain && Chance(60)) DrawVersioned(op);
   return op;
@@ -152,7 +193,7 @@ Request Workload::Issue(Operation op, Instant now) {
       .key_name = name,
       .once_client = std::hash<std::string>{}(options_.prefix) + options_.recorder,
       .value_bytes = static_cast<uint32_t>(scatter / 16 % (limit + 1))};
-  return {op, ArgumentsOf(op, spelling), op.IsRead() && !options_.plain && Chance(40)};
+  return {op, CommandsFor(op, spelling), op.IsRead() && !options_.plain && Chance(40)};
 }
 
 Operation Workload::OnReply(const Request& request, EndpointId from, std::string_view reply,

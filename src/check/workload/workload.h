@@ -16,6 +16,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include "check/operation.h"
+#include "check/workload/commands.h"
 
 namespace gimbal::check {
 
@@ -26,6 +27,8 @@ struct WorkloadOptions {
   std::string prefix = "k";
   // Only commands that any Redis Cluster has, and no reads at replicas.
   bool plain = false;
+  // Hashes, MULTI and WATCH, instead of single commands on strings.
+  bool compound = false;
   // Every key hashes into this range.
   SlotRange slots = kAllSlots;
   uint32_t hot_keys = 16;
@@ -41,7 +44,7 @@ struct WorkloadOptions {
 
 struct Request {
   Operation op;
-  std::vector<std::string> arguments;
+  std::vector<Command> commands;
   bool any_member = false;
 };
 
@@ -52,7 +55,7 @@ class Workload {
   // Always has a request, until the read-back starts; then nothing while none is due.
   std::optional<Request> Next(Instant now);
 
-  // `reply` is one whole RESP2 reply, as received.
+  // `reply` is a whole RESP2 reply to each of the commands, as received.
   Operation OnReply(const Request& request, EndpointId from, std::string_view reply, Instant now);
   // The connection broke after the request may have left, or the client gave up waiting.
   Operation OnNoReply(const Request& request, EndpointId from, Instant now);
@@ -80,10 +83,10 @@ class Workload {
   KeyUse& Use(KeyId key);
   bool Busy(KeyId key, Instant now);
   Operation Draw(Instant now);
-  Operation DrawHot(KeyId key);
   Operation DrawCold(Instant now);
   Operation DrawRead(KeyId key);
   Operation DrawWrite(KeyId key);
+  Operation DrawStringWrite(KeyId key);
   void DrawVersioned(Operation& op);
   Request Issue(Operation op, Instant now);
   Operation Finish(const Request& request, Operation result, EndpointId endpoint, Instant now);

@@ -125,11 +125,12 @@ std::vector<Operation> Exercise(uint64_t seed, Bug bug, int requests = 2000) {
     };
     if (random() % 30 == 0) {
       history.push_back(workload.OnNoReply(*request, 1, now));
-      if (random() % 2) later(100ms, [&, request] { store.Execute(request->arguments, now); });
+      if (random() % 2)
+        later(100ms, [&, request] { store.Execute(request->commands.front(), now); });
       continue;
     }
     later(3ms, [&, later, request] {
-      later(3ms, [&, request, reply = store.Execute(request->arguments, now)] {
+      later(3ms, [&, request, reply = store.Execute(request->commands.front(), now)] {
         history.push_back(workload.OnReply(*request, 1, reply, now));
       });
     });
@@ -158,7 +159,7 @@ TEST(Workload, ExposesEachBug) {
 TEST(Workload, KeepsToItsSlots) {
   Workload workload({.slots = {100, 600}});
   for (int i = 0; i < 1000; ++i) {
-    const Slot slot = SlotOfKey(workload.Next({})->arguments[1]);
+    const Slot slot = SlotOfKey(workload.Next({})->commands[0][1]);
     ASSERT_TRUE(slot >= 100 && slot <= 600) << slot;
   }
 }

@@ -143,6 +143,7 @@ void DefineRecording(CLI::App& app, Flags& flags) {
   AddTimeFlag(app, "--seconds", 1s, recorder.length, "How long; 10, or until interrupted");
   app.add_option("--rate", recorder.rate, "Requests a second")->check(CLI::Range(1.0, 1e6));
   app.add_flag("--plain", workload.plain, "Use only commands that Redis has");
+  app.add_flag("--compound", workload.compound, "Use hashes, MULTI and WATCH")->excludes("--plain");
   app.add_option_function<std::pair<Slot, Slot>>(
          "--slots",
          [&workload](std::pair<Slot, Slot> range) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/marks.h"
 #include "command/arguments.h"
 
 namespace gimbal {
@@ -44,7 +45,7 @@ bool IsUnchanged(Args watched, Transaction& transaction) {
   for (size_t i = 0; i < watched.size(); i += 2) {
     unchanged &= ParseInteger<uint64_t>(watched[i + 1]) == transaction.StampOf({watched[i]});
   }
-  return unchanged;
+  return unchanged || Planted("exec.ignores_its_watches");
 }
 
 }  // namespace

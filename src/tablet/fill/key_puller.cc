@@ -34,7 +34,7 @@ KeyPuller::KeyPuller(Context& context, SlotTable& slots, Fills& fills, int shard
 
 void KeyPuller::Want(Slot slot, const Key& key) {
   const uint64_t hash = HashOf(key);
-  if (!wanted_.emplace(slot, hash).second) {
+  if (!wanted_.emplace(slot, hash).second && !Planted("key_pull.asks_for_each_request")) {
     Mark("key_pull.shared");
     return;
   }

@@ -1,0 +1,74 @@
+#include "sim/clients/scanner.h"
+
+#include "client/resp_reader.h"
+#include "sim/world/describe.h"
+#include "sim/world/failure.h"
+
+namespace gimbal::sim {
+namespace {
+
+// A scan visits thousands of slots, which is dear beside the rest of a run.
+constexpr int kRunningMax = 2;
+
+}  // namespace
+
+void Scanner::ScanSoon(Duration delay) {
+  world_.scheduler.After(delay, [this] { Begin(); });
+}
+
+void Scanner::Begin() {
+  if (running_ == kRunningMax) return;
+  ++running_;
+  const NodeId node = cluster_.TabletOf(SlotOfKey(world_.random.Pick(keys_))).Owner();
+  const std::string count = world_.random.OneOf({"3", "30", "1000"});
+  GoOn(std::make_shared<Scan>(Scan{node, count, OwnedBy(node)}), "0");
+}
+
+void Scanner::GoOn(const std::shared_ptr<Scan>& scan, const std::string& cursor) {
+  const Command command{"SCAN", cursor, "COUNT", scan->count};
+  auto done = [this, scan](auto reply) { OnReply(scan, reply.value_or("")); };
+  if (!client_.CallAlone(Address::Of(scan->node), false, command, done)) --running_;
+}
+
+void Scanner::OnReply(const std::shared_ptr<Scan>& scan, std::string_view reply) {
+  if (reply.empty() || reply.starts_with("-CLUSTERDOWN")) {
+    --running_;
+    return;
+  }
+  RespValue page;
+  ReadResp(reply, page);
+  Expect(page.elements.size() == 2, "SCAN answered {}", Describe(reply));
+  for (const RespValue& key : page.elements[1].elements) {
+    Expect(scan->listed.emplace(key.text).second, "SCAN listed {} twice", key.text);
+  }
+  if (const std::string cursor(page.elements[0].text); cursor != "0") return GoOn(scan, cursor);
+  --running_;
+  ExpectNoneMissed(*scan);
+}
+
+void Scanner::ExpectNoneMissed(const Scan& scan) {
+  const std::map<Slot, Epoch> still_owned = OwnedBy(scan.node);
+  for (const std::string& key : keys_) {
+    const auto before = scan.owned.find(SlotOfKey(key));
+    const auto after = still_owned.find(SlotOfKey(key));
+    // With an epoch in between, the slot may have been elsewhere when the scan passed it.
+    const bool throughout = before != scan.owned.end() && after != still_owned.end() &&
+                            after->second <= Next(before->second);
+    Expect(!throughout || scan.listed.contains(key), "SCAN at {} missed {}", Describe(scan.node),
+           key);
+  }
+}
+
+std::map<Slot, Epoch> Scanner::OwnedBy(NodeId node) {
+  std::map<Slot, Epoch> owned;
+  if (!cluster_.IsRunning(node)) return owned;
+  const ClusterMap& map = cluster_.ShardOf(node).map();
+  for (const std::string& key : keys_) {
+    const Slot slot = SlotOfKey(key);
+    const Tablet* tablet = map.FindTablet(slot);
+    if (tablet != nullptr && tablet->Owner() == node) owned[slot] = tablet->epoch;
+  }
+  return owned;
+}
+
+}  // namespace gimbal::sim

@@ -1,0 +1,116 @@
+// What a move may cost. The simulator knows no speed, but it can count messages and round trips.
+
+#include <map>
+#include <set>
+
+#include "sim/stories/story.h"
+
+namespace gimbal::sim {
+namespace {
+
+// 50,000 misses a second over a 1 ms round trip, each key asked for by two clients.
+void PriorityPullsAreBatched(Story& s) {
+  constexpr size_t kKeys = 5000;
+  const auto bulk = s.Lose<SlotPull>();
+  s.world.network.weather.latency = 500us;
+  s.MoveTo(s.Outsider());
+  size_t pulls = 0;
+  std::set<std::string> asked;
+  const auto watch = s.Lose<KeyPull>([&](const Envelope& envelope) {
+    ++pulls;
+    for (const KeyAsk& ask : envelope.As<KeyPull>()->asks) {
+      Expect(ask.slot != Story::kSlot || asked.emplace(ask.key).second, "a key was pulled twice");
+    }
+    return false;
+  });
+  std::vector<Awaited> replies;
+  for (size_t key = 0; key < kKeys; ++key) {
+    for (int client = 0; client < 2; ++client)
+      replies.push_back(s.Begin(fmt::format("GET {}", key)));
+    s.RunFor(20us);
+  }
+  Expect(pulls <= kKeys / 10, "{} pulls in 100 ms", pulls);
+  s.RunFor(6ms);
+  for (const Awaited& reply : replies) Expect(*reply == Story::kNil, "a backlog grew");
+  s.Saw("key_pull.shared");
+}
+
+// Answers are slow or lost, and the keys lie two moves back.
+void NoKeyIsPulledTwiceAtOnce(Story& s) {
+  constexpr int kKeys = 20;
+  constexpr Duration kSlowness = 10ms;
+  // A little less than the puller waits for an answer, since clocks drift.
+  constexpr Duration kGivenUpAfter = 49ms;
+  for (int key = 0; key < kKeys; ++key) s.See(fmt::format("SET {} old", key), "+OK");
+  const auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  const NodeId owner = s.MoveTo(s.Outsider(), /*new_backups=*/true);
+
+  struct Asked {
+    uint64_t pull = 0;
+    Instant until;
+  };
+  std::map<std::string, Asked> asked;
+  const auto pulls = s.Lose<KeyPull>([&](const Envelope& envelope) {
+    for (const KeyAsk& ask : envelope.As<KeyPull>()->asks) {
+      if (envelope.from != owner || ask.slot != Story::kSlot) continue;
+      Asked& last = asked[std::string(ask.key)];
+      Expect(last.until <= s.world.now(), "{} is being pulled already", ask.key);
+      last = {envelope.As<KeyPull>()->id, s.world.now() + kGivenUpAfter};
+    }
+    return false;
+  });
+  const auto slow = s.Hold<KeyReply>(kSlowness, To(owner));
+  const auto lost = s.Lose<KeyReply>([&](const Envelope& envelope) {
+    const uint64_t id = envelope.As<KeyReply>()->id;
+    if (envelope.to != owner || id % 5 == 0) return envelope.to == owner;
+    for (auto& [key, last] : asked) {
+      if (last.pull == id) last.until = s.world.now() + kSlowness;
+    }
+    return false;
+  });
+
+  std::vector<Awaited> replies;
+  for (int i = 0; i < 20 * kKeys; ++i, s.RunFor(250us)) {
+    replies.push_back(s.Begin(fmt::format("GET {}", i % kKeys)));
+  }
+  for (const Awaited& reply : replies) s.See(reply, "old");
+  Expect(lost.hits() > 0, "no answer was lost");
+  s.Saw("key_pull.went_on_to_an_older_donor");
+}
+
+// A sweep sends a chunk for each stretch of log that it reads, whatever it finds there.
+void AMoveReadsOnlyItsOwnSlots(Story& s) {
+  s.See("SET k x", "+OK");
+  for (int i = 0; i < 200; ++i) {
+    const Slot neighbour = i % 2 == 0 ? Story::kSlot - 1 : Story::kSlot + 1;
+    s.Ask({"SET", KeyIn(neighbour, std::to_string(i)), std::string(1000, 'x')});
+  }
+  const auto chunks = s.Hold<SlotChunk>(1us);
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider())});
+  s.AwaitSettled();
+  Expect(chunks.hits() <= 2, "one small record took {} chunks", chunks.hits());
+}
+
+void NoRequestWaitsBehindBulkData(Story& s) {
+  s.See("SET k old", "+OK");
+  s.RunFor(200ms);
+  s.world.network.weather.bulk_delay = 200ms;
+  s.MoveTo(s.Outsider());
+  const Instant began = s.world.now();
+  s.See("SET k new GET", "old");
+  const Duration took = s.world.now() - began;
+  Expect(took < 10ms, "a pull and a write took {} ms", took / 1ms);
+  s.world.network.weather.bulk_delay = {};
+}
+
+}  // namespace
+
+std::vector<Script> CostStories() {
+  return {{"priority-pulls-are-batched", PriorityPullsAreBatched},
+          {"no-key-is-pulled-twice-at-once", NoKeyIsPulledTwiceAtOnce},
+          {"a-move-reads-only-its-own-slots", AMoveReadsOnlyItsOwnSlots},
+          {"no-request-waits-behind-bulk-data", NoRequestWaitsBehindBulkData}};
+}
+
+}  // namespace gimbal::sim
