@@ -21,6 +21,8 @@ constexpr Duration kMapLifetimeWhileFilling = 400ms;
 constexpr Duration kMapLifetime = 10s;
 // A remote is avoided once it has been silent for this many hedging delays.
 constexpr int kDelaysUntilAvoided = 2;
+// Longer than the queue of a shard that is merely busy.
+constexpr Duration kSilenceUntilStranded = 2500us;
 
 class GimbalPolicy final : public RoutingPolicy {
  public:
@@ -56,10 +58,12 @@ class GimbalPolicy final : public RoutingPolicy {
     const RouteMember* reader = BestReader(request, route, now);
     if (reader == nullptr) return nullptr;
     if (request.awaited.empty()) return reader->remote;
-    if (Avoided(*reader->remote, now)) return nullptr;
+    // One that owes an answer as old as this one has a queue too, and more would only lengthen it.
+    if (reader->remote->Unresponsive(now, hedging_.delay())) return nullptr;
     // Leaving a silent server adds no load to those that work, so it needs no credit.
-    const bool stranded =
-        std::ranges::all_of(request.awaited, [&](Remote* remote) { return Avoided(*remote, now); });
+    const bool stranded = std::ranges::all_of(request.awaited, [&](Remote* remote) {
+      return Avoided(*remote, now) && remote->Unresponsive(now, kSilenceUntilStranded);
+    });
     return stranded || hedging_.TakeCredit() ? reader->remote : nullptr;
   }
 

@@ -65,10 +65,10 @@ void Remote::OpenAll() {
   }
 }
 
-bool Remote::Send(Request& request, bool asking, uint64_t batch, Instant now) {
+bool Remote::Send(Request& request, bool asking, Instant now) {
   if (now < down_until_) return false;
   Lane& lane = lanes_[settings_.writes_apart && request.IsWrite()];
-  const bool same_batch = std::exchange(lane.batch, batch) == batch;
+  const bool same_batch = std::exchange(lane.batch, request.batch) == request.batch;
   Pipeline& pipeline = same_batch ? lane.pipelines[lane.current] : lane.PickLeastStuck();
   if (pipeline.depth() >= kPipelineDepthMax) return false;
   if (asking) pipeline.SendAside(kAsking, now);

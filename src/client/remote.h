@@ -28,7 +28,7 @@ class Remote {
   void OpenAll();
   // Requests of one batch share a connection; others take an idle one if there is any. Returns
   // false if the remote has just failed or is far behind.
-  bool Send(Request& request, bool asking, uint64_t batch, Instant now);
+  bool Send(Request& request, bool asking, Instant now);
 
   // Whether it has just failed, or has said nothing for this long since it was sent a read.
   bool Unresponsive(Instant now, Duration patience) const {

@@ -71,6 +71,8 @@ struct Request {
   Verb verb = Verb::kGet;
   Slot slot = 0;
   bool hot = false;
+  // Requests of one batch share a connection to each shard, and so its system calls.
+  uint64_t batch = 0;
   Instant deadline;
 
   struct Progress {

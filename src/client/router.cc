@@ -56,6 +56,7 @@ Request& Router::Start(const Operation& operation, Instant now) {
   request.verb = operation.verb;
   request.slot = SlotOfKey(operation.key);
   request.deadline = now + std::min(operation.timeout.value_or(options_.timeout), kTimeoutMax);
+  request.batch = batch_;
   request.progress = {};
   request.encoded.clear();
   policy_->Prepare(operation, request);
@@ -74,7 +75,7 @@ void Router::Dispatch(Request& request, Instant now) {
 
 // Whatever happens, it leaves the request's alarm set.
 void Router::SendTo(Request& request, Remote* remote, bool asking, Instant now) {
-  if (remote != nullptr && !request.Awaits(remote) && remote->Send(request, asking, batch_, now)) {
+  if (remote != nullptr && !request.Awaits(remote) && remote->Send(request, asking, now)) {
     counters_.hedges += !request.awaited.empty();
     request.awaited.push_back(remote);
   }
@@ -91,7 +92,8 @@ void Router::OnAlarm(Request& request) {
     ++request.progress.times_late;
     if (policy_->Patience(request) >= kMapIntervalInTrouble) LoadMapWithin(kMapIntervalInTrouble);
   }
-  StartBatch();
+  // Late at two members, it may be stuck behind one of its batch that none can answer yet.
+  if (request.awaited.size() > 1) request.batch = ++batch_;
   Dispatch(request, now);
 }
 
@@ -149,7 +151,6 @@ void Router::Redirect(Request& request, Remote& from, std::string_view error) {
     target = policy_->Follow(request, from, *target, routes_, now);
     LoadMapWithin(0ns);
   }
-  StartBatch();
   SendTo(request, target, asking, now);
 }
 

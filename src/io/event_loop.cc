@@ -61,7 +61,7 @@ void EventLoop::Forget(int fd) {
   poller_.Remove(fd);
 }
 
-void EventLoop::Poll(Instant deadline) {
+bool EventLoop::Poll(Instant deadline) {
   const bool behind = Behind();
   if (behind) {
     ServeUrgentOutOfTurn();
@@ -80,6 +80,7 @@ void EventLoop::Poll(Instant deadline) {
     Dispatch(events_[next_event_++], Priority::kOrdinary);
     if (Behind() && Now() >= turn_end) break;
   }
+  return !events_.empty();
 }
 
 void EventLoop::Dispatch(const Poller::Event& event, Priority priority) {

@@ -38,7 +38,8 @@ class EventLoop final : private Watcher {
 
   // Waits until something is ready or the deadline comes (to within microseconds; Instant{} does
   // not wait), and runs watchers for a bounded time. Those left over are first in the next call.
-  void Poll(Instant deadline);
+  // Returns whether anything was ready.
+  bool Poll(Instant deadline);
 
   // Some watchers are ready and have not run yet.
   bool Behind() const { return next_event_ < events_.size(); }

@@ -72,6 +72,11 @@ class Session {
   // More replies are due within a round trip to the backups.
   bool AwaitsOnlyCommits() const { return awaiting_commit_ > 0 && held_ == 0 && Ready(); }
 
+  // The next reply is due within a round trip to a donor.
+  bool AwaitsAKey() const {
+    return held_ > 0 && queue_.front().wait.what == Wait::For::kKey && Ready();
+  }
+
   // Close the connection once the output is sent.
   bool Finished() const { return client_.quit && Idle(); }
 

@@ -52,6 +52,8 @@ class Shard : private TabletEvents, private NodeView {
   // Background work, in slices of tens of microseconds.
   bool HasWork() const;
   void Work();
+  // Some of it cannot wait for idle time: the cleaner has fallen behind the writes.
+  bool HasUrgentWork() const { return store_.HasUrgentWork(); }
 
   // Asks the coordinator to take the server out of its tablets; a Departure tells when it has.
   void AskToLeave() { reporter_.SayLeaving(); }

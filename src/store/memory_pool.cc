@@ -1,5 +1,7 @@
 #include "store/memory_pool.h"
 
+#include <sched.h>
+
 #include "store/memory/pager.h"
 #include "store/memory/resident.h"
 
@@ -20,10 +22,17 @@ constexpr size_t kOverheadBudgetMin = 1024 * kMiB;
 constexpr size_t kOverheadShareMax = 12;
 
 // In a virtual machine whose host must find the pages too, one thread faults in only 0.5 GB/s.
-constexpr size_t kPagerHelpers = 3;
+constexpr int kPagerHelpersMax = 3;
 
 // Storing never fails, so a region has addresses for well over the budget. They cost nothing.
 constexpr size_t kSpareAddresses = 1024 * kMiB;
+
+// On one CPU they would only take turns, and no page would be ready until all were.
+size_t CountPagerHelpers() {
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  return std::clamp(CPU_COUNT(&allowed) - 1, 0, kPagerHelpersMax);
+}
 
 }  // namespace
 
@@ -32,7 +41,7 @@ MemoryPool::MemoryPool(size_t budget_bytes, Backing backing)
       admitted_max_(budget_bytes - budget_bytes / kHeadroomShare),
       copied_max_(budget_bytes - budget_bytes / kCopiesHeadroomShare) {
   if (backing == Backing::kMapped) {
-    const size_t helpers = budget_ >= kHugePagesBudgetMin ? kPagerHelpers : 0;
+    const size_t helpers = budget_ >= kHugePagesBudgetMin ? CountPagerHelpers() : 0;
     pager_ = std::make_unique<Pager>(
         regions_, helpers, [this] { return budget_ - std::min(budget_, Taken()); },
         [this] { MeasureOverhead(); });
@@ -60,7 +69,7 @@ size_t MemoryPool::Returning() const {
   return bytes;
 }
 
-bool MemoryPool::Warm() const { return !pager_ || pager_->Warm(); }
+bool MemoryPool::Warm(size_t bytes) const { return !pager_ || pager_->Warm(bytes); }
 
 Region& MemoryPool::AddRegion() {
   return regions_.Add(budget_ + budget_ / 2 + kSpareAddresses,

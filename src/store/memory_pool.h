@@ -45,10 +45,10 @@ class MemoryPool {
   // Freed, and on its way back to the kernel.
   size_t Returning() const;
 
-  // Whether another chunk of bulk data can be stored without a page fault. Asking enlarges the
+  // Whether this much bulk data can be stored without a page fault. Asking enlarges the
   // reserve for a while, so ask only with bulk work in hand, and if the answer is no, again soon.
   // It also says yes when the machine is too busy to refill the reserve at all.
-  bool Warm() const;
+  bool Warm(size_t bytes) const;
 
  private:
   friend class Arena;

@@ -135,7 +135,7 @@ TEST(StoreTest, TheReserveIsLargeOnlyWhileBulkWorkAsksForIt) {
   const size_t before = ResidentBytes();
   MemoryPool pool(1024 * kMiB, Backing::kMapped);
   const Store store(pool);
-  EXPECT_TRUE(Eventually([&] { return pool.Warm() && ResidentBytes() > before + 2 * kMiB; }));
+  EXPECT_TRUE(Eventually([&] { return pool.Warm(0) && ResidentBytes() > before + 2 * kMiB; }));
   EXPECT_TRUE(Eventually([&] { return ResidentBytes() < before + kMiB; }));
 }
 

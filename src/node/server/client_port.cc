@@ -18,6 +18,7 @@ constexpr size_t kGatheredMax = 16;
 
 // A send costs as much as several requests, and a pipeline with writes in it would take one for
 // each commit. So a shard that has lately been behind holds replies back, briefly, for the rest.
+// So does one that must pull some of a pipeline's keys, since it can least afford a second send.
 constexpr Duration kLately = 1ms;
 constexpr Duration kHoldBackMax = 2ms;
 constexpr size_t kHeldBackBytesMax = size_t{16} * 1024;
@@ -82,7 +83,7 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   void TurnAway() {
     LeaveStrangers();
     broken_ = true;
-    Wake();
+    AskForFlush();
   }
 
   void Resume() {
@@ -92,15 +93,22 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
     } else {
       Read(receive);
     }
-    Wake();
+    AskForFlush();
   }
 
-  bool HoldsBack(Instant now) {
-    const bool worthwhile = session_->AwaitsOnlyCommits() && !stream_.Output().empty() &&
+  bool resumed() const { return resumed_; }
+
+  // Until when the replies that are ready should wait for more, if at all.
+  std::optional<Instant> HoldBack(Instant now) {
+    const bool for_commits =
+        session_->AwaitsOnlyCommits() && (send_by_ || now < port_.behind_at_ + kLately);
+    // Only once, or a steady stream of requests would always be waiting for its next miss.
+    const bool for_keys = session_->AwaitsAKey() && !resumed_;
+    const bool worthwhile = (for_commits || for_keys) && !stream_.Output().empty() &&
                             stream_.Unsent() < kHeldBackBytesMax && !stalled_ && !broken_;
-    if (worthwhile && !send_by_ && now < port_.behind_at_ + kLately) send_by_ = now + kHoldBackMax;
+    if (worthwhile && !send_by_) send_by_ = now + kHoldBackMax;
     if (!worthwhile || now >= send_by_) send_by_.reset();
-    return send_by_.has_value();
+    return send_by_;
   }
 
   // Returns false when the connection is over.
@@ -117,7 +125,7 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
     const bool ready = !finished && session_->Ready();
     if (ready && (stalled_ || stream_.BytesAhead() > 0)) port_.resumable_.push_back(this);
     stream_.SetReading(ready ? !input_ended_ : ShouldReadAhead());
-    woken_ = false;
+    woken_ = resumed_ = false;
     return true;
   }
 
@@ -138,6 +146,11 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   std::string& Output() override { return stream_.Output(); }
 
   void Wake() override {
+    resumed_ = true;
+    AskForFlush();
+  }
+
+  void AskForFlush() {
     if (!std::exchange(woken_, true)) port_.woken_.push_back(this);
   }
 
@@ -149,7 +162,7 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
     } else if (ready.read && ShouldReadAhead()) {
       socket_ended_ = !stream_.ReadAhead();
     }
-    Wake();
+    AskForFlush();
     if (port_.resumable_.size() >= kGatheredMax) port_.Resume();
   }
 
@@ -196,6 +209,8 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   size_t buffered_bytes_ = 0;
   std::optional<Instant> send_by_;
   bool woken_ = false;
+  // Since the last flush, a request that had to wait has been answered.
+  bool resumed_ = false;
   bool writable_ = false;
   // Whole requests may be waiting in the stream.
   bool stalled_ = false;
@@ -238,18 +253,24 @@ void ClientPort::Flush() {
   }
   const Instant now = loop_.Now();
   if (loop_.Behind()) behind_at_ = now;
-  size_t held_back = 0;
-  // By index, since closing one connection may wake another.
-  for (size_t i = 0; i < woken_.size(); ++i) {
-    Connection* connection = woken_[i];
-    if (connection->HoldsBack(now)) {
-      woken_[held_back++] = connection;
+  // Replies that have waited for a peer have been through this queue once, and make the tail.
+  flushing_.swap(held_back_);
+  held_back_.clear();
+  for (const bool resumed : {true, false}) {
+    std::ranges::copy_if(woken_, std::back_inserter(flushing_),
+                         [&](const Connection* one) { return one->resumed() == resumed; });
+  }
+  woken_.clear();
+  send_by_ = Instant::max();
+  for (Connection* connection : flushing_) {
+    if (const std::optional<Instant> until = connection->HoldBack(now)) {
+      held_back_.push_back(connection);
+      send_by_ = std::min(send_by_, *until);
     } else if (!connection->Flush()) {
       std::erase(resumable_, connection);
       connections_.erase(connection);
     }
   }
-  woken_.resize(held_back);
 }
 
 }  // namespace gimbal

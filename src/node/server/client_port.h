@@ -36,6 +36,8 @@ class ClientPort {
   void Resume();
   // Resume() or Flush() has more to do, whether or not a socket becomes ready.
   bool CanResume() const { return !resumable_.empty() || !woken_.empty(); }
+  // When replies that are held back must go.
+  Instant NextDeadline() const { return send_by_; }
 
   // Sends replies, and closes the connections that are over.
   void Flush();
@@ -50,7 +52,10 @@ class ClientPort {
   Shard& shard_;
   const std::function<void(Stream)> on_peer_;
   std::vector<Connection*> woken_;
+  std::vector<Connection*> held_back_;
+  std::vector<Connection*> flushing_;
   std::vector<Connection*> resumable_;
+  Instant send_by_ = Instant::max();
   Instant behind_at_ = Instant::min();
   // Those that have yet to finish TLS or to give a password, oldest first.
   std::list<Connection*> strangers_;

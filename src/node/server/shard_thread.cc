@@ -13,10 +13,7 @@
 namespace gimbal {
 namespace {
 
-// A shard at half of its capacity is seldom idle, because small batches cost more for each request.
-// So besides idle time, background work gets one slice in each turn, and after a long turn up to
-// this fraction of it. A half was too much; see journal/slices-or-threads.md.
-constexpr int kBackgroundShare = 8;
+// Of slices in one turn, when several are overdue.
 constexpr Duration kBackgroundTimeMax = 50us;
 
 bool IsPartOfAPull(const Message& message) {
@@ -101,45 +98,47 @@ void ShardThread::CloseDisk() {
   for (const Instant until = clock_.Now() + 2 * kReportInterval; clock_.Now() < until;) Turn();
 }
 
-// Requests first, then a little background work.
 void ShardThread::Turn() {
-  const bool busy =
-      shard_.HasWork() || bulk_.HasWork(turn_ended_at_) || mesh_.HasOwn() || clients_.CanResume();
-  loop_.Poll(vigil_.StaysAwake(clock_) || busy ? Instant{} : shard_.NextDeadline());
+  const bool has_requests = mesh_.HasOwn() || clients_.CanResume();
+  const bool polls = vigil_.StaysAwake(clock_) || has_requests || HasBackgroundWork(turn_ended_at_);
+  const Instant deadline =
+      polls ? Instant{} : std::min(shard_.NextDeadline(), clients_.NextDeadline());
+  const bool idle = !loop_.Poll(deadline) && !has_requests;
   mesh_.DeliverOwn();
   clients_.Resume();
   SendAll();
   const Instant sent_at = clock_.Now();
   shard_.meters().NoteTurn(sent_at - loop_.woke_at());
-  if (WorkInBackground(sent_at, sent_at - loop_.woke_at())) SendAll();
+  if (!idle) share_.NoteRequests(sent_at - std::max(loop_.woke_at(), turn_ended_at_));
+  if (WorkInBackground(sent_at, idle)) SendAll();
   mesh_.Tidy();
   if (shard_.map().version() != map_version_) FollowMap();
   if (map_version_ == 0) map_log_.NoteNoMap(loop_.Now());
 }
 
-bool ShardThread::WorkInBackground(Instant began, Duration spent_on_requests) {
-  const Instant until = began + std::min(spent_on_requests / kBackgroundShare, kBackgroundTimeMax);
-  Instant now = began;
-  bool worked = false;
-  while (now <= until && WorkOneSlice(now)) {
-    worked = true;
-    now = clock_.Now();
+bool ShardThread::HasBackgroundWork(Instant now) { return shard_.HasWork() || bulk_.HasWork(now); }
+
+bool ShardThread::WorkInBackground(Instant began, bool idle) {
+  Instant now = turn_ended_at_ = began;
+  if (!HasBackgroundWork(now)) {
+    share_.NoteNothingToDo();
+    return false;
   }
+  if (!idle && !share_.IsOverdue() && !shard_.HasUrgentWork()) return false;
+  do {
+    WorkOneSlice(now);
+    const Instant before = std::exchange(now, clock_.Now());
+    share_.NoteSlice(now - before);
+  } while (share_.IsOverdue() && now - began < kBackgroundTimeMax && HasBackgroundWork(now));
   turn_ended_at_ = now;
-  if (worked) shard_.meters().NoteSlice(now - began);
-  return worked;
+  shard_.meters().NoteSlice(now - began);
+  return true;
 }
 
-bool ShardThread::WorkOneSlice(Instant now) {
-  const bool has_work = shard_.HasWork();
-  if (bulk_.HasWork(now) && (bulk_goes_next_ || !has_work)) {
-    bulk_.Work(*this, now);
-    bulk_goes_next_ = false;
-    return true;
-  }
-  bulk_goes_next_ = true;
-  if (has_work) shard_.Work();
-  return has_work;
+void ShardThread::WorkOneSlice(Instant now) {
+  const bool bulk_goes = bulk_.HasWork(now) && (bulk_goes_next_ || !shard_.HasWork());
+  bulk_goes_next_ = !bulk_goes;
+  bulk_goes ? bulk_.Work(*this, now) : shard_.Work();
 }
 
 // Peers go before clients, since a write still has their round trip ahead of it.

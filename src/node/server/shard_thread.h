@@ -11,6 +11,7 @@
 #include "io/peer/mesh.h"
 #include "io/resolver.h"
 #include "node/credentials.h"
+#include "node/server/background_share.h"
 #include "node/server/bulk_port.h"
 #include "node/server/client_port.h"
 #include "node/server/disk_thread.h"
@@ -56,8 +57,9 @@ class ShardThread final : private Mesh::Node, private Outbox {
   void Turn();
   void FollowDeparture();
   void CloseDisk();
-  bool WorkInBackground(Instant began, Duration spent_on_requests);
-  bool WorkOneSlice(Instant now);
+  bool HasBackgroundWork(Instant now);
+  bool WorkInBackground(Instant began, bool idle);
+  void WorkOneSlice(Instant now);
   void SendAll();
   void FollowMap();
 
@@ -77,6 +79,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
   ClientPort clients_;
   MapLog map_log_;
   Vigil vigil_;
+  BackgroundShare share_;
   MapVersion map_version_ = 0;
   Instant turn_ended_at_;
   bool bulk_goes_next_ = false;

@@ -18,9 +18,10 @@ constexpr size_t kRestingBytesMax = 4 * kMiB;
 constexpr auto kTick = 10ms;
 constexpr size_t kGrowthBytesMax = 32 * kMiB;
 
-// And, for a while after Warm() was asked, a few times the largest chunk of bulk data.
-constexpr size_t kWarmBytes = 2 * kMiB;
-constexpr size_t kBulkBytes = 3 * kWarmBytes;
+// And, for a while after Warm() was asked, twice the most that a shard has in flight, and a margin
+// for what requests store meanwhile.
+constexpr size_t kMarginBytes = 2 * kMiB;
+constexpr size_t kBulkBytes = 12 * kMiB;
 constexpr auto kBulkLinger = 500ms;
 
 // On a machine with no idle core, waiting for this thread would stop a move for good.
@@ -54,9 +55,9 @@ void Pager::OnTopMoved(const Region& region) {
   if (region.BytesAhead() < low_water || region.SurplusBytes() > 0) Wake();
 }
 
-bool Pager::Warm() {
+bool Pager::Warm(size_t bytes) {
   if (!bulk_asked_) bulk_asked_ = true;
-  const size_t needed = std::min(kWarmBytes, ReserveMax() / 2);
+  const size_t needed = std::min({kMarginBytes + bytes + bytes / 2, kBulkBytes, ReserveMax() / 2});
   bool warm = true;
   regions_.ForEach([&](const Region& region) { warm &= region.BytesAhead() >= needed; });
   if (warm) return true;

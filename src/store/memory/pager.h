@@ -28,7 +28,7 @@ class Pager {
   void OnTopMoved(const Region& region);
 
   // See MemoryPool::Warm().
-  bool Warm();
+  bool Warm(size_t bytes);
 
  private:
   using Time = std::chrono::steady_clock::time_point;

@@ -46,7 +46,7 @@ void BulkPuller::Advance() {
     const size_t bytes = window / kPullsPerWindow;
     MaybeProbe(*donor, now);
     if (window == 0 || BytesInFlight() + bytes > window) return pacer_.NoteLimited();
-    if (!context_.pool.Warm()) {
+    if (!context_.pool.Warm(BytesInFlight() + bytes)) {
       wake_at_ = std::min(wake_at_, now + kColdPoolWait);
       return;
     }
