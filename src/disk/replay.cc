@@ -125,7 +125,7 @@ bool Replay::On(const item::Image& image) {
 
 bool Replay::On(const item::Swept& swept) {
   if (sweep_ == nullptr) return true;
-  if (!sweep_->records->MergeRun(swept.records)) return false;
+  if (!sweep_->records->MergeBulk(swept.records)) return false;
   if (swept.last) Finish(std::move(sweep_));
   return true;
 }

@@ -24,13 +24,35 @@ constexpr size_t kSegmentsSeenMax = 64;
 }  // namespace
 
 Location SlotLog::Append(const Record& record, Outlook outlook) {
-  const auto bytes = static_cast<uint32_t>(EncodedRecord::SizeOf(record));
+  const size_t bytes = EncodedRecord::SizeOf(record);
   if (bytes > head_room_) OpenHead(bytes, outlook);
-  Segment& head = segments_[head_];
-  const Location at{head_, head.size};
-  char* out = head.block.Data() + head.size;
+  char* out = segments_[head_].block.Data() + segments_[head_].size;
   if (outlook.bytes > kPrefetchBytes) PrefetchLines(out + kPrefetchBytes, kLinesPerRecord);
   EncodedRecord::Write(record, out);
+  return Enter(record, static_cast<uint32_t>(bytes));
+}
+
+// Copying first, and finding the records afterwards, turns a chain of cache misses into a stream.
+SlotLog::Locations SlotLog::AppendSome(std::string_view& run) {
+  Locations stored;
+  if (!EncodedRecord::Starts(run)) return stored;
+  const size_t first_bytes = EncodedRecord(run.data()).Size();
+  if (first_bytes > head_room_) OpenHead(first_bytes, {.bytes = run.size()});
+  const Segment& head = segments_[head_];
+  char* out = head.block.Data() + head.size;
+  std::string_view copied(out, run.copy(out, head_room_));
+  while (head_ != kNoSegment && EncodedRecord::Starts(copied)) {
+    const EncodedRecord record(copied.data());
+    copied.remove_prefix(record.Size());
+    run.remove_prefix(record.Size());
+    stored.push_back(Enter(record.Decode(), static_cast<uint32_t>(record.Size())));
+  }
+  return stored;
+}
+
+inline Location SlotLog::Enter(const Record& record, uint32_t bytes) {
+  Segment& head = segments_[head_];
+  const Location at{head_, head.size};
   head.size += bytes;
   Cover(head, record);
   head_room_ -= bytes;
@@ -40,6 +62,7 @@ Location SlotLog::Append(const Record& record, Outlook outlook) {
   if (record.IsTombstone()) {
     head.tombstone_bytes += bytes;
     tombstone_bytes_ += bytes;
+    if (!KeepsTombstones()) account_.Add(&Footprint::dead_bytes, bytes);
   }
   if (++head.records == kSegmentRecordsMax) SealHead();
   return at;

@@ -66,6 +66,9 @@ class SlotLog {
   }
 
   Location Append(const Record& record, Outlook outlook);
+  // Takes as many records off the front of `run` as go in one segment; none if it is malformed.
+  using Locations = absl::InlinedVector<Location, kSegmentRecordsMax>;
+  Locations AppendSome(std::string_view& run);
 
   // Neither record may be a tombstone, and they must be of one size.
   void Overwrite(Location at, const Record& record);
@@ -130,6 +133,8 @@ class SlotLog {
     uint16_t loose_bytes = 0;
   };
 
+  // Accounts for a record that has just been written at the end of the head.
+  Location Enter(const Record& record, uint32_t bytes);
   // Keeps the bounds on versions and expiry times true of a record just written there.
   void Cover(Segment& segment, const Record& record);
   void OpenHead(size_t record_bytes, Outlook outlook);

@@ -12,6 +12,8 @@ constexpr size_t kExpiredRecordCost = 4;
 
 // What passing over a segment counts as in an export.
 constexpr size_t kSkippedSegmentBytes = 256;
+// And the least that a record does: indexing it costs the receiver more than copying that much.
+constexpr size_t kRecordBytesMin = 128;
 
 }  // namespace
 
@@ -34,9 +36,10 @@ bool SlotLog::Export(uint64_t& position, size_t bytes_max, VersionRange versions
     // Better to stop between segments: in the middle, the next call must find its place again.
     if (size - from > bytes_left && bytes_left <= bytes_max / 2) return false;
     const size_t to = from + std::min(size - from, bytes_left);
+    const size_t records = segments_[number].records * (to - from) / size;
     const size_t resume_at = ExportSegment(number, from, to, versions, out);
     position = start + resume_at;
-    bytes_left -= to - from;
+    bytes_left -= std::min(bytes_left, std::max(to - from, records * kRecordBytesMin));
     if (resume_at < size) return false;
   }
   return true;

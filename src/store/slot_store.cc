@@ -83,25 +83,45 @@ void SlotStore::Prefetch(std::span<const Probe> probes, Purpose purpose) {
 void SlotStore::Merge(const Record& record) { Merge(record, IndexHashOf(record.key), {}); }
 
 bool SlotStore::MergeRun(std::string_view run) {
-  struct Arrival {
-    const char* bytes;
-    uint32_t hash;
-  };
-  const char* end = run.data() + run.size();
-  for (size_t count = kPrefetchBatch; count == kPrefetchBatch;) {
-    std::array<Arrival, kPrefetchBatch> batch;  // NOLINT(*-member-init): filled as far as read.
-    for (count = 0; count < kPrefetchBatch && EncodedRecord::Starts(run); ++count) {
-      const EncodedRecord record(run.data());
-      batch[count] = {run.data(), IndexHashOf(record.Decode().key)};
-      run.remove_prefix(record.Size());
-      if (run.size() > kPrefetchBytes) PrefetchLines(run.data() + kPrefetchBytes, kLinesPerRecord);
-      index_.Prefetch(batch[count].hash);
-    }
-    for (const auto [bytes, hash] : std::span(batch).first(count)) {
-      Merge(EncodedRecord(bytes).Decode(), hash, {.bytes = static_cast<size_t>(end - bytes)});
-    }
+  while (const std::optional<Record> record = TakeRecord(run)) {
+    Merge(*record, IndexHashOf(record->key), {.bytes = EncodedSize(*record) + run.size()});
   }
   return run.empty();
+}
+
+bool SlotStore::MergeBulk(std::string_view run) {
+  while (!run.empty()) {
+    const SlotLog::Locations stored = log_.AppendSome(run);
+    if (stored.empty()) return false;
+    std::array<uint32_t, SlotLog::kSegmentRecordsMax> hashes;  // NOLINT(*-member-init)
+    for (size_t i = 0; i < stored.size(); ++i) {
+      hashes[i] = IndexHashOf(log_.Read(stored[i]).key);
+      index_.Prefetch(hashes[i]);
+    }
+    for (size_t i = 0; i < stored.size(); ++i) IndexOrKill(stored[i], hashes[i]);
+    store_->writes_ += stored.size();
+  }
+  return true;
+}
+
+void SlotStore::IndexOrKill(Location at, uint32_t hash) {
+  const Record record = log_.Read(at);
+  IndexEntry* entry = Lookup(record.key, hash);
+  if (entry != nullptr) {
+    if (!Replaces(record, entry->Where())) return log_.Kill(at);
+    Retire(entry->Where());
+  }
+  if (record.IsTombstone() && !log_.KeepsTombstones()) {
+    if (entry != nullptr) index_.Erase(entry);
+    return log_.Kill(at);
+  }
+  Count(record, +1);
+  entry == nullptr ? index_.Insert(hash, at) : entry->MoveTo(at);
+}
+
+bool SlotStore::Replaces(const Record& record, Location old_at) const {
+  const Record old = log_.Read(old_at);
+  return old.version < record.version || log_.IsVoid(old, old_at);
 }
 
 void SlotStore::Restore(std::string_view run) {
@@ -185,8 +205,7 @@ void SlotStore::Merge(const Record& record, uint32_t hash, SlotLog::Outlook outl
     return;
   }
   const Location old_at = entry->Where();
-  const Record old = log_.Read(old_at);
-  if (old.version >= record.version && !log_.IsVoid(old, old_at)) return;
+  if (!Replaces(record, old_at)) return;
   if (stays) {
     Count(record, +1);
     entry->MoveTo(log_.Append(record, outlook));

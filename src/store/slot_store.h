@@ -44,8 +44,11 @@ class SlotStore {
   // tombstone removes the key, and itself stays only while tombstones are kept. Copies the bytes.
   void Merge(const Record& record);
 
-  // Merge() for each record of a run, but much faster. Stops and returns false if it is malformed.
+  // Merge() for each record of a run. Stops and returns false if it is malformed.
   bool MergeRun(std::string_view run);
+  // The same, and much faster for a long run of records that are mostly new. The others are stored
+  // too, as garbage.
+  bool MergeBulk(std::string_view run);
 
   // MergeRun() for a store that is being loaded, of a valid run. It writes over an older record of
   // the same size, which leaves nothing to clean but which a sweep would miss; and the index grows
@@ -102,6 +105,9 @@ class SlotStore {
 
   IndexEntry* Lookup(const Key& key, uint32_t hash) const;
   void Merge(const Record& record, uint32_t hash, SlotLog::Outlook outlook);
+  // Decides the fate of a record that is in the log and not in the index.
+  void IndexOrKill(Location at, uint32_t hash);
+  bool Replaces(const Record& record, Location old_at) const;
   // `entry` is the key's, if it has one.
   void Merge(const Record& record, uint32_t hash, SlotLog::Outlook outlook, IndexEntry* entry);
   void Retire(Location location);

@@ -112,7 +112,7 @@ class ModelledSlot {
     }
     // Only a sweep that has not begun can bear records being written over.
     if (cursor_ == LogCursor{}) return slot_->Restore(run);
-    EXPECT_TRUE(slot_->MergeRun(run));
+    EXPECT_TRUE(run.size() % 2 == 0 ? slot_->MergeRun(run) : slot_->MergeBulk(run));
   }
 
   void ToggleTombstones() {
@@ -256,9 +256,11 @@ TEST_F(SlotStoreTest, RestoresOverARecordOfTheSameSizeAndStillFindsItByVersionAn
 TEST_F(SlotStoreTest, StopsAtTheMalformedPartOfARun) {
   const std::string good = Encode({.key = {"a"}, .value = "1", .version = Version{1}});
   const std::string cut = Encode({.key = {"b"}, .value = "2", .version = Version{2}});
-  EXPECT_FALSE(slot->MergeRun(good + cut.substr(0, cut.size() - 1)));
-  EXPECT_FALSE(slot->MergeRun(std::string(40, '\xFF')));
-  EXPECT_TRUE(slot->Find({"a"}));
+  for (const auto merge : {&SlotStore::MergeBulk, &SlotStore::MergeRun}) {
+    EXPECT_FALSE((*slot.*merge)(good + cut.substr(0, cut.size() - 1)));
+    EXPECT_FALSE((*slot.*merge)(std::string(40, '\xFF')));
+    EXPECT_TRUE(slot->Find({"a"}));
+  }
   EXPECT_EQ(slot->RecordCount(), 1U);
 }
 

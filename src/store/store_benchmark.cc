@@ -138,7 +138,7 @@ void Move(benchmark::State& state) {
       for (bool done = false; !done; chunk.clear()) {
         exports.Time([&] { done = source.slots[i]->Export(cursor, kChunkBytes, {}, chunk); });
         while (!target_pool.Warm(0)) std::this_thread::sleep_for(50us);
-        merges.Time([&] { target.slots[i]->MergeRun(chunk); });
+        merges.Time([&] { target.slots[i]->MergeBulk(chunk); });
       }
     }
   }

@@ -169,7 +169,7 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     return false;
   }
   if (!task.donor) copy.records->Expect(part.record_count);
-  if (!copy.records->MergeRun(part.records)) return false;
+  if (!copy.records->MergeBulk(part.records)) return false;
   const bool ended = part.status == SlotPart::Status::kEnd;
   if (ended && HasCaughtUp(task.slot, part.commit)) {
     fills_.Extend(fill, task.slot,
