@@ -31,7 +31,8 @@ class Hedging {
   static constexpr Duration kDelayMin = 200us;
   // Leaves an auction's 10 ms room for a second and a third try.
   static constexpr Duration kDelayMax = 3ms;
-  // Enough for a whole auction. Every client spends its credit at the same moment, on the same queue.
+  // Enough for a whole auction. Every client spends its credit at the same moment, on the same
+  // queue.
   static constexpr double kCreditMax = 40;
 
   double share_;

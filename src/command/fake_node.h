@@ -8,7 +8,7 @@
 
 #include "base/check.h"
 #include "command/command.h"
-#include "tablet/deletion_counts.h"
+#include "tablet/slots/deletion_counts.h"
 
 namespace gimbal {
 

@@ -6,7 +6,7 @@
 #include "disk/folder.h"
 #include "disk/log_format.h"
 #include "store/store.h"
-#include "tablet/copy.h"
+#include "tablet/slots/copy.h"
 
 namespace gimbal {
 

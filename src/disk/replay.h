@@ -10,7 +10,7 @@
 
 #include "disk/log_format.h"
 #include "store/store.h"
-#include "tablet/copy.h"
+#include "tablet/slots/copy.h"
 
 namespace gimbal {
 

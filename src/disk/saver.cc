@@ -4,7 +4,7 @@
 #include <limits>
 
 #include "base/marks.h"
-#include "tablet/replica.h"
+#include "tablet/log/replica.h"
 
 namespace gimbal {
 namespace {

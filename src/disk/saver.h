@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "disk/stream_writer.h"
-#include "tablet/slot_table.h"
+#include "tablet/slots/slot_table.h"
 #include "wire/disk_status.h"
 
 namespace gimbal {

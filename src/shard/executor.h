@@ -5,7 +5,7 @@
 
 #include "shard/request.h"
 #include "shard/waitlist.h"
-#include "tablet/slot_transaction.h"
+#include "tablet/slots/slot_transaction.h"
 #include "tablet/tablets.h"
 
 namespace gimbal {

@@ -2,7 +2,7 @@
 
 #include <cstddef>
 
-#include "tablet/slot_transaction.h"
+#include "tablet/slots/slot_transaction.h"
 #include "tablet/tablets.h"
 
 namespace gimbal {

@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "command/request_parser.h"
-#include "tablet/prefetcher.h"
+#include "tablet/slots/prefetcher.h"
 
 namespace gimbal {
 

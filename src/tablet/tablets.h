@@ -10,10 +10,10 @@
 #include "tablet/fill/donor.h"
 #include "tablet/fill/fill.h"
 #include "tablet/fill/key_puller.h"
-#include "tablet/handover.h"
-#include "tablet/peers.h"
-#include "tablet/replicas.h"
-#include "tablet/slot_table.h"
+#include "tablet/handover/handover.h"
+#include "tablet/log/peers.h"
+#include "tablet/log/replicas.h"
+#include "tablet/slots/slot_table.h"
 
 namespace gimbal {
 

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/marks.h"
-#include "tablet/prefetcher.h"
-#include "tablet/replica.h"
+#include "tablet/log/replica.h"
+#include "tablet/slots/prefetcher.h"
 
 namespace gimbal {
 namespace {

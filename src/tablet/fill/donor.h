@@ -6,7 +6,7 @@
 #include <string>
 
 #include "tablet/context.h"
-#include "tablet/slot_table.h"
+#include "tablet/slots/slot_table.h"
 #include "wire/pull_messages.h"
 
 namespace gimbal {

@@ -8,8 +8,8 @@
 
 #include "tablet/context.h"
 #include "tablet/fill/allowance.h"
-#include "tablet/replicas.h"
-#include "tablet/slot_table.h"
+#include "tablet/log/replicas.h"
+#include "tablet/slots/slot_table.h"
 #include "wire/pull_messages.h"
 #include "wire/report_messages.h"
 

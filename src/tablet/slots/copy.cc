@@ -1,4 +1,4 @@
-#include "tablet/copy.h"
+#include "tablet/slots/copy.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,4 +1,4 @@
-#include "tablet/slot_table.h"
+#include "tablet/slots/slot_table.h"
 
 #include <algorithm>
 #include <limits>
@@ -6,7 +6,7 @@
 
 #include "base/check.h"
 #include "base/marks.h"
-#include "tablet/replica.h"
+#include "tablet/log/replica.h"
 
 namespace gimbal {
 namespace {

@@ -1,4 +1,4 @@
-#include "tablet/pending_log.h"
+#include "tablet/log/pending_log.h"
 
 #include <utility>
 

@@ -4,7 +4,7 @@
 #include <cstddef>
 
 #include "store/slot_store.h"
-#include "tablet/slot_table.h"
+#include "tablet/slots/slot_table.h"
 
 namespace gimbal {
 

@@ -1,4 +1,4 @@
-#include "tablet/promises.h"
+#include "tablet/log/promises.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "tablet/replica.h"
+#include "tablet/log/replica.h"
 
 #include <algorithm>
 #include <memory>
@@ -7,7 +7,7 @@
 
 #include "base/check.h"
 #include "base/marks.h"
-#include "tablet/prefetcher.h"
+#include "tablet/slots/prefetcher.h"
 
 namespace gimbal {
 namespace {

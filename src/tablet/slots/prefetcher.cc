@@ -1,4 +1,4 @@
-#include "tablet/prefetcher.h"
+#include "tablet/slots/prefetcher.h"
 
 #include <absl/container/inlined_vector.h>
 

@@ -1,4 +1,4 @@
-#include "tablet/replicas.h"
+#include "tablet/log/replicas.h"
 
 #include <algorithm>
 

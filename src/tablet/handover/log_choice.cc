@@ -1,4 +1,4 @@
-#include "tablet/log_choice.h"
+#include "tablet/handover/log_choice.h"
 
 #include <algorithm>
 #include <set>

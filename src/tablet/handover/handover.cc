@@ -1,4 +1,4 @@
-#include "tablet/handover.h"
+#include "tablet/handover/handover.h"
 
 #include <algorithm>
 #include <utility>

@@ -5,9 +5,9 @@
 
 #include "store/reservation.h"
 #include "tablet/context.h"
-#include "tablet/pending_log.h"
-#include "tablet/promises.h"
-#include "tablet/slot_table.h"
+#include "tablet/log/pending_log.h"
+#include "tablet/log/promises.h"
+#include "tablet/slots/slot_table.h"
 #include "wire/log_messages.h"
 
 namespace gimbal {

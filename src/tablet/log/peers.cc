@@ -1,4 +1,4 @@
-#include "tablet/peers.h"
+#include "tablet/log/peers.h"
 
 #include <algorithm>
 #include <utility>

@@ -5,10 +5,10 @@
 #include <ranges>
 #include <vector>
 
-#include "tablet/backup.h"
 #include "tablet/context.h"
-#include "tablet/owner.h"
-#include "tablet/slot_table.h"
+#include "tablet/log/backup.h"
+#include "tablet/log/owner.h"
+#include "tablet/slots/slot_table.h"
 
 namespace gimbal {
 

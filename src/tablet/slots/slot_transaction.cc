@@ -1,4 +1,4 @@
-#include "tablet/slot_transaction.h"
+#include "tablet/slots/slot_transaction.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,4 +1,4 @@
-#include "tablet/admission.h"
+#include "tablet/log/admission.h"
 
 #include <algorithm>
 #include <utility>

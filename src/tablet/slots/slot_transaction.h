@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "tablet/deletion_counts.h"
-#include "tablet/replica.h"
+#include "tablet/log/replica.h"
+#include "tablet/slots/deletion_counts.h"
 #include "tablet/transaction.h"
 
 namespace gimbal {

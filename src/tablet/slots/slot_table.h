@@ -9,8 +9,8 @@
 
 #include "base/slot.h"
 #include "tablet/context.h"
-#include "tablet/copy.h"
-#include "tablet/deletion_counts.h"
+#include "tablet/slots/copy.h"
+#include "tablet/slots/deletion_counts.h"
 
 namespace gimbal {
 

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "tablet/context.h"
-#include "tablet/log_choice.h"
-#include "tablet/peers.h"
+#include "tablet/handover/log_choice.h"
+#include "tablet/log/peers.h"
 
 namespace gimbal {
 

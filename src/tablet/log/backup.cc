@@ -1,4 +1,4 @@
-#include "tablet/backup.h"
+#include "tablet/log/backup.h"
 
 #include <string>
 #include <utility>

@@ -6,8 +6,8 @@
 #include <cstdint>
 #include <optional>
 
-#include "tablet/admission.h"
-#include "tablet/replica.h"
+#include "tablet/log/admission.h"
+#include "tablet/log/replica.h"
 
 namespace gimbal {
 

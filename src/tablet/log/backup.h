@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tablet/replica.h"
+#include "tablet/log/replica.h"
 
 namespace gimbal {
 

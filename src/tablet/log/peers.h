@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "tablet/context.h"
-#include "tablet/replicas.h"
+#include "tablet/log/replicas.h"
 
 namespace gimbal {
 

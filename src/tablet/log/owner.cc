@@ -1,4 +1,4 @@
-#include "tablet/owner.h"
+#include "tablet/log/owner.h"
 
 #include <algorithm>
 #include <utility>

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "tablet/copy.h"
+#include "tablet/slots/copy.h"
 #include "wire/cluster_map.h"
 
 namespace gimbal {
