@@ -1,5 +1,7 @@
 // Hashes, transactions and scans, while their slot moves.
 
+#include <algorithm>
+
 #include "sim/stories/story.h"
 
 namespace gimbal::sim {
@@ -61,26 +63,57 @@ void AWatchOfAnAbsentKeyEndsWithItsEpoch(Story& s) {
   s.See(client.Say({"MULTI", "SET k mine", "EXEC"}), kAborted);
 }
 
+// The first page reaches the story's slot, unless it has to wait before that.
+Awaited BeginScan(Story& s, NodeId node) {
+  return s.console.Send(Address::Of(node), {"SCAN", "0", "MATCH", "{*}k"});
+}
+
+void ExpectTheKeyListed(Story& s, const Awaited& page) {
+  Expect(s.Await(page).find(KeyIn(Story::kSlot, "k")) != std::string::npos, "the key was missed");
+}
+
 void AScanWaitsForAFillingSlot(Story& s) {
   s.See("SET k old", "+OK");
   auto bulk = s.Lose<SlotPull>();
-  const Address target = Address::Of(s.MoveTo(s.Outsider()));
-  const Awaited page = s.console.Send(target, {"SCAN", "0", "MATCH", "{*}k"});
+  const Awaited page = BeginScan(s, s.MoveTo(s.Outsider()));
   s.RunFor(20ms);
   bulk.Lift();
-  const std::string listed = s.Await(page);
-  Expect(listed.find(KeyIn(Story::kSlot, "k")) != std::string::npos, "the key was missed");
+  ExpectTheKeyListed(s, page);
+}
+
+// The new owner has the key's tombstone in its store, and its acknowledged successor only pending.
+void AScanSeesAnInheritedKeyAboveItsTombstone(Story& s) {
+  s.See("SET k old", "+OK");
+  const Tablet before = s.tablet();
+  const auto bulk = s.Lose<SlotPull>();
+  s.Crash(before.members[2]);
+  s.AwaitEpochAfter(before.epoch);
+  s.See("DEL k", ":1");
+  s.RunFor(200ms);
+  s.See("SET k new", "+OK");
+  s.Crash(before.Owner());
+  s.Await("a successor", [&] { return s.tablet().Owner() != before.Owner(); });
+  s.RunFor(10ms);
+  Expect(!s.tablet().started, "the entry is not pending any more");
+  ExpectTheKeyListed(s, BeginScan(s, s.tablet().Owner()));
 }
 
 // WATCH waits for the write before it, and what follows is not even read meanwhile.
 void APipelineAroundAWatchIsAnsweredInTime(Story& s) {
   const NodeId owner = s.tablet().Owner();
   Conversation client(s, owner);
-  const auto acks = s.Hold<Ack>(1200ms, To(owner));
-  const Awaited last = client.Say({"SET k x", "WATCH k", "MULTI", "SET k y", "EXEC"});
+  auto acks = s.Lose<Ack>(To(owner));
+  const auto appends = s.Lose<Append>([](const Envelope& envelope) {
+    return std::ranges::any_of(envelope.As<Append>()->entries, [](const EntryView& entry) {
+      return entry.records.ends_with("stuck");
+    });
+  });
+  const Awaited first = client.Say({"SET k slow"});
+  const Awaited last = client.Say({"WATCH k", "MULTI", "SET k stuck", "EXEC"});
   s.RunFor(1s);
-  const auto none = s.Lose<Ack>(To(owner));
+  acks.Lift();
   s.RunFor(1s);
+  s.See(first, "+OK");
   Expect(last->has_value(), "no answer within 2 s");
 }
 
@@ -91,6 +124,8 @@ std::vector<Script> CompoundStories() {
           {"a-watch-holds-while-its-key-is-pulled", AWatchHoldsWhileItsKeyIsPulled},
           {"a-watch-of-an-absent-key-ends-with-its-epoch", AWatchOfAnAbsentKeyEndsWithItsEpoch},
           {"a-scan-waits-for-a-filling-slot", AScanWaitsForAFillingSlot},
+          {"a-scan-sees-an-inherited-key-above-its-tombstone",
+           AScanSeesAnInheritedKeyAboveItsTombstone},
           {"a-pipeline-around-a-watch-is-answered-in-time", APipelineAroundAWatchIsAnsweredInTime}};
 }
 

@@ -96,8 +96,10 @@ void SlotTransaction::AddPendingKeys(uint64_t from, uint64_t end, std::vector<Ke
     while (const std::optional<Record> record = TakeRecord(run)) {
       const Key& key = record->key;
       const uint64_t hash = HashOf(key) >> 32;
-      if (key.space == KeySpace::kUser && from <= hash && hash < end &&
-          !copy_->records->Find(key) &&
+      if (key.space != KeySpace::kUser || hash < from || hash >= end) continue;
+      // The store's scan passes over a tombstone.
+      const std::optional<Record> stored = copy_->records->Find(key);
+      if ((!stored || stored->IsTombstone()) &&
           replica_->log().Find(slot_, key)->version == record->version) {
         keys.push_back(key);
       }
