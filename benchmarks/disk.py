@@ -1,19 +1,20 @@
 """What the disk costs in throughput and in p99, and how fast a restart loads it.
 
-Two clusters, one with a --data-dir and one without, take turns on the same CPUs, so that the
-machine's moods affect both. Every server holds every record. Figures are medians of the rounds.
+Two clusters, one with a --data-dir and one without, take turns on the same CPUs. Every server holds
+every record. Figures are medians of the rounds.
 """
 
 import argparse
-import collections
 import re
 import statistics
+from operator import itemgetter
 
 from harness import wait_until
 
 from .rig.cores import Cores, confined_to
 from .rig.generator import RECORD_BYTES, Generator
 from .rig.gimbal import budget_for, gimbal_cluster
+from .rig.turns import compare, in_turns, spread
 
 SHAPES = {"1 write in 9": [], "half writes": ["--writes", 0.5]}
 IN_FLIGHT_PER_SHARD = 32
@@ -49,35 +50,19 @@ def measure_restart(args, cores, cluster):
             "disk over keys and values": disk["bytes"] / disk["records_loaded"] / RECORD_BYTES}
 
 
-def spread(figures):
-    return statistics.median(figures), min(figures), max(figures)
-
-
-def in_turns(args, generators, measure):
-    """The figures without and with a disk, and their ratios. Each goes first in every other round."""
-    figures = collections.defaultdict(list)
-    for turn in range(args.rounds):
-        for case in sorted(generators, reverse=turn % 2 == 1):
-            figures[case].append(measure(generators[case], f"{case}-{turn}")["phases"]["before"])
-    return figures["memory"], figures["disk"]
-
-
-def compare(name, memory, disk):
-    return {f"{name}: memory / disk": (statistics.median(memory), statistics.median(disk)),
-            f"{name}, ratio: median / least / most": spread([d / m for m, d in zip(memory, disk)])}
-
-
 def measure_shape(args, generators, shape):
-    flags = [*SHAPES[shape], "--warmup", 0.3, "--duration", args.seconds]
-    in_flight = IN_FLIGHT_PER_SHARD * args.servers * args.threads
-    saturated = in_turns(args, generators, lambda generator, name: generator.run(
-        f"{shape}-{name}", *flags, "--concurrency", in_flight, quiet=True, connections=in_flight))
-    rates = [[phase["served_per_second"] for phase in case] for case in saturated]
-    rate = int(args.load * statistics.median(rates[0]))
-    paced = in_turns(args, generators, lambda generator, name: generator.run(
-        f"{shape}-{name}-paced", *flags, "--rate", rate, quiet=True))
-    p99s = [[phase["all"]["p99_us"] for phase in case] for case in paced]
-    return {"case": shape, **compare("keys/s", *rates), **compare("p99 us", *p99s)}
+    def rounds(name, *flags, **options):
+        def measure(case, turn):
+            return generators[case].run(f"{shape}-{name}-{case}-{turn}", *SHAPES[shape], *flags, "--warmup", 0.3,
+                                        "--duration", args.seconds, quiet=True, **options)["phases"]["before"]
+        return in_turns(args.rounds, measure, list(generators))
+
+    in_flight, rate_in = IN_FLIGHT_PER_SHARD * args.servers * args.threads, itemgetter("served_per_second")
+    saturated = rounds("saturated", "--concurrency", in_flight, connections=in_flight)
+    paced = rounds("paced", "--rate", int(args.load * statistics.median(map(rate_in, saturated["memory"]))))
+    return {"case": shape, **compare("keys/s", saturated, rate_in),
+            **compare("p99 us", paced, lambda phase: phase["all"]["p99_us"]),
+            **compare("p99.9 us", paced, lambda phase: phase["all"]["p999_us"])}
 
 
 def run(args, folder):

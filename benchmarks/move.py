@@ -11,6 +11,8 @@ import shlex
 import statistics
 from collections.abc import Callable
 
+from harness import Cluster, SecureCluster
+
 from .rig import floors, redis
 from .rig.cores import Cores
 from .rig.generator import RECORD_BYTES, WORKLOADS, Generator, as_events, size
@@ -35,6 +37,7 @@ def define(parser):
     add("--connections", type=int, default=1000, help="to each server")
     add("--maps", type=int, default=56, help="independent clients")
     add("--memory", help="of each server; by default enough")
+    add("--secure", action="store_true", help="with TLS and credentials on every connection")
     add("--move-flags", default="", help="added to every gimbal move's")
     parser.set_defaults(background_cpus=1)
 
@@ -49,19 +52,21 @@ class Stage:
     events_for: Callable  # From a mode to the generator's flags.
     # Its keys and values, counted once; `gimbal move` counts them for each copy that it makes.
     range_bytes: Callable
+    client_flags: tuple = ()
 
 
 @contextlib.contextmanager
 def gimbal_stage(args, cores, folder):
     memory = args.memory or budget_for(args.size + args.background)
-    with gimbal_cluster(args, cores, folder, memory) as cluster:
+    with gimbal_cluster(args, cores, folder, memory, kind=SecureCluster if args.secure else Cluster) as cluster:
         shuttle = Shuttle.find(cluster)
         shuttle.rehearse()
         print(f"Moving {shuttle.slots} between {shuttle.source} and {shuttle.target}. Processes:",
               {server.name: server.pid for server in cluster.servers}, "at", cluster.at)
         yield Stage(cluster["s1"].address, shuttle.slots, args.servers,
                     lambda mode: shuttle.event_flags(*MODES[mode], *shlex.split(args.move_flags)),
-                    lambda: sum(tablet["bytes"] for tablet in cluster.tablets(shuttle.first, shuttle.last)))
+                    lambda: sum(tablet["bytes"] for tablet in cluster.tablets(shuttle.first, shuttle.last)),
+                    cluster.client_flags)
 
 
 @contextlib.contextmanager
@@ -111,7 +116,8 @@ def measure(args, cores, folder, stage, stream):
     # The range gets as many requests again as one owner's part of the rest.
     keys = ["--range", f"0-{SLOTS - 1},keys={args.background // RECORD_BYTES},share={stage.owners}",
             "--range", f"{stage.slots},keys={args.size // RECORD_BYTES},share=1"]
-    generator = Generator(args, cores, folder, stage.address, *keys, connections=args.connections)
+    generator = Generator(args, cores, folder, stage.address, *keys, *stage.client_flags,
+                          connections=args.connections)
     generator.load()
     moves = args.moves or (2 if args.system == "redis" else 20)
     for workload in args.workload:

@@ -336,6 +336,16 @@ def test_another_clusters_folder_is_set_aside(new_cluster):
     wait_until(lambda: list(ours.folder.glob("s1/*/set-aside/*.log")), "the files to be kept")
 
 
+def assert_disk_alone_holds(cluster, name, value):
+    shut_down(cluster)
+    for server in cluster.servers:
+        if server.name != name:
+            put_back(cluster, server.name)
+    start(cluster.servers)
+    cluster.wait_settled()
+    assert values(cluster) == {value}
+
+
 def test_a_full_disk_raises_an_alarm_stalls_nothing_and_catches_up(new_cluster):
     cluster = new_cluster(servers=3)
     write(cluster, "before")
@@ -347,12 +357,34 @@ def test_a_full_disk_raises_an_alarm_stalls_nothing_and_catches_up(new_cluster):
 
     resource.prlimit(cluster["s1"].pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
     wait_until(lambda: not alarms(cluster, "s1"), "the alarm to end")
-    shut_down(cluster)
-    put_back(cluster, "s2")
-    put_back(cluster, "s3")
-    start(cluster.servers)
-    cluster.wait_settled()
-    assert values(cluster) == {"still"}
+    assert_disk_alone_holds(cluster, "s1", "still")
+
+
+def test_a_hung_disk_raises_an_alarm_stalls_nothing_and_catches_up(new_cluster):
+    cluster = new_cluster(servers=3)
+    with cluster["s1"].thread_stopped("disk"):
+        write(cluster, "queued")
+        wait_until(lambda: "the disk is slow" in alarms(cluster, "s1"), "the alarm")
+        before = cluster["s1"].resident_bytes()
+        for _ in range(30):
+            write(cluster, "x" * 100_000, range(100))
+        assert cluster["s1"].resident_bytes() - before < 200 << 20
+        write(cluster, "left out")
+    wait_until(lambda: not alarms(cluster, "s1"), "the alarm to end")
+    assert_disk_alone_holds(cluster, "s1", "left out")
+
+
+def test_a_lone_write_is_in_every_members_file_within_a_second(new_cluster):
+    cluster = new_cluster(servers=3)
+
+    def is_prompt():
+        value = f"written at {time.monotonic()}"
+        write(cluster, value, [0])
+        began = time.monotonic()
+        wait_on_disk(cluster, value, 1)
+        return time.monotonic() - began < 1
+
+    wait_until(is_prompt, "a second in which the machine is not too busy")
 
 
 def test_the_files_stay_bounded_under_overwrites(new_cluster):

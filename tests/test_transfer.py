@@ -1,6 +1,7 @@
 """gimbal backup, restore and import."""
 
 import json
+import re
 import subprocess
 
 import pytest
@@ -70,6 +71,15 @@ def test_a_damaged_backup_is_named_and_restores_nothing(new_cluster, tmp_path):
         result = transfer(cluster, "restore", file)
         assert result.returncode == 1 and str(file) in result.stderr
     assert set(client.pipeline([("GET", f"k{i}") for i in range(100)])) == {None}
+
+
+def test_every_transfer_keeps_to_its_rate_and_shows_progress(new_cluster, tmp_path):
+    cluster, commands, backup = new_cluster(servers=3), tmp_path / "commands", tmp_path / "backup"
+    commands.write_bytes(b"".join(encode("SET", f"k{i}", "v" * 1000) for i in range(12_000)))
+    for args in (("import", "--file", commands), ("backup", backup), ("restore", backup)):
+        result = transfer(cluster, *args, "--max-rate", "8M")
+        assert json.loads(result.stdout)["seconds"] > 1
+        assert re.search(r"\[#*\.+\] +\d\d?%", result.stderr), args
 
 
 @pytest.fixture

@@ -42,7 +42,7 @@ def running(*args):
 def test_rolling_upgrade_and_rollback_of_every_process_fails_no_request(new_cluster, tmp_path, kind):
     cluster = new_cluster(servers=5, coordinators=3, etcd=3, threads=2, kind=kind)
     cluster.admin("balancer", "on")
-    login = cluster.secrets.client_flags() if kind is SecureCluster else []
+    login = cluster.client_flags
     seeds = ",".join(server.address for server in cluster.servers)
     began, ended = tmp_path / "began", tmp_path / "ended"
     with (running("check", "--cluster", seeds, "--seconds", 10**6, "--rate", 1000, "--json", *login) as check,

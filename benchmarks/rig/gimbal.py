@@ -88,5 +88,5 @@ class Shuttle:
         """For `gimbal bench`: move there, move back."""
         log = shell(self.cluster.folder / "moves.log")
         return as_events(
-            shell(GIMBAL, "move", self.slots, "--to", server, "--at", self.cluster.at, "--json", *flags)
+            shell(GIMBAL, "move", self.slots, "--to", server, *self.cluster.admin_flags, "--json", *flags)
             + f" 2>>{log}" for server in (self.target, self.source))

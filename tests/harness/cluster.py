@@ -84,9 +84,17 @@ class Cluster:
     def at(self):
         return ",".join(coordinator.address for coordinator in self.coordinators)
 
+    @property
+    def admin_flags(self):
+        return ["--at", self.at]
+
+    @property
+    def client_flags(self):
+        return []
+
     def gimbal(self, *args):
         """Runs an admin command, which may fail."""
-        return run_gimbal(*args, "--at", self.at)
+        return run_gimbal(*args, *self.admin_flags)
 
     def admin(self, *args):
         """Runs an admin command that must succeed, and returns its JSON."""

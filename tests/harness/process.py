@@ -1,5 +1,7 @@
 """One child process, and the faults that can befall it."""
 
+import contextlib
+import ctypes
 import os
 import re
 import signal
@@ -75,6 +77,20 @@ class Process:
 
     def resume(self):
         self._popen.send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def thread_stopped(self, name):
+        """Only that thread stands still, as it would in a system call that hangs."""
+        seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
+        thread = next(int(task.name) for task in Path(f"/proc/{self.pid}/task").iterdir()
+                      if (task / "comm").read_text().strip() == name)
+        ptrace = lambda request: ctypes.CDLL(None).ptrace(request, thread, None, None) == 0
+        assert ptrace(seize) and ptrace(interrupt)
+        os.waitpid(thread, any_thread)
+        try:
+            yield
+        finally:
+            ptrace(detach)
 
     def running(self):
         return self._popen.poll() is None

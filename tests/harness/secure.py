@@ -6,7 +6,7 @@ import ssl
 import subprocess
 
 from .cluster import Cluster
-from .process import PATIENCE, run_gimbal
+from .process import PATIENCE
 from .resp import Connection
 
 
@@ -60,9 +60,13 @@ class SecureCluster(Cluster):
             command += ["--users-file", files["users"]] if group is self.servers else files.tls_flags("--etcd")
         return super()._add(group, name, port, command)
 
-    def gimbal(self, *args):
-        return run_gimbal(*args, "--at", self.at, "--tls-ca", self.secrets["ca.pem"],
-                          "--token-file", self.secrets["token"])
+    @property
+    def admin_flags(self):
+        return [*super().admin_flags, "--tls-ca", self.secrets["ca.pem"], "--token-file", self.secrets["token"]]
+
+    @property
+    def client_flags(self):
+        return self.secrets.client_flags()
 
     def dial(self, port):
         """A socket that has finished TLS, and shown no credentials."""
