@@ -16,7 +16,7 @@ from .rig.generator import RECORD_BYTES, Generator
 from .rig.gimbal import budget_for, gimbal_cluster
 from .rig.turns import compare, in_turns, spread
 
-SHAPES = {"1 write in 9": [], "half writes": ["--writes", 0.5]}
+SHAPES = {"1 write in 9": [], "half writes": ["--writes", 0.5], "40-key batches": ["--batch", 40]}
 IN_FLIGHT_PER_SHARD = 32
 
 

@@ -50,6 +50,12 @@ void LeaveCpusToShards(const std::vector<int>& shard_cpus) {
   if (CPU_COUNT(&rest) > 0) sched_setaffinity(0, sizeof rest, &rest);
 }
 
+void MoveToCpu(int cpu) {
+  cpu_set_t only{};
+  CPU_SET(cpu, &only);
+  sched_setaffinity(0, sizeof only, &only);
+}
+
 absl::StatusOr<ShardThread::Setup> PrepareShard(const ServerOptions& options,
                                                 const ServerInfo& info, uint16_t index) {
   auto clients = Socket::Bind(options.identity.Bound(info.ClientPort(index)));
@@ -67,8 +73,7 @@ absl::StatusOr<ShardThread::Setup> PrepareShard(const ServerOptions& options,
                 .users = options.identity.credentials.users.value_or(Users())},
       .credentials = options.identity.credentials,
       .listeners = {.primary = *std::move(clients), .backup = *std::move(peers)},
-      .coordinators = coordinators,
-      .cpu = options.cpus.empty() ? std::nullopt : std::optional(options.cpus[index])};
+      .coordinators = coordinators};
 }
 
 }  // namespace
@@ -124,15 +129,16 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
     if (!dir.ok()) return dir.status();
     server->data_dir_ = *std::move(dir);
     for (size_t i = 0; i < setups.size(); ++i)
-      setups[i].folder = server->data_dir_.shard_folders[i];
+      setups[i].disk = std::make_unique<DiskThread>(server->data_dir_.shard_folders[i]);
   }
   server->http_ = *std::move(http);
   AddMonitorRoutes(*server->http_, std::bind_front(&Server::CheckUp, server.get(), info.name));
   server->http_->Start();
-  // The shards load their folders side by side.
+  // The shards load their folders side by side, each on its own CPU.
   std::vector<std::future<std::unique_ptr<ShardThread>>> starting;
   for (ShardThread::Setup& setup : setups) {
     starting.push_back(std::async(std::launch::async, [&] {
+      if (!options.cpus.empty()) MoveToCpu(options.cpus[setup.shard.index]);
       return std::make_unique<ShardThread>(std::move(setup), server->pool_, server->resolver_,
                                            server->relay_);
     }));

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <pthread.h>
-#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -30,13 +29,13 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, Bulk
       mesh_(loop_, {setup.shard.server.id, setup.shard.index}, std::nullopt, *this,
             setup.credentials.ForPeers()),
       bulk_(loop_, relay, setup.shard.index),
-      disk_(setup.folder.empty() ? nullptr : std::make_unique<DiskThread>(setup.folder)),
+      disk_(std::move(setup.disk)),
       shard_(setup.shard, clock_, *this, pool, disk_ == nullptr ? nullptr : disk_->setup()),
       clients_(loop_, std::move(setup.listeners), setup.credentials.tls, shard_,
                std::bind_front(&Mesh::Adopt, &mesh_)),
       map_log_({setup.shard.server.id, setup.shard.index}),
       vigil_(setup.has_spare_core),
-      thread_(&ShardThread::Run, this, setup.shard.index, setup.cpu) {}
+      thread_(&ShardThread::Run, this, setup.shard.index) {}
 
 ShardThread::~ShardThread() {
   Stop();
@@ -69,13 +68,8 @@ std::future<Vitals> ShardThread::AskForVitals() {
   return future;
 }
 
-void ShardThread::Run(uint16_t index, std::optional<int> cpu) {
+void ShardThread::Run(uint16_t index) {
   pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
-  if (cpu) {
-    cpu_set_t only{};
-    CPU_SET(*cpu, &only);
-    sched_setaffinity(0, sizeof only, &only);
-  }
   if (disk_ != nullptr) LogLoad(index, shard_.disk()->Status(), clock_.Now() - began_);
   while (!stopping_ && !shard_.stopped()) {
     Turn();

@@ -31,14 +31,13 @@ class ShardThread final : private Mesh::Node, private Outbox {
     ClientPort::Listeners listeners;
     // Their peer ports.
     std::vector<Endpoint> coordinators;
-    std::optional<int> cpu;
     // The server may use more CPUs than it has shards.
     bool has_spare_core = false;
-    // Empty for no disk.
-    std::filesystem::path folder;
+    // Null for no disk.
+    std::unique_ptr<DiskThread> disk;
   };
 
-  // Returns when the folder is loaded.
+  // Returns when the folder is loaded. The shard runs on the calling thread's CPUs.
   ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay);
   ~ShardThread() override;
 
@@ -53,7 +52,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
   std::future<Vitals> AskForVitals();
 
  private:
-  void Run(uint16_t index, std::optional<int> cpu);
+  void Run(uint16_t index);
   void Turn();
   void FollowDeparture();
   void CloseDisk();
