@@ -56,3 +56,7 @@ room for writes and copies. Counting descriptors one by one would have missed bu
 
 Under 1 GiB nothing is charged, since the program alone is 25 MiB; at most a twelfth is, so that clients' buffers cannot stop the
 copies of a repair. A burst between two ticks is not seen.
+
+The twelfth shows at 1G. With two threads and a disk the rest came to 169 MiB and the peak to 1,062. It is live heap, not the allocator's
+waste: giving freed pages back at once changed the peak by 5 MiB. Charging it all would make that server refuse overwrites at 85% full.
+At 3,018 MB and 10 M records the process stayed within its budget, with disks too, and refused nothing.

@@ -33,7 +33,7 @@ Action Define(CLI::App& app) {
       ->check(CLI::Range(1, kThreadsMax));
   AddCpusFlag(app, options->cpus, "Pin the shards to these CPUs, as in 2,3,4,5");
   AddSizeFlag(app, "--memory", options->memory_bytes,
-              "The most that it may take; under 1G, only its data counts [4G]");
+              "The most that it may take; under 2G, allow for a little more [4G]");
   app.add_option("--zone", options->zone, "A tablet's copies go to different zones if they can");
   app.add_option("--data-dir", options->data_dir,
                  "Where it keeps its data on disk [only in memory]")
