@@ -57,6 +57,7 @@ class Coordinator::Parts {
 
   void Round() {
     senses.reports.ForgetTheLongGone();
+    senses.patience.Review();
     senses.links.Review();
     heard = senses.reports.CountHeard();
     if (term) term->Decide();
@@ -109,6 +110,11 @@ void Coordinator::OnMessage(NodeId from, const Message& message) {
   } else if (const auto* latency = std::get_if<LatencyReport>(&message)) {
     if (!parts_->IsStray(from.server)) parts_->senses.pulse.Take(latency->requests);
   }
+}
+
+void Coordinator::OnHangUp(NodeId from) {
+  parts_->senses.clock.Advance();
+  parts_->senses.reports.NoteHangUp(from);
 }
 
 void Coordinator::EndTurn() {

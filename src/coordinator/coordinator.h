@@ -25,7 +25,8 @@ struct CoordinatorConfig {
   std::string key_prefix = "gimbal/";
   // How many tablets each shard owns after init; fewer in a large cluster.
   size_t tablets_per_shard = 4;
-  // How much longer than usual a server or a link may be silent. See journal/what-scale-broke.md.
+  // How much longer than usual a server or a link may be silent, even on a network that seems
+  // steady.
   Duration grace{};
 };
 
@@ -46,6 +47,8 @@ class Coordinator {
   ~Coordinator();
 
   void OnMessage(NodeId from, const Message& message);
+  // The other end has closed the connection, as happens when its process ends. It need not be told.
+  void OnHangUp(NodeId from);
   void EndTurn();
   Instant NextDeadline() const;
 

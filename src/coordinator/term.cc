@@ -39,7 +39,7 @@ Term::Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, Meta
       publisher_(senses.clock, outbox, ledger_.map(), recorded.updates),
       draft_(senses.clock, recorded.map, DrawClusterId(config.seed + recorded.head.term)),
       context_{senses.clock, senses.reports, senses.links, senses.load, draft_, senses.events},
-      roster_(context_, recorded.notes, config.grace),
+      roster_(context_, recorded.notes, senses.patience),
       moves_(context_, recorded.notes),
       repair_(context_, moves_),
       balancer_(context_, roster_, moves_) {

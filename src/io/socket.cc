@@ -91,6 +91,13 @@ void Socket::GiveUpAfter(Duration silence) {
   SetOption(fd(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveSeconds);
 }
 
+bool Socket::HasPeerClosed() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_state == TCP_CLOSE_WAIT;
+}
+
 uint16_t Socket::LocalPort() const {
   // The port lies at the same place in both families.
   sockaddr_in6 address{};

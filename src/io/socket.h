@@ -36,6 +36,9 @@ class Socket {
   // probes an idle one so that a vanished host is noticed.
   void GiveUpAfter(Duration silence);
 
+  // The other end has closed it in good order, as its kernel does when a process ends.
+  bool HasPeerClosed() const;
+
   int fd() const { return descriptor_.get(); }
   uint16_t LocalPort() const;
 

@@ -53,7 +53,6 @@ bool Reporter::IsFreeing() const {
 
 void Reporter::SendReport(Instant now) {
   has_news_ = false;
-  reported_at_ = now;
   said_freeing_ = IsFreeing();
   next_freeing_check_ = now + kFreeingCheckInterval;
   Report report{.sequence = ++sequence_,
@@ -65,7 +64,8 @@ void Reporter::SendReport(Instant now) {
                 .memory_used = context_.pool.Used(),
                 .records = context_.store.RecordCount(),
                 .freeing = said_freeing_,
-                .leaving = leaving_};
+                .leaving = leaving_,
+                .interval = now - std::exchange(reported_at_, now)};
   if (disk_ != nullptr) {
     report.disk = disk_->Status();
     for (ReplicaStatus& replica : report.replicas)

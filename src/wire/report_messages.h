@@ -69,8 +69,10 @@ struct Report {
   DiskStatus disk;
   // It has been told to stop, and asks to be taken out of its tablets first.
   bool leaving = false;
+  // Since it sent the last one. If they arrive further apart, that is the network's doing.
+  Duration interval{};
   GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
-                freeing, disk, leaving)
+                freeing, disk, leaving, interval)
 };
 
 struct SlotLoad {

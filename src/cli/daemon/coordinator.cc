@@ -33,7 +33,7 @@ Action Define(CLI::App& app) {
   certificate->needs(
       app.add_option("--etcd-key", flags->etcd_tls.key, "Its key")->type_name("FILE"));
   app.add_option("--grace-ms", flags->grace_ms,
-                 "Extra silence to sit out before a failover, for machines that stall")
+                 "Extra silence to sit out always; 1000 is, anyway, while the network is unsteady")
       ->check(CLI::Range(0, 60'000))
       ->capture_default_str();
   app.footer(

@@ -24,7 +24,7 @@ void Balancer::Trigger::Observe(bool uneven, Instant now) {
 void Balancer::Review() {
   const Instant now = context_.clock.Now();
   // At every call: a small repair can begin and end between two rounds.
-  const bool repairing = MustYieldToRepair();
+  const bool repairing = MustYieldToRepair() || context_.links.IsCongested();
   if (repairing) calm_at_ = now + kCalmFor;
   if (now < next_round_ || context_.map().tablets().empty()) return;
   next_round_ = now + kRoundInterval;

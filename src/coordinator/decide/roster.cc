@@ -24,8 +24,8 @@ constexpr Duration kRemovalInterval = 500ms;
 
 }  // namespace
 
-Roster::Roster(const Context& context, const Notes& notes, Duration grace)
-    : context_(context), grace_(grace) {
+Roster::Roster(const Context& context, const Notes& notes, const Patience& patience)
+    : context_(context), patience_(patience) {
   if (const auto note = notes.find(kDrainingNote); note != notes.end()) {
     const auto ids = FromStored<std::vector<ServerId>>(note->second);
     if (ids) draining_.insert(ids->begin(), ids->end());
@@ -57,14 +57,19 @@ void Roster::SetDraining(ServerId id, bool draining) {
 // A peer that is heard, and does not complain, vouches for a server.
 void Roster::FindTheMissing() {
   missing_.clear();
+  late_ = 0;
   size_t live = 0;
   size_t heard = 0;
   for (const auto& [id, server] : context_.map().servers()) {
     if (server.state == ServerState::kDown) continue;
     ++live;
+    const Duration unheard = context_.reports.Unheard(id);
+    if (unheard >= kLate && unheard < kUnheard + kGraceInDoubt && !context_.reports.HasHungUp(id)) {
+      ++late_;
+    }
     if (context_.reports.Hears(id)) {
       ++heard;
-    } else if (context_.reports.Unheard(id) >= kLongUnheard + grace_) {
+    } else if (unheard >= std::max(kLongUnheard, SilenceMax(id))) {
       missing_.insert(id);
     }
   }
@@ -93,9 +98,15 @@ void Roster::AwaitTheStopped() {
   }
 }
 
+// More servers than crash together have more likely lost a switch, or their machine, for a moment.
+Duration Roster::SilenceMax(ServerId id) const {
+  const bool in_doubt = late_ >= kCopies || context_.links.IsCongested();
+  const Duration grace = context_.reports.HasHungUp(id) ? Duration{} : patience_.Grace(in_doubt);
+  return std::max(kUnheard + grace, hears_most_since_ ? Duration{} : kLongUnheard);
+}
+
 void Roster::EjectTheSilent() {
   const Instant now = context_.clock.Now();
-  const Duration patience = (hears_most_since_ ? kUnheard : kLongUnheard) + grace_;
   const bool in_touch = hears_most_since_ && now - *hears_most_since_ >= kReconnectTime;
 
   std::vector<std::pair<ServerId, std::string_view>> verdicts;
@@ -107,7 +118,7 @@ void Roster::EjectTheSilent() {
       if (restarting_since_ && now - *restarting_since_ >= kRestartTime) {
         verdicts.emplace_back(id, "it has not been started again");
       }
-    } else if (unheard >= patience && context_.links.IsAccused(id)) {
+    } else if (unheard >= SilenceMax(id) && context_.links.IsAccused(id)) {
       verdicts.emplace_back(id, "neither its peers nor the coordinator hear it");
     } else if (context_.reports.HasHeardRival(server)) {
       verdicts.emplace_back(id, "it has been restarted");

@@ -13,7 +13,7 @@ namespace gimbal::coordination {
 // Decides which servers are in the map, and which of them are up. See journal/who-is-down.md.
 class Roster {
  public:
-  Roster(const Context& context, const Notes& notes, Duration grace);
+  Roster(const Context& context, const Notes& notes, const Patience& patience);
 
   void Review();
 
@@ -28,6 +28,8 @@ class Roster {
  private:
   void FindTheMissing();
   void AwaitTheStopped();
+  // How long a server may go unheard while its peers accuse it.
+  Duration SilenceMax(ServerId id) const;
   void EjectTheSilent();
   void Eject(ServerId id, std::string_view why);
   void AdmitTheHeard();
@@ -36,9 +38,11 @@ class Roster {
   void RemoveTheForgotten();
 
   const Context& context_;
-  const Duration grace_;
+  const Patience& patience_;
   std::set<ServerId> draining_;
   std::set<ServerId> missing_;
+  // Live servers whose reports are late, with no sign of why.
+  size_t late_ = 0;
   // Servers whose refusal is already logged.
   std::set<ServerId> refused_;
   std::optional<Instant> hears_most_since_;

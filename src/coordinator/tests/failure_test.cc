@@ -24,6 +24,25 @@ class Failure : public Rig {
     Run(duration);
     EXPECT_EQ(map().version(), version);
   }
+
+  // The network loses all that it sends, for a while.
+  void Silence(const std::string& name, Duration duration) {
+    server(name).heard = false;
+    for (const auto& [id, other] : servers_) {
+      if (other.info.name != name) Cut(name, other.info.name);
+    }
+    ExpectNoChangeFor(duration);
+    server(name).heard = true;
+    MendCuts();
+    ExpectNoChangeFor(1s);
+  }
+
+  // Silent links between servers that have little to do with each other.
+  void Congest() {
+    Cut("s1", "s2");
+    Cut("s3", "s4");
+    Cut("s5", "s6");
+  }
 };
 
 TEST_F(Failure, ACrashPromotesBackupsAndKeepsTheLineageUntilTheCopiesAreComplete) {
@@ -180,6 +199,60 @@ TEST_F(Failure, AGraceAppliesToLinksToo) {
   for (const char* peer : {"s2", "s3", "s4", "s5"}) Cut("s1", peer);
   ExpectNoChangeFor(1100ms);
   EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); }, 900ms));
+}
+
+TEST_F(Failure, ANearMissMakesItSitOutLongerSilencesUntilTheNetworkHasBeenSteady) {
+  Form(6);
+  Silence("s1", 190ms);
+  Silence("s2", 1s);
+  server("s3").running = false;
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s3"}); }, 1400ms));
+
+  Run(10min);
+  server("s4").running = false;
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s4"}); }, 400ms));
+}
+
+TEST_F(Failure, APauseSaysNothingOfTheNetwork) {
+  Form(5);
+  server("s1").running = false;
+  Run(600ms);
+  server("s1").running = true;
+  Run(2s);
+  server("s2").running = false;
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s2"}); }, 400ms));
+}
+
+TEST_F(Failure, AProcessThatHasEndedGetsNoGrace) {
+  shards_ = 2;
+  Form(5);
+  Silence("s1", 190ms);
+  Kill("s2");
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s2"}); }, 400ms));
+}
+
+TEST_F(Failure, ThreeServersThatFallSilentTogetherAreWaitedFor) {
+  Form(12);
+  const std::vector<std::string> names = {"s1", "s3", "s8"};
+  for (const std::string& name : names) server(name).running = false;
+  ExpectNoChangeFor(1100ms);
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout(names); }, 300ms));
+}
+
+TEST_F(Failure, CongestionIsNotRepairedButLinksThatStaySilentAre) {
+  Form(8);
+  for (int i = 0; i < 3; ++i) {
+    Congest();
+    ExpectNoChangeFor(4s);
+    MendCuts();
+    ExpectNoChangeFor(200ms);
+  }
+  Congest();
+  const MapVersion version = map().version();
+  Run(6s);
+  EXPECT_GT(map().version(), version);
+  EXPECT_TRUE(Healthy());
+  ExpectNoChangeFor(20s);
 }
 
 TEST_F(Failure, ThreeLostCopiesWaitForAnOperator) {

@@ -32,6 +32,7 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     bool worn = false;
     uint64_t sequence = 0;
     Instant last_ran;
+    Instant reported_at;
     Instant next_report;
     Instant next_load;
   };
@@ -61,6 +62,9 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   // The name's latest incarnation.
   Server& server(const std::string& name);
   void Cut(const std::string& a, const std::string& b);
+  void MendCuts() { cuts_.clear(); }
+  // Unlike one that just stops running, it has its connections closed.
+  void Kill(const std::string& name);
 
   void Run(Duration duration);
   [[nodiscard]] bool RunUntil(const std::function<bool()>& condition, Duration limit = 10s);

@@ -85,6 +85,16 @@ void Rig::Cut(const std::string& a, const std::string& b) {
   cuts_.insert(std::minmax(server(a).info.id, server(b).info.id));
 }
 
+void Rig::Kill(const std::string& name) {
+  Server& victim = server(name);
+  victim.running = false;
+  for (const auto& process : processes_) {
+    for (uint16_t shard = 0; shard < victim.info.shards; ++shard) {
+      process->coordinator->OnHangUp({victim.info.id, shard});
+    }
+  }
+}
+
 void Rig::Run(Duration duration) {
   for (const Instant end = now_ + duration; now_ < end;) Step();
 }
@@ -130,11 +140,13 @@ void Rig::SendReports(Server& server) {
   const bool load_due = now_ >= server.next_load;
   if (load_due) server.next_load = now_ + kLoadInterval;
 
-  std::vector<Report> reports(server.info.shards, {.sequence = ++server.sequence,
-                                                   .server = server.info,
-                                                   .cluster = server.map.cluster(),
-                                                   .map_version = server.map.version(),
-                                                   .freeing = server.freeing});
+  std::vector<Report> reports(server.info.shards,
+                              {.sequence = ++server.sequence,
+                               .server = server.info,
+                               .cluster = server.map.cluster(),
+                               .map_version = server.map.version(),
+                               .freeing = server.freeing,
+                               .interval = now_ - std::exchange(server.reported_at, now_)});
   uint64_t memory = 0;
   for (const Tablet& tablet : server.map.tablets()) {
     const auto node = std::ranges::find(tablet.members, server.info.id, &NodeId::server);

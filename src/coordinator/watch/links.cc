@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/marks.h"
+
 namespace gimbal::coordination {
 namespace {
 
@@ -10,21 +12,31 @@ namespace {
 constexpr Duration kBrokenAfter = 180ms;
 constexpr Duration kShakyFor = 10s;
 
+// Two faulty servers can explain any number of silent links, but not three with no end in common.
+constexpr size_t kUnrelatedLinksMax = 2;
+// A repair sends copies over the very network that is short of room, so then a link must stay
+// silent for this long. One that is only congested lets a ping through sooner.
+constexpr Duration kBrokenInCongestionAfter = 5s;
+// The links come back one by one, and the last must not be blamed.
+constexpr Duration kCongestionLingers = 2s;
+
 }  // namespace
 
 void Links::Take(NodeId from, const std::vector<ServerId>& silent) {
-  if (silent.empty()) {
-    complaints_.erase(from);
-    return;
-  }
   const Instant now = clock_.Now();
-  std::map<ServerId, Complaint>& complaints = complaints_[from];
   std::map<ServerId, Complaint> renewed;
-  for (const ServerId accused : silent) {
-    const auto old = complaints.find(accused);
-    renewed[accused] = {old == complaints.end() ? now : old->second.first_at, now};
+  for (const ServerId accused : silent) renewed[accused] = {now, now};
+
+  if (const auto old = complaints_.extract(from)) {
+    for (const auto& [accused, complaint] : old.mapped()) {
+      if (const auto found = renewed.find(accused); found != renewed.end()) {
+        found->second = {complaint.first_at, now, complaint.mutual};
+      } else if (complaint.mutual && reports_.Hears(accused)) {
+        patience_.NoteSilence(kSuspicion + now - complaint.first_at);
+      }
+    }
   }
-  complaints = std::move(renewed);
+  if (!renewed.empty()) complaints_[from] = std::move(renewed);
 }
 
 void Links::Review() {
@@ -33,24 +45,63 @@ void Links::Review() {
     return now - entry.second.begin()->second.last_at >= kUnheard;
   });
   std::erase_if(broken_at_, [&](const auto& entry) { return now - entry.second > kShakyFor; });
+  MatchComplaints();
 
+  const std::map<Link, Duration> silent = FindSilent();
+  NoteCongestion(silent);
+  const Duration limit = std::max(kBrokenAfter + patience_.Grace(),
+                                  IsCongested() ? kBrokenInCongestionAfter : Duration{});
+  const std::set<Link> was_broken = std::exchange(broken_, {});
+  for (const auto& [link, silence] : silent) {
+    if (silence < (was_broken.contains(link) ? kBrokenAfter : limit)) continue;
+    broken_.insert(link);
+    broken_at_[link.first] = broken_at_[link.second] = now;
+  }
+}
+
+void Links::MatchComplaints() {
   accused_.clear();
-  broken_.clear();
+  std::set<Link> made;
   for (const auto& [accuser, complaints] : complaints_) {
     for (const auto& [accused, complaint] : complaints) {
       accused_.insert(accused);
-      if (!BlamesTheLink(accuser.server, accused, complaint)) continue;
-      broken_.insert(std::minmax(accuser.server, accused));
-      broken_at_[accuser.server] = broken_at_[accused] = now;
+      if (accused != accuser.server) made.emplace(accuser.server, accused);
+    }
+  }
+  for (auto& [accuser, complaints] : complaints_) {
+    for (auto& [accused, complaint] : complaints) {
+      complaint.mutual |= made.contains({accused, accuser.server});
     }
   }
 }
 
-bool Links::BlamesTheLink(ServerId accuser, ServerId accused, const Complaint& complaint) const {
-  if (accuser == accused || !reports_.Hears(accuser) || !reports_.Hears(accused)) return false;
-  const Instant from = std::max({complaint.first_at, reports_.Find(accuser)->steady_since,
-                                 reports_.Find(accused)->steady_since});
-  return std::min(complaint.last_at, reports_.HeardAt(accused)) - from >= kBrokenAfter + grace_;
+std::map<Links::Link, Duration> Links::FindSilent() const {
+  std::map<Link, Duration> silent;
+  for (const auto& [shard, complaints] : complaints_) {
+    const ServerId accuser = shard.server;
+    for (const auto& [accused, complaint] : complaints) {
+      if (accuser == accused || !reports_.Hears(accuser) || !reports_.Hears(accused)) continue;
+      const Instant from = std::max({complaint.first_at, reports_.Find(accuser)->steady_since,
+                                     reports_.Find(accused)->steady_since});
+      const Instant until = std::min(complaint.last_at, reports_.HeardAt(accused));
+      if (until <= from) continue;
+      Duration& longest = silent[std::minmax(accuser, accused)];
+      longest = std::max(longest, until - from);
+    }
+  }
+  return silent;
+}
+
+void Links::NoteCongestion(const std::map<Link, Duration>& silent) {
+  std::set<ServerId> ends;
+  for (const auto& [link, silence] : silent) {
+    if (!broken_.contains(link) && !ends.contains(link.first) && !ends.contains(link.second)) {
+      ends.insert({link.first, link.second});
+    }
+  }
+  if (ends.size() <= 2 * kUnrelatedLinksMax) return;
+  Mark("coordinator.congested");
+  congested_until_ = clock_.Now() + kCongestionLingers;
 }
 
 bool Links::AnyBroken(const Nodes& nodes) const {

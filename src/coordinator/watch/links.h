@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "coordinator/watch/patience.h"
 #include "coordinator/watch/reports.h"
 
 namespace gimbal::coordination {
@@ -13,8 +14,8 @@ namespace gimbal::coordination {
 // What shards say of each other's silence. If the silent one still reports, the link is at fault.
 class Links {
  public:
-  Links(const Clock& clock, const Reports& reports, Duration grace)
-      : clock_(clock), reports_(reports), grace_(grace) {}
+  Links(const Clock& clock, const Reports& reports, Patience& patience)
+      : clock_(clock), reports_(reports), patience_(patience) {}
 
   void Take(NodeId from, const std::vector<ServerId>& silent);
   // Brings the answers below up to date.
@@ -25,6 +26,9 @@ class Links {
   bool IsBroken(ServerId a, ServerId b) const { return broken_.contains(std::minmax(a, b)); }
   bool AnyBroken(const Nodes& nodes) const;
   size_t CountBroken(ServerId id) const;
+  // Links between unrelated servers have lately fallen silent together. More traffic would not
+  // help.
+  bool IsCongested() const { return clock_.Now() < congested_until_; }
   // It has, or lately had, a broken link; so it may well have others that nobody has tried.
   bool IsShaky(ServerId id) const { return broken_at_.contains(id); }
 
@@ -32,18 +36,25 @@ class Links {
   struct Complaint {
     Instant first_at;
     Instant last_at;
+    // The accused has complained of the accuser too, which a server that was paused does not.
+    bool mutual = false;
   };
+  using Link = std::pair<ServerId, ServerId>;
 
-  bool BlamesTheLink(ServerId accuser, ServerId accused, const Complaint& complaint) const;
+  // The links that are complained of though both ends report, with how long that has been so.
+  std::map<Link, Duration> FindSilent() const;
+  void MatchComplaints();
+  void NoteCongestion(const std::map<Link, Duration>& silent);
 
   const Clock& clock_;
   const Reports& reports_;
-  const Duration grace_;
+  Patience& patience_;
   std::map<NodeId, std::map<ServerId, Complaint>> complaints_;
 
   std::set<ServerId> accused_;
-  std::set<std::pair<ServerId, ServerId>> broken_;
+  std::set<Link> broken_;
   std::map<ServerId, Instant> broken_at_;
+  Instant congested_until_;
 };
 
 }  // namespace gimbal::coordination

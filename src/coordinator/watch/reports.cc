@@ -8,6 +8,8 @@ namespace {
 // Bounds the memory that one report can claim.
 constexpr size_t kShardsMax = 1024;
 
+Duration Bounded(Duration claimed) { return std::clamp(claimed, Duration{}, kReportsKeptFor); }
+
 }  // namespace
 
 bool Reports::Take(NodeId from, const Report& report) {
@@ -23,15 +25,23 @@ bool Reports::Take(NodeId from, const Report& report) {
 
   const Instant now = clock_.Now();
   if (!shard.any || now - shard.heard_at >= kUnheard) server.steady_since = now;
+  if (shard.any) patience_.NoteSilence(now - shard.heard_at - Bounded(report.interval));
   shard.report = report;
   shard.heard_at = now;
   shard.any = true;
+  shard.hung_up_at.reset();
   server.memory_used = report.memory_used;
   if (report.map_version > server.map_version) {
     server.cluster = report.cluster;
     server.map_version = report.map_version;
   }
   return true;
+}
+
+void Reports::NoteHangUp(NodeId from) {
+  const auto server = servers_.find(from.server);
+  if (server == servers_.end() || from.shard >= server->second.shards.size()) return;
+  server->second.shards[from.shard].hung_up_at = clock_.Now();
 }
 
 void Reports::ForgetTheLongGone() {
@@ -78,6 +88,14 @@ bool Reports::Hears(const Server& server) const {
   return std::ranges::all_of(server.shards, [&](const Shard& shard) {
     return shard.any && now - shard.heard_at < kUnheard;
   });
+}
+
+// A running shard that has given up on a connection dials again for its next report.
+bool Reports::HasHungUp(ServerId id) const {
+  const Server* server = Find(id);
+  return server != nullptr && std::ranges::all_of(server->shards, [&](const Shard& shard) {
+           return shard.hung_up_at && clock_.Now() - *shard.hung_up_at >= kLate;
+         });
 }
 
 size_t Reports::CountHeard() const {

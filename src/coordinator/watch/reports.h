@@ -1,14 +1,18 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
+#include "coordinator/watch/patience.h"
 #include "wire/report_messages.h"
 #include "wire/timing.h"
 
 namespace gimbal::coordination {
 
+// A report is missing, and the next is due.
+inline constexpr Duration kLate = 2 * kReportInterval;
 // Two reports in a row are missing, and the third is due.
 inline constexpr Duration kUnheard = 3 * kReportInterval;
 // A server that never comes back is remembered, and listed as down, for this long.
@@ -22,6 +26,8 @@ class Reports {
     Report report;
     Instant heard_at;
     bool any = false;
+    // When it closed its connection, if it has not reported since.
+    std::optional<Instant> hung_up_at;
   };
 
   struct Server {
@@ -36,10 +42,11 @@ class Reports {
     MapVersion map_version = 0;
   };
 
-  explicit Reports(const Clock& clock) : clock_(clock) {}
+  Reports(const Clock& clock, Patience& patience) : clock_(clock), patience_(patience) {}
 
   // False if the report is overtaken or makes no sense.
   bool Take(NodeId from, const Report& report);
+  void NoteHangUp(NodeId from);
   void ForgetTheLongGone();
 
   const std::map<ServerId, Server>& servers() const { return servers_; }
@@ -53,6 +60,8 @@ class Reports {
   Instant HeardAt(ServerId id) const;
   Duration Unheard(ServerId id) const { return clock_.Now() - HeardAt(id); }
   bool Hears(ServerId id) const;
+  // Its process has ended: it closed its connections, which no network does, and has not come back.
+  bool HasHungUp(ServerId id) const;
   size_t CountHeard() const;
   // Another incarnation with that name is heard.
   bool HasHeardRival(const ServerInfo& server) const;
@@ -61,6 +70,7 @@ class Reports {
   bool Hears(const Server& server) const;
 
   const Clock& clock_;
+  Patience& patience_;
   std::map<ServerId, Server> servers_;
 };
 

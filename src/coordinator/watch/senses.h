@@ -4,6 +4,7 @@
 #include "coordinator/event_log.h"
 #include "coordinator/watch/links.h"
 #include "coordinator/watch/load.h"
+#include "coordinator/watch/patience.h"
 #include "coordinator/watch/pulse.h"
 #include "coordinator/watch/reports.h"
 
@@ -12,15 +13,16 @@ namespace gimbal::coordination {
 // What a coordinator gathers whether it is active or not.
 struct Senses {
   Senses(const Clock& real, Duration grace)
-      : real_clock(real), clock(real), links(clock, reports, grace) {}
+      : real_clock(real), clock(real), patience(clock, events, grace) {}
 
   const Clock& real_clock;
   AwakeClock clock;
-  Reports reports{clock};
-  Links links;
+  EventLog events{clock};
+  Patience patience;
+  Reports reports{clock, patience};
+  Links links{clock, reports, patience};
   Load load;
   Pulse pulse{clock};
-  EventLog events{clock};
 };
 
 }  // namespace gimbal::coordination

@@ -81,6 +81,7 @@ void Mesh::OnClosed(PeerLink& link) {
   Route& route = routes_.at(link.peer());
   (route.dialled == &link ? route.dialled : route.accepted) = nullptr;
   route.in_use = route.dialled != nullptr ? route.dialled : route.accepted;
+  if (route.in_use == nullptr && link.HasPeerClosed()) node_.OnHangUp(link.peer());
 }
 
 void Mesh::DeliverOwn() {

@@ -25,6 +25,8 @@ class Mesh final : public Outbox, private PeerLink::Owner {
    public:
     virtual ~Node() = default;
     virtual void OnMessage(NodeId from, const Message& message) = 0;
+    // The peer itself has closed its last connection; not one that timed out or was reset.
+    virtual void OnHangUp(NodeId /*from*/) {}
     // Where to dial a peer; nothing if that is not known, or it must dial us.
     virtual std::optional<Address> Locate(NodeId peer) = 0;
   };

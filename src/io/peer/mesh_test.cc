@@ -18,6 +18,7 @@ class TestNode final : public Mesh::Node {
     if (const auto* chunk = std::get_if<SlotChunk>(&message))
       chunks.emplace_back(chunk->parts.at(0).records);
   }
+  void OnHangUp(NodeId from) override { hung_up.push_back(from); }
   std::optional<Address> Locate(NodeId /*peer*/) override { return dials; }
 
   const NodeId id;
@@ -25,6 +26,7 @@ class TestNode final : public Mesh::Node {
   Mesh mesh;
   std::optional<Address> dials;
   NodeId last_sender;
+  std::vector<NodeId> hung_up;
   std::vector<uint64_t> numbers;
   std::vector<std::string> chunks;
 
@@ -70,6 +72,20 @@ class MeshTest : public testing::Test {
   TestNode a_{loop_, {ServerId{1}, 0}};
   std::optional<TestNode> b_{std::in_place, loop_, NodeId{ServerId{2}, 3}};
 };
+
+TEST_F(MeshTest, APeerThatClosesHasHungUpAndOneThatIsReplacedHasNot) {
+  std::optional<Socket> socket;
+  for (size_t calls = 1; calls <= 2; ++calls) {
+    const std::string greeting = Greeting({.from = a_.id, .to = b_->id});
+    const auto earlier = std::exchange(socket, *Socket::Connect(b_->address));
+    RunUntil([&] { return socket->Send(greeting) == greeting.size(); });
+    RunUntil([&] { return b_->numbers.size() == calls; });
+  }
+  EXPECT_THAT(b_->hung_up, ElementsAre());
+  shutdown(socket->fd(), SHUT_WR);
+  RunUntil([&] { return !b_->hung_up.empty(); });
+  EXPECT_THAT(b_->hung_up, ElementsAre(a_.id));
+}
 
 TEST_F(MeshTest, RepliesUseTheConnectionThatCameIn) {
   a_.mesh.Send(b_->id, MapWanted{1});

@@ -45,6 +45,7 @@ class PeerLink final : private Watcher {
   bool introduced() const { return introduced_; }
   NodeId peer() const { return peer_; }
   bool closed() const { return closed_; }
+  bool HasPeerClosed() { return stream_.socket().HasPeerClosed(); }
 
  private:
   void OnReady(Readiness ready) override;

@@ -29,6 +29,7 @@ class CoordinatorThread final : private Mesh::Node {
   void OnMessage(NodeId from, const Message& message) override {
     coordinator_.OnMessage(from, message);
   }
+  void OnHangUp(NodeId from) override { coordinator_.OnHangUp(from); }
   std::optional<Address> Locate(NodeId /*peer*/) override { return std::nullopt; }
 
   SystemClock clock_;

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+#include "coordinator/event_log.h"
+
+namespace gimbal::coordination {
+
+// The most that still leaves time to recover from a crash within 2 s.
+inline constexpr Duration kGraceInDoubt = 1s;
+
+// How much longer than usual a silence is sat out. A network that has lately lost touch with a
+// running server, and found it again by itself, is expected to do so again.
+// See journal/sitting-out-silences.md.
+class Patience {
+ public:
+  Patience(const Clock& clock, EventLog& events, Duration grace_min)
+      : clock_(clock), events_(events), grace_min_(grace_min) {}
+
+  // The network held up a running server's messages for this long, and no longer does.
+  void NoteSilence(Duration silence);
+  // Ends a spell of doubt that has run out.
+  void Review();
+
+  // `in_doubt` if this very silence looks like the network's.
+  Duration Grace(bool in_doubt = false) const;
+
+ private:
+  const Clock& clock_;
+  EventLog& events_;
+  const Duration grace_min_;
+  std::optional<Instant> doubts_until_;
+  // In this spell.
+  Duration longest_{};
+};
+
+}  // namespace gimbal::coordination
