@@ -24,13 +24,13 @@ std::string Describe(const Json& result) {
   return ShowTable(rows);
 }
 
-absl::Status AwaitMoves(AdminClient& client, ProgressLine& line, size_t begun) {
+absl::Status AwaitMoves(AdminClient& client, ProgressLine& line, size_t left, size_t planned) {
   const auto status = Follow(client, "/v1/status", [&](const Json& now) {
     const auto moving = std::ranges::count_if(now["tablets"], [](const Json& tablet) {
       return tablet["state"] == NameOf(TabletState::kMoving);
     });
-    line.Show(1 - static_cast<double>(moving) / static_cast<double>(begun),
-              fmt::format("{} moves begun, {} running", begun, moving));
+    line.Show(1 - static_cast<double>(left) / static_cast<double>(std::max(left, planned)),
+              fmt::format("{} moves to go, {} running", left, moving));
     return moving == 0;
   });
   return status.status();
@@ -45,11 +45,13 @@ absl::StatusOr<Json> Rebalance(const Flags& flags) {
   ProgressLine line;
   Json moves = Json::array();
   for (int round = 0; round < kRoundsMax; ++round) {
-    const auto begun = client.Post("/v1/rebalance", request);
-    if (!begun.ok()) return begun.status();
-    if (begun->at("moves").empty()) break;
-    for (const Json& move : begun->at("moves")) moves.push_back(move);
-    if (absl::Status ended = AwaitMoves(client, line, moves.size()); !ended.ok()) return ended;
+    const auto left = client.Post("/v1/rebalance", request);
+    if (!left.ok()) return left.status();
+    if (left->at("moves").empty()) break;
+    // Only a few begin at a time, so each later plan is mostly what is left of the first.
+    if (round == 0) moves = left->at("moves");
+    const absl::Status ended = AwaitMoves(client, line, left->at("moves").size(), moves.size());
+    if (!ended.ok()) return ended;
   }
   return Json::object({{"moves", moves}});
 }

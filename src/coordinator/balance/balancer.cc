@@ -1,6 +1,7 @@
 #include "coordinator/balance/balancer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "coordinator/balance/goals.h"
 
@@ -16,9 +17,14 @@ constexpr Duration kCalmFor = 3s;
 
 }  // namespace
 
-void Balancer::Trigger::Observe(bool uneven, Instant now) {
-  uneven_since = uneven ? std::optional(uneven_since.value_or(now)) : std::nullopt;
-  pulled = pulled || (uneven && now - *uneven_since >= kUnevenFor);
+void Balancer::Trigger::Observe(const Levels& levels, Instant now) {
+  std::erase_if(pulled, [&](NodeId id) { return !levels.IsOff(id); });
+  const std::map<NodeId, Instant> earlier = std::exchange(uneven_since, {});
+  for (const NodeId id : levels.Outliers()) {
+    const auto found = earlier.find(id);
+    uneven_since[id] = found == earlier.end() ? now : found->second;
+    if (now - uneven_since[id] >= kUnevenFor) pulled.insert(id);
+  }
 }
 
 void Balancer::Review() {
@@ -37,20 +43,32 @@ void Balancer::Review() {
   Plan plan(context_, moves_.Pinned(), Plan::Pace::kLimited);
   PlanDrains(plan).IgnoreError();  // Room may yet be made; the server stays draining meanwhile.
   if (on) {
-    // A drain is changing everyone's share, so memory waits for it.
-    const bool draining = std::ranges::any_of(context_.map().servers(), [&](const auto& entry) {
-      return entry.second.state == ServerState::kDraining &&
-             !plan.census().Of(entry.first).peers.empty();
-    });
     PlanSeparation(plan);
-    memory_.Observe(MemoryLevels(plan).IsUneven(), now);
-    if ((memory_.pulled || asked_) && !draining) PlanMemory(plan);
-    ownership_.Observe(OwnershipLevels(plan).IsUneven(), now);
-    if (ownership_.pulled || asked_) PlanOwnership(plan);
+    PlanLevels(plan);
   }
-  if (on && plan.steps().empty() && !IsMoving())
-    memory_.pulled = ownership_.pulled = asked_ = false;
+  if (on && plan.steps().empty() && !IsMoving()) {
+    memory_.pulled = ownership_.pulled = {};
+    asked_ = false;
+    if (context_.map().balancer_on()) PlanGathering(plan);
+  }
   plan.CarryOut();
+}
+
+void Balancer::PlanLevels(Plan& plan) {
+  // A drain is changing everyone's share, so memory waits for it.
+  const bool draining = std::ranges::any_of(context_.map().servers(), [&](const auto& entry) {
+    return entry.second.state == ServerState::kDraining &&
+           !plan.census().Of(entry.first).peers.empty();
+  });
+  const Instant now = context_.clock.Now();
+  memory_.Observe(MemoryLevels(plan), now);
+  if ((asked_ || !memory_.pulled.empty()) && !draining) {
+    PlanMemory(plan, [&](NodeId id) { return asked_ || memory_.pulled.contains(id); });
+  }
+  ownership_.Observe(OwnershipLevels(plan), now);
+  if (asked_ || !ownership_.pulled.empty()) {
+    PlanOwnership(plan, [&](NodeId id) { return asked_ || ownership_.pulled.contains(id); });
+  }
 }
 
 absl::StatusOr<std::vector<PlannedMove>> Balancer::Rebalance(bool dry_run) {
@@ -61,8 +79,9 @@ absl::StatusOr<std::vector<PlannedMove>> Balancer::Rebalance(bool dry_run) {
   Plan plan(context_, moves_.Pinned(), Plan::Pace::kUnlimited);
   PlanDrains(plan).IgnoreError();
   PlanSeparation(plan);
-  PlanMemory(plan);
-  PlanOwnership(plan);
+  const auto anyone = [](NodeId) { return true; };
+  PlanMemory(plan, anyone);
+  PlanOwnership(plan, anyone);
   std::vector<PlannedMove> steps = plan.steps();
   if (!dry_run && !steps.empty()) {
     context_.events.Add("balancer", "rebalancing: an operator asked");

@@ -2,10 +2,12 @@
 
 #include <absl/status/statusor.h>
 
-#include <optional>
+#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "coordinator/balance/levels.h"
 #include "coordinator/balance/plan.h"
 #include "coordinator/decide/context.h"
 #include "coordinator/decide/moves.h"
@@ -28,13 +30,16 @@ class Balancer {
   absl::Status CancelDrain(const std::string& name);
 
  private:
-  // Work on a goal begins once it has been missed for a while, and lasts until none is left.
+  // Work for a server or shard begins once it has been far from its share for a while, and lasts
+  // until it is near. In a large cluster some always are far, and the rest are best left alone.
   struct Trigger {
-    std::optional<Instant> uneven_since;
-    bool pulled = false;
+    std::map<NodeId, Instant> uneven_since;
+    std::set<NodeId> pulled;
 
-    void Observe(bool uneven, Instant now);
+    void Observe(const Levels& levels, Instant now);
   };
+
+  void PlanLevels(Plan& plan);
 
   bool MustYieldToRepair() const;
   bool IsMoving() const;

@@ -35,13 +35,25 @@ std::optional<Nodes> Replace(const Plan& plan, const Plan::Stock& stock, const N
   return members;
 }
 
+// A tablet whose owner leaves may as well go to whichever member has least to do.
+Nodes WithIdlestAsOwner(const Plan& plan, const Nodes& members) {
+  return OwnedBy(*std::ranges::min_element(members, {},
+                                           [&](NodeId node) {
+                                             const Share::Shard& shard =
+                                                 plan.census().Of(node.server).shards[node.shard];
+                                             return std::pair(shard.requests, shard.slots_owned);
+                                           }),
+                 members);
+}
+
 bool MayBegin(const Plan& plan, const Plan::Stock& stock, const Nodes& members) {
   return std::ranges::all_of(members, [&](NodeId member) {
     return Includes(stock.tablet->members, member) || plan.MayCopyTo(member.server, stock.slots);
   });
 }
 
-bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, ServerId giver, ServerId taker) {
+bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, Levels::Concern concern,
+                           ServerId giver, ServerId taker) {
   const Context& context = plan.context();
   if (context.links.IsShaky(taker)) return false;
   // Ownership goes with the copy if it would otherwise have to follow.
@@ -61,7 +73,7 @@ bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, ServerId giver, Ser
     if (NodeOn(tablet.members, taker)) continue;
     const Nodes members = Substitute(plan, tablet, tablet.members, giver, taker);
     if (Crowding(context, members) > Crowding(context, tablet.members)) continue;
-    const auto cut = levels.FindCut({giver}, {taker}, stock->slots,
+    const auto cut = levels.FindCut(concern, {giver}, {taker}, stock->slots,
                                     [&](SlotRange slots) { return plan.census().Weight(slots); });
     if (!cut || !plan.MayCopyTo(taker, cut->slots)) continue;
     const std::tuple rank(plan.placement().StrainsPeers(taker, members),
@@ -77,12 +89,12 @@ bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, ServerId giver, Ser
   return true;
 }
 
-bool StepTowardsEvenMemory(Plan& plan) {
+bool StepTowardsEvenMemory(Plan& plan, Levels::Concern concern) {
   const Levels levels = MemoryLevels(plan);
   const std::vector<NodeId> givers = levels.Givers();
   return std::ranges::any_of(levels.Takers(), [&](NodeId taker) {
     return std::ranges::any_of(givers, [&](NodeId giver) {
-      return StepTowardsEvenMemory(plan, levels, giver.server, taker.server);
+      return StepTowardsEvenMemory(plan, levels, concern, giver.server, taker.server);
     });
   });
 }
@@ -104,8 +116,9 @@ absl::Status PlanDrains(Plan& plan) {
           "no other server has the memory to take {} ({:.1f} MB)", Describe(stock.slots),
           static_cast<double>(context.load.Of(stock.slots).memory_bytes) / 1e6));
     } else if (MayBegin(plan, stock, *members)) {
-      plan.Step(stock, stock.slots, *members, /*urgent=*/false,
-                context.List(leavers) + " is draining");
+      const bool owner_leaves = Includes(leavers, stock.tablet->Owner());
+      plan.Step(stock, stock.slots, owner_leaves ? WithIdlestAsOwner(plan, *members) : *members,
+                /*urgent=*/false, context.List(leavers) + " is draining");
     }
   }
   return status;
@@ -140,8 +153,8 @@ Levels MemoryLevels(const Plan& plan) {
   return Levels(std::move(levels));
 }
 
-void PlanMemory(Plan& plan) {
-  while (plan.MaySplit() && StepTowardsEvenMemory(plan)) {
+void PlanMemory(Plan& plan, Levels::Concern concern) {
+  while (plan.MaySplit() && StepTowardsEvenMemory(plan, concern)) {
   }
 }
 

@@ -18,10 +18,15 @@ void PlanSeparation(Plan& plan);
 
 // Gives each server copies in proportion to its memory.
 Levels MemoryLevels(const Plan& plan);
-void PlanMemory(Plan& plan);
+void PlanMemory(Plan& plan, Levels::Concern concern);
 
 // Gives each shard the same requests to answer or, in an idle cluster, slots to own.
 Levels OwnershipLevels(const Plan& plan);
-void PlanOwnership(Plan& plan);
+double OwnershipOf(const Plan& plan, SlotRange slots);
+void PlanOwnership(Plan& plan, Levels::Concern concern);
+
+// In a map that has grown large, gives small tablets to the members of their neighbours, as far as
+// that upsets neither memory nor ownership. It must be the plan's only goal.
+void PlanGathering(Plan& plan);
 
 }  // namespace gimbal::coordination

@@ -11,6 +11,7 @@ namespace {
 constexpr double kStartOver = 0.12;
 constexpr double kStartUnder = 0.2;
 constexpr double kStopWithin = 0.05;
+constexpr double kTolerated = 0.08;
 // Less than the narrow band, so that helping one server never puts another outside it.
 constexpr double kTransferMin = 0.04;
 constexpr double kCutMin = 0.005;
@@ -48,11 +49,26 @@ double Levels::Surplus(NodeId id) const {
 
 double Levels::Ratio(NodeId id) const { return Find(id)->amount / Find(id)->share; }
 
-bool Levels::IsUneven() const {
-  return std::ranges::any_of(levels_, [&](const Level& level) {
-    return level.amount - level.share > std::max(noise_, kStartOver * level.share) ||
-           level.share - level.amount > std::max(noise_, kStartUnder * level.share);
-  });
+std::vector<NodeId> Levels::Outliers() const {
+  std::vector<NodeId> outliers;
+  for (const auto& [id, amount, share] : levels_) {
+    if (amount - share > std::max(noise_, kStartOver * share) ||
+        share - amount > std::max(noise_, kStartUnder * share)) {
+      outliers.push_back(id);
+    }
+  }
+  return outliers;
+}
+
+bool Levels::IsOff(NodeId id) const {
+  const Level* level = Find(id);
+  return level != nullptr && std::abs(Surplus(id)) > std::max(noise_, kStopWithin * level->share);
+}
+
+bool Levels::Tolerates(NodeId id, double change) const {
+  const Level* level = Find(id);
+  return level != nullptr && std::abs(Surplus(id) + change) <=
+                                 std::max(kTolerated * level->share, std::abs(Surplus(id)));
 }
 
 std::vector<NodeId> Levels::Extremes(int sign) const {
@@ -67,18 +83,14 @@ std::vector<NodeId> Levels::Extremes(int sign) const {
   return ids;
 }
 
-std::optional<Levels::Cut> Levels::FindCut(NodeId giver, NodeId taker, SlotRange slots,
+std::optional<Levels::Cut> Levels::FindCut(Concern concern, NodeId giver, NodeId taker,
+                                           SlotRange slots,
                                            absl::FunctionRef<double(SlotRange)> amount_of) const {
   const double surplus = Surplus(giver);
   const double deficit = -Surplus(taker);
   if (surplus <= 0 || deficit <= 0) return std::nullopt;
-  const double giver_share = Find(giver)->share;
-  const double taker_share = Find(taker)->share;
-  if (surplus <= std::max(noise_, kStopWithin * giver_share) &&
-      deficit <= std::max(noise_, kStopWithin * taker_share)) {
-    return std::nullopt;
-  }
-  const double share = std::min(giver_share, taker_share);
+  if (!(IsOff(giver) && concern(giver)) && !(IsOff(taker) && concern(taker))) return std::nullopt;
+  const double share = std::min(Find(giver)->share, Find(taker)->share);
   const double most = kDifferenceTakenMax * (surplus + deficit);
   const double wanted = std::min(most, std::max(std::min(surplus, deficit), kTransferMin * share));
 

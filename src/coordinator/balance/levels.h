@@ -29,9 +29,16 @@ class Levels {
   // Its amount, as a multiple of its share.
   double Ratio(NodeId id) const;
 
-  // Bad enough to start moving. Transfers then go on to a narrower band, so that a cluster at the
-  // edge of either does not keep starting and stopping.
-  bool IsUneven() const;
+  // Those that are far enough from their share to start moving. Transfers then go on to a narrower
+  // band, so that one at the edge of either does not keep starting and stopping.
+  std::vector<NodeId> Outliers() const;
+  // Outside the narrow band.
+  bool IsOff(NodeId id) const;
+  // Whether it would be well inside the wide band after that change, or at least be nearer to it.
+  bool Tolerates(NodeId id, double change) const;
+
+  // Says for whose sake a transfer may be made. Any other can be the opposite end of one.
+  using Concern = absl::FunctionRef<bool(NodeId)>;
 
   // The furthest over their share, and the furthest under, worst first.
   std::vector<NodeId> Givers() const { return Extremes(1); }
@@ -43,14 +50,14 @@ class Levels {
     SlotRange slots;
     double amount = 0;
   };
-  std::optional<Cut> FindCut(NodeId giver, NodeId taker, SlotRange slots,
+  std::optional<Cut> FindCut(Concern concern, NodeId giver, NodeId taker, SlotRange slots,
                              absl::FunctionRef<double(SlotRange)> amount_of) const;
 
  private:
   const Level* Find(NodeId id) const;
   std::vector<NodeId> Extremes(int sign) const;
 
-  const double noise_;
+  double noise_;
   std::vector<Level> levels_;
 };
 

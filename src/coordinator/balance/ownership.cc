@@ -16,6 +16,9 @@ constexpr double kBusyFrom = 200;
 constexpr double kNoiseDeviations = 3;
 // A shard whose requests are this much for one slot cannot be helped by any move.
 constexpr double kOneHotSlot = 0.85;
+// Of a handover that passes on as many requests. If any handover were better than any copy, a hot
+// shard would give its backups slivers, and all its cold tablets, before it parted with a hot slot.
+constexpr double kWorthOfACopy = 0.25;
 
 double BusiestShard(const Plan& plan) {
   double busiest = 0;
@@ -25,6 +28,10 @@ double BusiestShard(const Plan& plan) {
     }
   }
   return busiest;
+}
+
+double AmountOf(const Context& context, bool busy, SlotRange slots) {
+  return busy ? context.load.Of(slots).Requests() : static_cast<double>(slots.Size());
 }
 
 Levels LevelsOf(const Plan& plan, bool busy) {
@@ -45,8 +52,13 @@ Levels LevelsOf(const Plan& plan, bool busy) {
 // Looks for one step that takes work off one shard.
 class Relief {
  public:
-  Relief(Plan& plan, const Levels& levels, bool busy, NodeId giver)
-      : plan_(plan), context_(plan.context()), levels_(levels), busy_(busy), giver_(giver) {
+  Relief(Plan& plan, const Levels& levels, Levels::Concern concern, bool busy, NodeId giver)
+      : plan_(plan),
+        context_(plan.context()),
+        levels_(levels),
+        concern_(concern),
+        busy_(busy),
+        giver_(giver) {
     stocks_ = plan.StocksOn(giver.server);
     std::erase_if(stocks_, [&](auto* stock) { return stock->tablet->Owner() != giver; });
   }
@@ -54,7 +66,7 @@ class Relief {
   bool TakeStep() {
     if (busy_ && HasOneHotSlot()) return false;
     ConsiderBackups();
-    if (stock_ == nullptr && busy_) ConsiderCopying();
+    if (busy_) ConsiderCopying();
     if (stock_ == nullptr) return false;
     const NodeId taker = members_.front();
     plan_.Step(*stock_, cut_.slots, members_, /*urgent=*/true,
@@ -65,9 +77,7 @@ class Relief {
   }
 
  private:
-  double Amount(SlotRange slots) const {
-    return busy_ ? context_.load.Of(slots).Requests() : static_cast<double>(slots.Size());
-  }
+  double Amount(SlotRange slots) const { return AmountOf(context_, busy_, slots); }
 
   bool HasOneHotSlot() const {
     const double limit =
@@ -92,7 +102,6 @@ class Relief {
       for (Plan::Stock* stock : stocks_) {
         if (!NodeOn(stock->tablet->members, taker.server)) Consider(*stock, taker);
       }
-      if (stock_ != nullptr) return;
     }
   }
 
@@ -104,13 +113,16 @@ class Relief {
 
   void Consider(Plan::Stock& stock, NodeId owner) {
     const Tablet& tablet = *stock.tablet;
-    const auto cut =
-        levels_.FindCut(giver_, owner, stock.slots, [&](SlotRange slots) { return Amount(slots); });
+    const auto cut = levels_.FindCut(concern_, giver_, owner, stock.slots,
+                                     [&](SlotRange slots) { return Amount(slots); });
     if (!cut) return;
     // A split has its price: a larger map, and a pause for the remainder too.
-    const double worth = cut->amount * (cut->slots == stock.slots ? 2 : 1);
+    const bool copies = !Includes(tablet.members, owner);
+    const double worth = cut->amount * (cut->slots == stock.slots ? 2 : 1) *
+                         (copies ? kWorthOfACopy : 1) *
+                         (plan_.placement().StrainsPeers(owner.server, tablet.members) ? 0.5 : 1);
     if (worth <= worth_) return;
-    if (!Includes(tablet.members, owner) && !plan_.MayCopyTo(owner.server, cut->slots)) return;
+    if (copies && !plan_.MayCopyTo(owner.server, cut->slots)) return;
     const Nodes members = plan_.placement().HandOver(tablet, owner);
     if (Crowding(context_, members) > Crowding(context_, tablet.members)) return;
     stock_ = &stock;
@@ -122,6 +134,7 @@ class Relief {
   Plan& plan_;
   const Context& context_;
   const Levels& levels_;
+  const Levels::Concern concern_;
   const bool busy_;
   const NodeId giver_;
   std::vector<Plan::Stock*> stocks_;
@@ -137,11 +150,17 @@ class Relief {
 
 Levels OwnershipLevels(const Plan& plan) { return LevelsOf(plan, BusiestShard(plan) >= kBusyFrom); }
 
-void PlanOwnership(Plan& plan) {
+double OwnershipOf(const Plan& plan, SlotRange slots) {
+  return AmountOf(plan.context(), BusiestShard(plan) >= kBusyFrom, slots);
+}
+
+void PlanOwnership(Plan& plan, Levels::Concern concern) {
   const bool busy = BusiestShard(plan) >= kBusyFrom;
   while (plan.MaySplit()) {
     const Levels levels = LevelsOf(plan, busy);
-    const auto relieved = [&](NodeId id) { return Relief(plan, levels, busy, id).TakeStep(); };
+    const auto relieved = [&](NodeId id) {
+      return Relief(plan, levels, concern, busy, id).TakeStep();
+    };
     if (std::ranges::none_of(levels.Givers(), relieved)) return;
   }
 }

@@ -39,12 +39,20 @@ Ring MakeRing(const Context& context) {
   return ring;
 }
 
-// The shards' places on the ring, by turns.
-std::vector<Nodes> DealMembers(const Ring& ring, size_t tablets_per_shard) {
+size_t CountShards(const Ring& ring) {
   size_t shards = 0;
   for (const ServerInfo* server : ring) shards += server->shards;
-  const size_t each = std::max<size_t>(1, std::min(kTabletsWanted / shards, tablets_per_shard));
-  const size_t count = std::min(each * shards, kFirstTabletsMax);
+  return shards;
+}
+
+size_t TabletsEach(const Ring& ring, size_t tablets_per_shard) {
+  return std::max<size_t>(1, std::min(kTabletsWanted / CountShards(ring), tablets_per_shard));
+}
+
+// The shards' places on the ring, by turns.
+std::vector<Nodes> DealMembers(const Ring& ring, size_t tablets_per_shard) {
+  const size_t each = TabletsEach(ring, tablets_per_shard);
+  const size_t count = CountFirstTablets(ring, tablets_per_shard);
   const auto size = std::ssize(ring);
 
   std::vector<Nodes> dealt;
@@ -64,6 +72,10 @@ std::vector<Nodes> DealMembers(const Ring& ring, size_t tablets_per_shard) {
 }
 
 }  // namespace
+
+size_t CountFirstTablets(const std::vector<const ServerInfo*>& servers, size_t tablets_per_shard) {
+  return std::min(TabletsEach(servers, tablets_per_shard) * CountShards(servers), kFirstTabletsMax);
+}
 
 std::vector<Tablet> LayOut(const Context& context, size_t tablets_per_shard) {
   const Ring ring = MakeRing(context);

@@ -26,10 +26,14 @@ void RenewWornTablets(const Context& context) {
   if (!renewed.empty()) context.draft.PutTablets(std::move(renewed));
 }
 
+// A server keeps several tablets, so that its failure is repaired by several others.
+size_t MergedSlotsMax(const Context& context) {
+  return kSlotCount / std::max(kCopies, context.Willing().size()) / 2;
+}
+
 void MergeTablets(const Context& context) {
   const std::span<const Tablet> tablets = context.map().tablets();
-  // A server keeps several tablets, so that its failure is repaired by several others.
-  const size_t slots_max = kSlotCount / std::max(kCopies, context.Willing().size()) / 2;
+  const size_t slots_max = MergedSlotsMax(context);
   const auto may_merge = [&](const Tablet& tablet) {
     return context.IsAtRest(tablet) && context.draft.Age(tablet) >= kRestBeforeMerge;
   };

@@ -11,5 +11,6 @@ void RenewWornTablets(const Context& context);
 
 // Joins neighbours that have come to rest on the same shards.
 void MergeTablets(const Context& context);
+size_t MergedSlotsMax(const Context& context);
 
 }  // namespace gimbal::coordination
