@@ -52,8 +52,8 @@ bool MayBegin(const Plan& plan, const Plan::Stock& stock, const Nodes& members) 
   });
 }
 
-bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, Levels::Concern concern,
-                           ServerId giver, ServerId taker) {
+bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, const Levels& ownership,
+                           Levels::Concern concern, ServerId giver, ServerId taker) {
   const Context& context = plan.context();
   if (context.links.IsShaky(taker)) return false;
   // Ownership goes with the copy if it would otherwise have to follow.
@@ -76,6 +76,9 @@ bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, Levels::Concern con
     const auto cut = levels.FindCut(concern, {giver}, {taker}, stock->slots,
                                     [&](SlotRange slots) { return plan.census().Weight(slots); });
     if (!cut || !plan.MayCopyTo(taker, cut->slots)) continue;
+    if (!ownership.Tolerates(tablet.Owner(), members.front(), OwnershipOf(plan, cut->slots))) {
+      continue;
+    }
     const std::tuple rank(plan.placement().StrainsPeers(taker, members),
                           (tablet.Owner().server == giver) != wants_owner,
                           cut->slots != stock->slots, -cut->amount);
@@ -91,10 +94,11 @@ bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, Levels::Concern con
 
 bool StepTowardsEvenMemory(Plan& plan, Levels::Concern concern) {
   const Levels levels = MemoryLevels(plan);
+  const Levels ownership = OwnershipLevels(plan);
   const std::vector<NodeId> givers = levels.Givers();
   return std::ranges::any_of(levels.Takers(), [&](NodeId taker) {
     return std::ranges::any_of(givers, [&](NodeId giver) {
-      return StepTowardsEvenMemory(plan, levels, concern, giver.server, taker.server);
+      return StepTowardsEvenMemory(plan, levels, ownership, concern, giver.server, taker.server);
     });
   });
 }

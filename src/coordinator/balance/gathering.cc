@@ -90,9 +90,7 @@ bool KeepsLevel(const Plan& plan, const Levels& memory, const Levels& ownership,
            !plan.context().links.IsShaky(node.server);
   };
   const auto may_leave = [&](NodeId node) { return memory.Tolerates({node.server}, -weight); };
-  const double owned = OwnershipOf(plan, tablet.slots);
-  return (members.front() == tablet.Owner() || (ownership.Tolerates(members.front(), owned) &&
-                                                ownership.Tolerates(tablet.Owner(), -owned))) &&
+  return ownership.Tolerates(tablet.Owner(), members.front(), OwnershipOf(plan, tablet.slots)) &&
          std::ranges::all_of(NotIn(tablet.members, members), may_join) &&
          std::ranges::all_of(NotIn(members, tablet.members), may_leave);
 }

@@ -11,7 +11,6 @@ namespace {
 constexpr double kStartOver = 0.12;
 constexpr double kStartUnder = 0.2;
 constexpr double kStopWithin = 0.05;
-constexpr double kTolerated = 0.08;
 // Less than the narrow band, so that helping one server never puts another outside it.
 constexpr double kTransferMin = 0.04;
 constexpr double kCutMin = 0.005;
@@ -68,7 +67,11 @@ bool Levels::IsOff(NodeId id) const {
 bool Levels::Tolerates(NodeId id, double change) const {
   const Level* level = Find(id);
   return level != nullptr && std::abs(Surplus(id) + change) <=
-                                 std::max(kTolerated * level->share, std::abs(Surplus(id)));
+                                 std::max(kStopWithin * level->share, std::abs(Surplus(id)));
+}
+
+bool Levels::Tolerates(NodeId giver, NodeId taker, double amount) const {
+  return giver == taker || (Tolerates(giver, -amount) && Tolerates(taker, amount));
 }
 
 std::vector<NodeId> Levels::Extremes(int sign) const {

@@ -34,8 +34,10 @@ class Levels {
   std::vector<NodeId> Outliers() const;
   // Outside the narrow band.
   bool IsOff(NodeId id) const;
-  // Whether it would be well inside the wide band after that change, or at least be nearer to it.
+  // Whether it would be inside the narrow band after that change, or no further from it. Goals ask
+  // this of each other's levels, or two could pass a tablet back and forth for ever.
   bool Tolerates(NodeId id, double change) const;
+  bool Tolerates(NodeId giver, NodeId taker, double amount) const;
 
   // Says for whose sake a transfer may be made. Any other can be the opposite end of one.
   using Concern = absl::FunctionRef<bool(NodeId)>;

@@ -19,6 +19,8 @@ constexpr double kOneHotSlot = 0.85;
 // Of a handover that passes on as many requests. If any handover were better than any copy, a hot
 // shard would give its backups slivers, and all its cold tablets, before it parted with a hot slot.
 constexpr double kWorthOfACopy = 0.25;
+// Of its share. A shard that is less busy copies only what would not make memory uneven.
+constexpr double kOutranksMemoryFrom = 1.2;
 
 double BusiestShard(const Plan& plan) {
   double busiest = 0;
@@ -52,10 +54,12 @@ Levels LevelsOf(const Plan& plan, bool busy) {
 // Looks for one step that takes work off one shard.
 class Relief {
  public:
-  Relief(Plan& plan, const Levels& levels, Levels::Concern concern, bool busy, NodeId giver)
+  Relief(Plan& plan, const Levels& levels, const Levels& memory, Levels::Concern concern, bool busy,
+         NodeId giver)
       : plan_(plan),
         context_(plan.context()),
         levels_(levels),
+        memory_(memory),
         concern_(concern),
         busy_(busy),
         giver_(giver) {
@@ -111,6 +115,15 @@ class Relief {
                               : fmt::format("{}'s shard {}", server.name, shard.shard);
   }
 
+  bool MayCopy(const Tablet& tablet, SlotRange slots, const Nodes& members) const {
+    const ServerId server = members.front().server;
+    const NodeId leaver = *std::ranges::find_if(
+        tablet.members, [&](NodeId member) { return !Includes(members, member); });
+    return plan_.MayCopyTo(server, slots) &&
+           (levels_.Ratio(giver_) > kOutranksMemoryFrom ||
+            memory_.Tolerates({leaver.server}, {server}, plan_.census().Weight(slots)));
+  }
+
   void Consider(Plan::Stock& stock, NodeId owner) {
     const Tablet& tablet = *stock.tablet;
     const auto cut = levels_.FindCut(concern_, giver_, owner, stock.slots,
@@ -122,8 +135,8 @@ class Relief {
                          (copies ? kWorthOfACopy : 1) *
                          (plan_.placement().StrainsPeers(owner.server, tablet.members) ? 0.5 : 1);
     if (worth <= worth_) return;
-    if (copies && !plan_.MayCopyTo(owner.server, cut->slots)) return;
     const Nodes members = plan_.placement().HandOver(tablet, owner);
+    if (copies && !MayCopy(tablet, cut->slots, members)) return;
     if (Crowding(context_, members) > Crowding(context_, tablet.members)) return;
     stock_ = &stock;
     cut_ = *cut;
@@ -134,6 +147,7 @@ class Relief {
   Plan& plan_;
   const Context& context_;
   const Levels& levels_;
+  const Levels& memory_;
   const Levels::Concern concern_;
   const bool busy_;
   const NodeId giver_;
@@ -158,8 +172,9 @@ void PlanOwnership(Plan& plan, Levels::Concern concern) {
   const bool busy = BusiestShard(plan) >= kBusyFrom;
   while (plan.MaySplit()) {
     const Levels levels = LevelsOf(plan, busy);
+    const Levels memory = MemoryLevels(plan);
     const auto relieved = [&](NodeId id) {
-      return Relief(plan, levels, concern, busy, id).TakeStep();
+      return Relief(plan, levels, memory, concern, busy, id).TakeStep();
     };
     if (std::ranges::none_of(levels.Givers(), relieved)) return;
   }

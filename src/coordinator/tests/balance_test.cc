@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/decide/proposal.h"
 #include "coordinator/tests/rig.h"
 
 namespace gimbal::coordination {
@@ -90,6 +91,32 @@ TEST_F(Balance, FollowsAHotRangeAndThenRests) {
     Run(10s);
     ExpectRest();
   }
+}
+
+TEST_F(Balance, ShiftAfterShiftDoesNotGrowTheMapAndEachEndsAtRest) {
+  shards_ = 2;
+  bytes_per_slot_ = 30'000;
+  Form(8);
+  SwitchOn();
+  const size_t first_tablets = map().tablets().size();
+  for (size_t shift = 0; shift < 8; ++shift) {
+    const SlotRange hot = PartOf(PartOf(kAllSlots, shift * 3 % 8, 8), 0, 1 + shift % 4 * 6);
+    requests_ = [=](Slot slot) { return 10 + (hot.Contains(slot) ? 160'000 / hot.Size() : 0); };
+    Run(30s);
+    EXPECT_LT(PeakRequests(), 1.2);
+    Run(10s);
+    ExpectRest();
+    EXPECT_LE(map().tablets().size(), 2 * first_tablets);
+  }
+}
+
+TEST_F(Balance, ADrainSpreadsWhatItsServerOwned) {
+  shards_ = 4;
+  requests_ = [](Slot) { return 5; };
+  Form(6);
+  ASSERT_TRUE(Drain("s1").ok());
+  Run(30s);
+  EXPECT_LT(PeakRequests(), 1.1);
 }
 
 TEST_F(Balance, HandsOverToBackupsRatherThanCopy) {

@@ -255,6 +255,29 @@ TEST_F(Failure, CongestionIsNotRepairedButLinksThatStaySilentAre) {
   ExpectNoChangeFor(20s);
 }
 
+TEST_F(Failure, WhileServerAfterServerComesBackOnlyOneThatHasEndedIsReplaced) {
+  Form(30);
+  const auto name = [](int number) { return "s" + std::to_string(number); };
+  // One more falls silent every 100 ms, each for a second.
+  const auto congest = [&](int from, int to) {
+    for (int turn = from; turn < to; ++turn) {
+      server(name(1 + turn % 25)).heard = false;
+      server(name(1 + (turn + 15) % 25)).heard = true;
+      Run(100ms);
+    }
+  };
+  congest(0, 20);
+  server("s27").running = false;
+  Kill("s30");
+  congest(20, 25);
+  EXPECT_EQ(StatusOf("s30").info.state, ServerState::kDown);
+  congest(25, 80);
+  EXPECT_EQ(StatusOf("s27").info.state, ServerState::kUp);
+
+  for (auto& [id, server] : servers_) server.heard = true;
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s27", "s30"}); }, 3s));
+}
+
 TEST_F(Failure, ThreeLostCopiesWaitForAnOperator) {
   Form(7);
   for (const NodeId member : map().FindTablet(0)->members) servers_[member.server].running = false;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/marks.h"
-
 namespace gimbal::coordination {
 namespace {
 
@@ -32,7 +30,7 @@ void Links::Take(NodeId from, const std::vector<ServerId>& silent) {
       if (const auto found = renewed.find(accused); found != renewed.end()) {
         found->second = {complaint.first_at, now, complaint.mutual};
       } else if (complaint.mutual && reports_.Hears(accused)) {
-        patience_.NoteSilence(kSuspicion + now - complaint.first_at);
+        patience_.NoteSilence(from.server, kSuspicion + now - complaint.first_at);
       }
     }
   }
@@ -100,7 +98,6 @@ void Links::NoteCongestion(const std::map<Link, Duration>& silent) {
     }
   }
   if (ends.size() <= 2 * kUnrelatedLinksMax) return;
-  Mark("coordinator.congested");
   congested_until_ = clock_.Now() + kCongestionLingers;
 }
 

@@ -28,7 +28,7 @@ class Links {
   size_t CountBroken(ServerId id) const;
   // Links between unrelated servers have lately fallen silent together. More traffic would not
   // help.
-  bool IsCongested() const { return clock_.Now() < congested_until_; }
+  bool IsCongested() const { return clock_.Now() < congested_until_ || patience_.IsCongested(); }
   // It has, or lately had, a broken link; so it may well have others that nobody has tried.
   bool IsShaky(ServerId id) const { return broken_at_.contains(id); }
 

@@ -1,6 +1,8 @@
 #include "coordinator/watch/patience.h"
 
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
 #include "base/marks.h"
 #include "coordinator/watch/reports.h"
@@ -14,9 +16,18 @@ constexpr Duration kSilenceMin = 150ms;
 constexpr Duration kSilenceMax = kUnheard + kGraceInDoubt;
 constexpr Duration kDoubtLasts = 10min;
 
+// Congestion is many long silences that end at different times; after a cut they end together.
+constexpr Duration kLongSilence = 600ms;
+constexpr size_t kLongSilencesMin = 6;
+constexpr Duration kEndsApartMin = 600ms;
+constexpr Duration kEndsKeptFor = 2s;
+// A repair would send copies over the very network that is short of room.
+constexpr Duration kGraceInCongestion = 30s;
+
 }  // namespace
 
-void Patience::NoteSilence(Duration silence) {
+void Patience::NoteSilence(ServerId server, Duration silence) {
+  if (silence >= kLongSilence) back_at_[server] = clock_.Now();
   if (silence < kSilenceMin || silence > kSilenceMax) return;
   Mark("coordinator.doubts_the_network");
   doubts_until_ = clock_.Now() + kDoubtLasts;
@@ -25,17 +36,33 @@ void Patience::NoteSilence(Duration silence) {
   longest_ = silence;
   events_.Add("network",
               "the network was silent for {} ms, so silence is now given {} ms longer to end",
-              silence / 1ms, Grace() / 1ms);
+              silence / 1ms, std::max(grace_min_, kGraceInDoubt) / 1ms);
 }
 
 void Patience::Review() {
+  ReviewCongestion();
   if (!doubts_until_ || clock_.Now() < *doubts_until_) return;
   doubts_until_.reset();
   longest_ = {};
   events_.Add("network", "the network has been steady for {} minutes", kDoubtLasts / 1min);
 }
 
+void Patience::ReviewCongestion() {
+  const Instant now = clock_.Now();
+  std::erase_if(back_at_, [&](const auto& entry) { return now - entry.second > kEndsKeptFor; });
+  bool congested = back_at_.size() >= kLongSilencesMin;
+  if (congested && !congested_) {
+    const auto [first, last] = std::ranges::minmax(back_at_ | std::views::values);
+    congested = last - first >= kEndsApartMin;
+  }
+  if (std::exchange(congested_, congested) == congested) return;
+  events_.Add("network", "{}",
+              congested ? "the network is congested, so silent servers are not replaced"
+                        : "the network is no longer congested");
+}
+
 Duration Patience::Grace(bool in_doubt) const {
+  if (congested_) return std::max(grace_min_, kGraceInCongestion);
   return in_doubt || doubts_until_ ? std::max(grace_min_, kGraceInDoubt) : grace_min_;
 }
 

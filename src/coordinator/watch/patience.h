@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
+#include "base/ids.h"
 #include "base/time.h"
 #include "coordinator/event_log.h"
 
@@ -19,20 +21,27 @@ class Patience {
       : clock_(clock), events_(events), grace_min_(grace_min) {}
 
   // The network held up a running server's messages for this long, and no longer does.
-  void NoteSilence(Duration silence);
-  // Ends a spell of doubt that has run out.
+  void NoteSilence(ServerId server, Duration silence);
+  // Brings the answers below up to date.
   void Review();
 
   // `in_doubt` if this very silence looks like the network's.
   Duration Grace(bool in_doubt = false) const;
+  // Server after server is coming back from a long silence, so the rest are likely to.
+  bool IsCongested() const { return congested_; }
 
  private:
+  void ReviewCongestion();
+
   const Clock& clock_;
   EventLog& events_;
   const Duration grace_min_;
   std::optional<Instant> doubts_until_;
   // In this spell.
   Duration longest_{};
+  // When each of the recent long silences ended.
+  std::map<ServerId, Instant> back_at_;
+  bool congested_ = false;
 };
 
 }  // namespace gimbal::coordination
