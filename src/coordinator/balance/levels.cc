@@ -12,7 +12,7 @@ constexpr double kStartOver = 0.12;
 constexpr double kStartUnder = 0.2;
 constexpr double kStopWithin = 0.05;
 // Less than the narrow band, so that helping one server never puts another outside it.
-constexpr double kTransferMin = 0.04;
+constexpr double kOvershootMax = 0.04;
 constexpr double kCutMin = 0.005;
 
 // A cut may take at most this much of the difference; all of it would only swap the two.
@@ -95,7 +95,9 @@ std::optional<Levels::Cut> Levels::FindCut(Concern concern, NodeId giver, NodeId
   if (!(IsOff(giver) && concern(giver)) && !(IsOff(taker) && concern(taker))) return std::nullopt;
   const double share = std::min(Find(giver)->share, Find(taker)->share);
   const double most = kDifferenceTakenMax * (surplus + deficit);
-  const double wanted = std::min(most, std::max(std::min(surplus, deficit), kTransferMin * share));
+  // Past the level of one of them, if the other needs that: larger pieces make fewer peers.
+  const auto [lesser, greater] = std::minmax(surplus, deficit);
+  const double wanted = std::min({most, greater, lesser + kOvershootMax * share});
 
   std::optional<Cut> best;
   const auto consider = [&](SlotRange part, double amount) {
