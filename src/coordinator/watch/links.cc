@@ -84,7 +84,9 @@ std::map<Links::Link, Duration> Links::FindSilent() const {
       const Instant until = std::min(complaint.last_at, reports_.HeardAt(accused));
       if (until <= from) continue;
       Duration& longest = silent[std::minmax(accuser, accused)];
-      longest = std::max(longest, until - from);
+      // The time in which an end was unheard uses up some of the grace, and leaves some to redial.
+      const Duration used = std::min(from - complaint.first_at, patience_.Grace() / 2);
+      longest = std::max(longest, until - from + used);
     }
   }
   return silent;

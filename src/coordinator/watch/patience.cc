@@ -18,7 +18,7 @@ constexpr Duration kDoubtLasts = 10min;
 
 // Congestion is many long silences that end at different times; after a cut they end together.
 constexpr Duration kLongSilence = 600ms;
-constexpr size_t kLongSilencesMin = 6;
+constexpr size_t kLongSilencesMin = 10;
 constexpr Duration kEndsApartMin = 600ms;
 constexpr Duration kEndsKeptFor = 2s;
 // A repair would send copies over the very network that is short of room.
