@@ -58,7 +58,7 @@ class Coordinator::Parts {
   void Round() {
     senses.reports.ForgetTheLongGone();
     senses.patience.Review();
-    senses.links.Review();
+    senses.links.Review(map());
     heard = senses.reports.CountHeard();
     if (term) term->Decide();
     if (term) senses.pulse.NoteActivity(map());

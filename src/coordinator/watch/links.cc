@@ -18,6 +18,15 @@ constexpr Duration kBrokenInCongestionAfter = 5s;
 // The links come back one by one, and the last must not be blamed.
 constexpr Duration kCongestionLingers = 2s;
 
+std::set<ServerId> AwaitedByRepairs(const ClusterMap& map) {
+  std::set<ServerId> awaited;
+  for (const Tablet& tablet : map.tablets()) {
+    if (tablet.started || !tablet.IsUnderRepair()) continue;
+    for (const NodeId member : tablet.members) awaited.insert(member.server);
+  }
+  return awaited;
+}
+
 }  // namespace
 
 void Links::Take(NodeId from, const std::vector<ServerId>& silent) {
@@ -37,7 +46,7 @@ void Links::Take(NodeId from, const std::vector<ServerId>& silent) {
   if (!renewed.empty()) complaints_[from] = std::move(renewed);
 }
 
-void Links::Review() {
+void Links::Review(const ClusterMap& map) {
   const Instant now = clock_.Now();
   std::erase_if(complaints_, [&](const auto& entry) {
     return now - entry.second.begin()->second.last_at >= kUnheard;
@@ -47,11 +56,17 @@ void Links::Review() {
 
   const std::map<Link, Duration> silent = FindSilent();
   NoteCongestion(silent);
-  const Duration limit = std::max(kBrokenAfter + patience_.Grace(),
-                                  IsCongested() ? kBrokenInCongestionAfter : Duration{});
   const std::set<Link> was_broken = std::exchange(broken_, {});
+  const std::set<ServerId> awaited = silent.empty() ? std::set<ServerId>() : AwaitedByRepairs(map);
+  const auto limit_of = [&](const Link& link) {
+    if (was_broken.contains(link)) return kBrokenAfter;
+    if (IsCongested()) return std::max(kBrokenInCongestionAfter, patience_.Grace());
+    // A repair has had its grace, and a second would take it past 2 s.
+    if (awaited.contains(link.first) || awaited.contains(link.second)) return kBrokenAfter;
+    return kBrokenAfter + patience_.Grace();
+  };
   for (const auto& [link, silence] : silent) {
-    if (silence < (was_broken.contains(link) ? kBrokenAfter : limit)) continue;
+    if (silence < limit_of(link)) continue;
     broken_.insert(link);
     broken_at_[link.first] = broken_at_[link.second] = now;
   }

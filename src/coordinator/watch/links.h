@@ -8,6 +8,7 @@
 #include "base/time.h"
 #include "coordinator/watch/patience.h"
 #include "coordinator/watch/reports.h"
+#include "wire/cluster_map.h"
 
 namespace gimbal::coordination {
 
@@ -19,7 +20,7 @@ class Links {
 
   void Take(NodeId from, const std::vector<ServerId>& silent);
   // Brings the answers below up to date.
-  void Review();
+  void Review(const ClusterMap& map);
 
   // A shard has lately called it silent.
   bool IsAccused(ServerId id) const { return accused_.contains(id); }
