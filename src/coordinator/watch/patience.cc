@@ -15,6 +15,8 @@ constexpr Duration kSilenceMin = 150ms;
 // A longer one was an outage, and waiting for it would have gained nothing.
 constexpr Duration kSilenceMax = kUnheard + kGraceInDoubt;
 constexpr Duration kDoubtLasts = 10min;
+// Less than a server's: the end that is left out may hold promises, which must then run out.
+constexpr Duration kLinkGraceInDoubt = 700ms;
 
 // Congestion is many long silences that end at different times; after a cut they end together.
 constexpr Duration kLongSilence = 600ms;
@@ -59,6 +61,10 @@ void Patience::ReviewCongestion() {
   events_.Add("network", "{}",
               congested ? "the network is congested, so silent servers are not replaced"
                         : "the network is no longer congested");
+}
+
+Duration Patience::LinkGrace() const {
+  return std::min(Grace(), std::max(grace_min_, kLinkGraceInDoubt));
 }
 
 Duration Patience::Grace(bool in_doubt) const {
