@@ -12,7 +12,7 @@ between identical runs, so believe ratios within one run more than absolute valu
 | Moves and repairs | [Pacing](pacing.md); [Bulk work: in slices, or on other threads](slices-or-threads.md); [The extra hop, and staying awake](staying-awake.md); [A member that comes back](coming-back.md) |
 | The store | [Segments and allocation](segments-and-allocation.md); [The index of a slot](the-index.md); [The cleaner](the-cleaner.md); [Faulting pages in, and giving them back](faulting-and-freeing.md); [One stream on disk, and heirs](one-stream-on-disk.md) |
 | Commands | [Commands run optimistically](commands-run-optimistically.md); [What a request costs](the-cost-of-a-request.md); [The request path](the-request-path.md); [SCAN and FLUSHALL](sweeps-are-procedures.md); [WATCH without tombstones](watch-without-tombstones.md) |
-| The coordinator | [One key elects it and fences it](one-head-key.md); [Who is down](who-is-down.md); [Balancing without oscillation](balancing.md); [Leaving is an early repair](leaving-is-an-early-repair.md); [What scale broke](what-scale-broke.md) |
+| The coordinator | [One key elects it and fences it](one-head-key.md); [Who is down](who-is-down.md); [Sitting out silences](sitting-out-silences.md); [Balancing without oscillation](balancing.md); [Leaving is an early repair](leaving-is-an-early-repair.md); [What scale broke](what-scale-broke.md) |
 | Threads and the network | [The event loop](event-loop.md); [epoll or io_uring](epoll-or-io-uring.md); [The request path](the-request-path.md); [epoll or io_uring](epoll-or-io-uring.md); [Give up early, and try afresh](give-up-early-and-redial.md); [Who may connect](who-may-connect.md) |
 | Clients | [One node, two roles](one-node-two-roles.md); [The client reads around trouble](client-reads-around-trouble.md) |
 | Testing | [The history checker](history-checker.md); [What the simulator found](what-the-simulator-found.md); [What scale broke](what-scale-broke.md) |

@@ -140,7 +140,7 @@ struct Event {
   // Rises by one, within one coordinator process.
   uint64_t sequence = 0;
   WallMs at = 0;
-  // "election", "server", "init", "repair", "move", "drain", "balancer" or "loss".
+  // "election", "server", "network", "init", "repair", "move", "drain", "balancer" or "loss".
   std::string kind;
   std::string text;
 };

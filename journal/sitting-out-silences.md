@@ -1,0 +1,35 @@
+# Sitting out silences
+
+**Problem.** A server is [down after 300 ms](who-is-down.md), which makes a crash cost 0.43 s. On a network that falls silent for
+250 to 500 ms now and then, 1,000 servers had [a false failover every ten seconds](what-scale-broke.md). `--grace-ms 1000` stopped those,
+but an operator had to know of it, every real crash then cost 1.7 s, and links were still found broken. Under congestion the repairs
+fed on themselves.
+
+**Choice.** Wait longer only on evidence that the network is at fault, and not at all on evidence that it is not.
+
+| evidence | why it can be trusted |
+|---|---|
+| A report arrives later than the shard says it sent it | A paused server sends none, so a pause teaches nothing. A near miss of 150 ms is enough, and comes before most failovers would. |
+| Two servers complain of each other, and then stop | A shard counts pings, not time, so one that was paused accuses nobody. |
+| Three servers are late at once, or three links with no end in common | Two faults cannot explain that, and the 2 s are promised for two. It needs no history. |
+| Ten servers come back from long silences, not all together | A cut ends for all at once; congestion lets them through one by one. |
+| **Against:** the connection was closed in good order, and not dialled again | Only the server's own kernel does that. |
+
+The wait is not fitted to the silences seen. There is only a second to give within the 2 s, and the lengths are no guide: in one run
+they were 163, 275, 408, 513 and then 1,102 ms.
+
+**Not chosen.** More grace for any large cluster: simpler, but a good network would pay for it on every power cut. A limit on the
+number of repairs at once: the same proposal restores service and begins the copy, so a tablet that waits its turn is down.
+
+**What was wrong.**
+
+- *Braking only links.* The first version (fdfb851) got 1,000 servers through ten minutes, and through a flood of writes, with no false
+  verdict. Then we capped each machine of 40 servers at 40 Mbit/s, with 2% loss, and flooded them again. Not one link was blamed, but reports
+  were late too, so **servers were declared down at over 200 a second**, and came back as fast. The rule for congestion comes from that log.
+- *Two graces in a row.* The simulator's seed 560 missed the 2 s. A repair that had waited for a silent server then waited as long for
+  its recruit's broken link. Links that a repair is waiting for now get no grace.
+- *The same second for links.* A link is found 100 ms later than a server, and the end that is left out may hold promises. The simulator's
+  longest outages came to 1.93 s. With 0.7 s, the longest in 3,000 seeds was 1.48 s.
+
+**The price.** For ten minutes after a hiccup, a machine that loses power or hangs costs 1.4 s. In congestion it is not replaced
+until that is over, or for 30 s, which is outside the promised 2 s: nothing then tells it from the hundreds that are alive.
