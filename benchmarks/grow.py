@@ -24,14 +24,16 @@ def measure(args, cluster, generator, name, commands, least_share):
     """`commands` are admin commands, which run in turn."""
     steps_before = len(steps(cluster))
     event = " && ".join(shell(GIMBAL, *command, "--at", cluster.at) for command in commands)
-    phases = generator.run(name, "--rate", args.rate, "--before", 5, "--no-control",
-                           "--event", f"({event}) >/dev/null")["phases"]
+    phases = generator.run(name, "--rate", args.rate, "--before", 5, "--maps", 32,
+                           "--event", f"({event}) >/dev/null", quiet=True)["phases"]
     return {
         "case": name,
         "seconds": phases["during"]["seconds"],
         "copied, over the least possible": sum(steps(cluster)[steps_before:]) / (least_share * SLOT_COPIES),
         "largest over the mean: records / requests": (peak(cluster, "records"), peak_requests(cluster)),
-        "p99 us: steady / during": tuple(phases[phase]["all"]["p99_us"] for phase in ("before", "during")),
+        "steps": len(steps(cluster)) - steps_before,
+        "p99 us: steady / during / control": tuple(phases[phase]["all"]["p99_us"]
+                                                   for phase in ("before", "during", "control")),
         "failed requests": phases["during"]["all"]["failed"],
     }
 
