@@ -4,8 +4,8 @@
 #include <algorithm>
 
 #include "coordinator/ledger/schema.h"
-#include "sim/cases/checks.h"
 #include "sim/cases/suites.h"
+#include "sim/scenario/checks.h"
 #include "sim/world/describe.h"
 
 namespace gimbal::sim {

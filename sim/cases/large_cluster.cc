@@ -1,5 +1,5 @@
-#include "sim/cases/checks.h"
 #include "sim/cases/suites.h"
+#include "sim/scenario/checks.h"
 
 namespace gimbal::sim {
 

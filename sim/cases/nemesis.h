@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "sim/cases/scenario.h"
+#include "sim/scenario/scenario.h"
 
 namespace gimbal::sim {
 

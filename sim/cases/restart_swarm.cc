@@ -1,7 +1,7 @@
 // Restarts, moves and disk faults in an order drawn from the seed.
 
-#include "sim/cases/disk_scenario.h"
 #include "sim/cases/suites.h"
+#include "sim/scenario/disk_scenario.h"
 
 namespace gimbal::sim {
 namespace {

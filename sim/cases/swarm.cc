@@ -3,10 +3,10 @@
 
 #include <algorithm>
 
-#include "sim/cases/checks.h"
 #include "sim/cases/nemesis.h"
 #include "sim/cases/suites.h"
 #include "sim/clients/scanner.h"
+#include "sim/scenario/checks.h"
 
 namespace gimbal::sim {
 namespace {

@@ -2,6 +2,9 @@
 
 #include <absl/strings/numbers.h>
 
+#include <cstdlib>
+
+#include "client/cluster_replies.h"
 #include "sim/world/describe.h"
 #include "sim/world/failure.h"
 
@@ -10,15 +13,12 @@ namespace gimbal::sim {
 std::optional<Address> RedirectIn(std::string_view reply) {
   if (!reply.starts_with("-MOVED ")) return std::nullopt;
   // "-MOVED 3 h5:7001"
-  const size_t host = reply.rfind(" h") + 2;
-  const size_t colon = reply.rfind(':');
-  ServerNumber server = 0;
-  uint32_t port = 0;
-  const bool parsed = absl::SimpleAtoi(std::string(reply.substr(host, colon - host)), &server) &&
-                      absl::SimpleAtoi(std::string(reply.substr(colon + 1)), &port);
-  if (!parsed) throw Failure("a malformed redirect: " + Describe(reply));
-  port -= kFirstPort;
-  return Address{server + port / kPortsPerServer, static_cast<uint16_t>(port % kPortsPerServer)};
+  const std::optional<HostAndPort> to = ReadRedirect(reply);
+  ServerNumber first = 0;
+  Expect(to && absl::SimpleAtoi(std::string(to->host.substr(1)), &first),
+         "a malformed redirect: {}", Describe(reply));
+  const auto [place, shard] = std::div(to->port - kFirstPort, kPortsPerServer);
+  return Address{first + place, static_cast<uint16_t>(shard)};
 }
 
 std::shared_ptr<Connection> Client::Connect(Address to, bool read_only) {

@@ -3,25 +3,9 @@
 #include "sim/world/describe.h"
 
 namespace gimbal::sim {
-namespace {
-
-std::vector<uint32_t> FindTags() {
-  std::vector<uint32_t> tags(kSlotCount);
-  size_t missing = kSlotCount;
-  for (uint32_t tag = 1; missing > 0; ++tag) {
-    uint32_t& found = tags[SlotOfKey(std::to_string(tag))];
-    if (found != 0) continue;
-    found = tag;
-    --missing;
-  }
-  return tags;
-}
-
-}  // namespace
 
 std::string KeyIn(Slot slot, std::string_view name) {
-  static const std::vector<uint32_t> kTags = FindTags();
-  return fmt::format("{{{}}}{}", kTags[slot], name);
+  return fmt::format("{{{}}}{}", ShortKeyOf(slot), name);
 }
 
 Awaited Console::Send(Address to, const Command& command, bool read_only) {

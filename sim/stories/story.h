@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "sim/cases/checks.h"
+#include "sim/scenario/checks.h"
 
 namespace gimbal::sim {
 

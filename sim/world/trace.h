@@ -50,6 +50,4 @@ class Trace : public MarkListener {
   std::string_view actor_;
 };
 
-inline double Seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 }  // namespace gimbal::sim

@@ -1,6 +1,7 @@
 #include "base/slot.h"
 
 #include <array>
+#include <vector>
 
 namespace gimbal {
 namespace {
@@ -43,6 +44,21 @@ Slot SlotOfKey(std::string_view key) {
     crc = static_cast<uint16_t>(crc << 8) ^ kCrcTables[0][byte(0) ^ (crc >> 8)];
   }
   return crc % kSlotCount;
+}
+
+const std::string& ShortKeyOf(Slot slot) {
+  static const std::vector<std::string> kKeys = [] {
+    std::vector<std::string> keys(kSlotCount);
+    for (size_t number = 0, found = 0; found < kSlotCount; ++number) {
+      std::string key = std::to_string(number);
+      std::string& known = keys[SlotOfKey(key)];
+      if (!known.empty()) continue;
+      known = std::move(key);
+      ++found;
+    }
+    return keys;
+  }();
+  return kKeys[slot];
 }
 
 }  // namespace gimbal

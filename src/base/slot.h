@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <ranges>
+#include <string>
 #include <string_view>
 
 #include "base/fields.h"
@@ -16,6 +17,9 @@ inline constexpr size_t kSlotCount = 16384;
 
 // Redis Cluster's mapping: CRC16 of the key, or of its {hash tag}.
 Slot SlotOfKey(std::string_view key);
+
+// A number that hashes to the slot.
+const std::string& ShortKeyOf(Slot slot);
 
 // Both ends are included.
 struct SlotRange {

@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 using Duration = std::chrono::nanoseconds;
 
+inline double Seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
 // A reading of one process's monotonic clock; it means nothing to another process.
 using Instant = std::chrono::time_point<struct MonotonicTag, Duration>;
 

@@ -53,10 +53,9 @@ std::string_view NameOf(Outcome outcome) {
 }
 
 std::string Describe(const Operation& op, Instant origin) {
-  const auto seconds = [&](Instant t) { return std::chrono::duration<double>(t - origin).count(); };
-  return fmt::format("{:.6f} to {:.6f} s at {}: {} -> {}", seconds(op.invoked),
-                     seconds(op.completed), DescribeEndpoint(op.endpoint), DescribeRequest(op),
-                     DescribeResult(op));
+  return fmt::format("{:.6f} to {:.6f} s at {}: {} -> {}", Seconds(op.invoked - origin),
+                     Seconds(op.completed - origin), DescribeEndpoint(op.endpoint),
+                     DescribeRequest(op), DescribeResult(op));
 }
 
 }  // namespace gimbal::check

@@ -15,7 +15,8 @@ class Pager;
 class MemoryPool {
  public:
   // kMapped keeps a thread that faults a small reserve in ahead and gives freed pages back to the
-  // kernel. kHeap is for the simulator: no thread, same accounting.
+  // kernel. kHeap is for the simulator: no thread, so pages fault in on use and are never given
+  // back.
   enum class Backing { kMapped, kHeap };
 
   MemoryPool(size_t budget_bytes, Backing backing);

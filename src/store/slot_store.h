@@ -9,10 +9,10 @@
 #include <string>
 #include <string_view>
 
-#include "store/account.h"
+#include "store/index/slot_index.h"
+#include "store/log/slot_log.h"
+#include "store/memory/account.h"
 #include "store/record.h"
-#include "store/slot_index.h"
-#include "store/slot_log.h"
 
 namespace gimbal {
 

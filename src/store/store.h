@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "store/account.h"
+#include "store/memory/account.h"
 #include "store/memory/arena.h"
 #include "store/memory_pool.h"
 #include "store/slot_store.h"

@@ -17,9 +17,7 @@ using Backing = MemoryPool::Backing;
 constexpr size_t kLargeBudget = 8192 * kMiB;
 constexpr size_t kChunkBytes = 64 * kKiB;
 
-double Seconds() {
-  return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
-}
+double SecondsNow() { return Seconds(std::chrono::steady_clock::now().time_since_epoch()); }
 
 template <typename A, typename B>
 double Ratio(A a, B b) {
@@ -31,9 +29,9 @@ class Timings {
  public:
   template <typename Call>
   void Time(Call call) {
-    const double start = Seconds();
+    const double start = SecondsNow();
     call();
-    const double seconds = Seconds() - start;
+    const double seconds = SecondsNow() - start;
     total_seconds_ += seconds;
     ++counts_[std::min(counts_.size() - 1, static_cast<size_t>(seconds * 1e6))];
     ++calls_;
@@ -82,13 +80,13 @@ void LoadAndFind(benchmark::State& state) {
       Ratio(ResidentBytes() - before, kCount) - NumberedRecords::kKeyValueBytes;
   writes.Report(state, "write");
 
-  const double start = Seconds();
+  const double start = SecondsNow();
   uint64_t number = 0;
   for (uint64_t i = 0; i < kFinds; ++i) {  // Each depends on the last, so misses do not overlap.
     const Record record = data.SlotOf(number)->Find(data.KeyOf(number)).value();
     number = (static_cast<uint64_t>(record.version) * 2'654'435'761 + i) % kCount;
   }
-  state.counters["find_ns"] = (Seconds() - start) * 1e9 / kFinds;
+  state.counters["find_ns"] = (SecondsNow() - start) * 1e9 / kFinds;
 }
 BENCHMARK(LoadAndFind)->ArgName("slots")->Arg(16384)->Arg(3000)->Arg(1)->Iterations(1);
 
@@ -129,7 +127,7 @@ void Move(benchmark::State& state) {
   Timings merges;
   Timings slices;
   const long faults_before = FaultsOfThisThread();
-  const double copy_start = Seconds();
+  const double copy_start = SecondsNow();
   for (auto _ : state) {
     std::string chunk;
     for (size_t i = 0; i < source.slots.size(); i += 3) {
@@ -144,7 +142,7 @@ void Move(benchmark::State& state) {
   }
   const size_t records = target.store.RecordCount();
   const double gigabytes = Ratio(records * NumberedRecords::kKeyValueBytes, 1e9);
-  state.counters["copy_GB/s"] = gigabytes / (Seconds() - copy_start);
+  state.counters["copy_GB/s"] = gigabytes / (SecondsNow() - copy_start);
   state.counters["faults"] = static_cast<double>(FaultsOfThisThread() - faults_before);
   state.counters["export_M/s"] = Ratio(records, 1e6) / exports.TotalSeconds();
   state.counters["merge_M/s"] = Ratio(records, 1e6) / merges.TotalSeconds();
@@ -152,13 +150,13 @@ void Move(benchmark::State& state) {
 
   Rest(target_pool);
   const size_t resident = ResidentBytes();
-  const double free_start = Seconds();
+  const double free_start = SecondsNow();
   for (size_t i = 0; i < source.slots.size(); i += 3) {
     source.store.Discard(std::move(source.slots[i]));
   }
   while (source.store.HasWork()) slices.Time([&] { source.store.Work(); });
   while (source_pool.Returning() > 0) std::this_thread::sleep_for(1ms);
-  state.counters["free_GB/s"] = gigabytes / (Seconds() - free_start);
+  state.counters["free_GB/s"] = gigabytes / (SecondsNow() - free_start);
   state.counters["freed_bytes_per_record"] = Ratio(resident - ResidentBytes(), records);
   slices.Report(state, "free_slice");
 }

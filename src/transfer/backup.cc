@@ -6,7 +6,7 @@
 #include "client/resp_writer.h"
 #include "io/disk_folder.h"
 #include "transfer/backup_file.h"
-#include "transfer/record_sink.h"
+#include "transfer/cluster/record_sink.h"
 #include "transfer/transfer.h"
 
 namespace gimbal::transfer {
@@ -25,7 +25,7 @@ absl::Status FileFailure(const fs::path& file) {
 
 Courier::Job DumpFrom(Slot slot, int64_t cursor) {
   Courier::Job job{.cost = kDumpCost};
-  AppendCommand({"SLOTDUMP", KeyOf(slot), std::to_string(cursor)}, job.command);
+  AppendCommand({"SLOTDUMP", ShortKeyOf(slot), std::to_string(cursor)}, job.command);
   return job;
 }
 

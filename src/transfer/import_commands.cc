@@ -7,7 +7,7 @@
 #include "client/resp_writer.h"
 #include "command/arguments.h"
 #include "command/table.h"
-#include "transfer/record_sink.h"
+#include "transfer/cluster/record_sink.h"
 #include "transfer/transfer.h"
 
 namespace gimbal::transfer {

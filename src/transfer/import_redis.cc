@@ -6,7 +6,7 @@
 #include "client/resp_writer.h"
 #include "command/data/hash_value.h"
 #include "io/system_clock.h"
-#include "transfer/record_sink.h"
+#include "transfer/cluster/record_sink.h"
 #include "transfer/transfer.h"
 
 namespace gimbal::transfer {

@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <functional>
 
-#include "transfer/courier.h"
+#include "transfer/cluster/courier.h"
 
 namespace gimbal::transfer {
 

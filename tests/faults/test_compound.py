@@ -20,11 +20,12 @@ def scan(cluster, slot):
     owner = next(name for name in cluster.servers if cluster.network.hosts[name].address == address)
     keys, cursor = set(), "0"
     with Connection(port, cluster.network.connect(owner, port)) as connection:
-        while True:
+        for _ in range(10_000):
             cursor, page = connection.call("SCAN", cursor, "MATCH", "ballast:*", "COUNT", 100)
             keys |= set(page)
             if cursor == "0":
                 return keys
+    pytest.fail("the scan does not end")
 
 
 @pytest.mark.parametrize("kind, victims", [("default", ["target"]), ("default", ["source", "backup"]),

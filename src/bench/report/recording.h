@@ -70,7 +70,6 @@ struct Recording {
   void Absorb(const Recording& other);
 };
 
-inline double Seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 inline Duration FromSeconds(double seconds) {
   return Duration{static_cast<int64_t>(seconds * 1e9)};
 }

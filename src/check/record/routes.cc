@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "client/resp_reader.h"
+#include "client/cluster_replies.h"
 
 namespace gimbal::check {
 namespace {
@@ -29,13 +29,11 @@ void Routes::Learn(std::string_view reply, Instant now) {
   RespValue ranges;
   if (ReadResp(reply, ranges).status != RespRead::Status::kComplete) return;
   Map map;
-  for (const RespValue& range : ranges.elements) {
-    for (const RespValue& member : range.elements) {
-      if (member.elements.size() < 2) continue;  // The range's first or last slot.
-      const Endpoint endpoint{std::string(member.elements[0].text),
-                              static_cast<uint16_t>(member.elements[1].integer)};
+  for (const auto& [slots, nodes] : ReadClusterSlots(ranges)) {
+    for (const auto& [host, port] : nodes) {
+      const Endpoint endpoint{std::string(host), port};
       if (std::ranges::count(known_, endpoint) == 0) known_.push_back(endpoint);
-      map[range.elements.at(1).integer].push_back(endpoint);
+      map[slots.last].push_back(endpoint);
     }
   }
   if (map.empty()) return;
@@ -48,10 +46,8 @@ void Routes::Learn(std::string_view reply, Instant now) {
 }
 
 void Routes::LearnMoved(Slot slot, std::string_view reply) {
-  reply.remove_suffix(std::string_view("\r\n").size());
-  if (auto owner = Endpoint::Parse(reply.substr(reply.rfind(' ') + 1)); owner.ok()) {
-    moved_[slot] = *std::move(owner);
-  }
+  if (const auto owner = ReadRedirect(reply))
+    moved_[slot] = {std::string(owner->host), owner->port};
 }
 
 const Endpoint& Routes::Choose(Slot slot, bool any_member, bool stale) {

@@ -18,7 +18,7 @@ CLI::Option* AddSeconds(CLI::App& app, const std::string& name, Duration& durati
   const auto set = [&duration](double seconds) { duration = bench::FromSeconds(seconds); };
   return app.add_option_function<double>(name, set, help)
       ->type_name("SECONDS")
-      ->default_str(fmt::format("{}", bench::Seconds(duration)))
+      ->default_str(fmt::format("{}", Seconds(duration)))
       ->check(CLI::Range(least, 1e6, ""));
 }
 

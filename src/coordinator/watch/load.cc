@@ -15,7 +15,7 @@ constexpr uint64_t kRecordOverhead = 48;
 
 void Load::Take(NodeId from, const LoadReport& report, const ClusterMap& map) {
   slots_.resize(kSlotCount);
-  const double seconds = std::chrono::duration<double>(report.period).count();
+  const double seconds = Seconds(report.period);
   if (seconds <= 0) return;
   const double weight = 1 - std::exp(-seconds / kSmoothingSeconds);
 

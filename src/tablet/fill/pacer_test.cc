@@ -42,8 +42,6 @@ class PacedLink : public Clock {
   static constexpr Duration kRoundTrip = 1ms;
 
  private:
-  static double Seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
-
   Instant now_;
   Pacer pacer_{*this};
   std::mt19937 random_{1};

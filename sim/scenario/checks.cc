@@ -1,4 +1,4 @@
-#include "sim/cases/checks.h"
+#include "sim/scenario/checks.h"
 
 #include <algorithm>
 #include <map>

@@ -1,7 +1,8 @@
-#include "transfer/link.h"
+#include "transfer/cluster/link.h"
 
 #include <fmt/format.h>
 
+#include "client/cluster_replies.h"
 #include "client/login.h"
 #include "client/resp_writer.h"
 #include "io/system_clock.h"
@@ -64,15 +65,9 @@ absl::StatusOr<std::vector<Link::Owner>> Link::AskForOwners() {
   const auto reply = Call({"CLUSTER", "SLOTS"});
   if (!reply.ok()) return reply.status();
   std::vector<Owner> owners;
-  if ((*reply)->type != RespValue::Type::kArray) return owners;
-  for (const RespValue& range : (*reply)->elements) {
-    const std::vector<RespValue>& fields = range.elements;
-    if (fields.size() < 3 || fields[2].elements.size() < 2) continue;
-    const std::string_view host = fields[2].elements[0].text;
-    const Owner owner{{static_cast<Slot>(fields[0].integer), static_cast<Slot>(fields[1].integer)},
-                      {host.empty() ? to_.host : std::string(host),
-                       static_cast<uint16_t>(fields[2].elements[1].integer)}};
-    if (owner.slots.Valid()) owners.push_back(owner);
+  for (const auto& [slots, nodes] : ReadClusterSlots(**reply)) {
+    const auto [host, port] = nodes.front();
+    owners.push_back({slots, {host.empty() ? to_.host : std::string(host), port}});
   }
   return owners;
 }

@@ -1,4 +1,4 @@
-#include "transfer/record_sink.h"
+#include "transfer/cluster/record_sink.h"
 
 #include "client/resp_writer.h"
 
@@ -29,7 +29,7 @@ void RecordSink::Queue(Slot slot, std::string& run) {
   Courier::Job job;
   const std::string_view first = std::string_view(run).substr(0, kValueBytesMax);
   const std::string_view rest = std::string_view(run).substr(first.size());
-  AppendCommand({"SLOTLOAD", KeyOf(slot), keep_existing_ ? "NX" : "REPLACE", first, rest},
+  AppendCommand({"SLOTLOAD", ShortKeyOf(slot), keep_existing_ ? "NX" : "REPLACE", first, rest},
                 job.command);
   courier_.Add(slot, std::move(job));
   run.clear();

@@ -1,4 +1,4 @@
-#include "store/index_table.h"
+#include "store/index/index_table.h"
 
 #include <algorithm>
 #include <cstring>

@@ -1,4 +1,4 @@
-#include "sim/cases/disk_scenario.h"
+#include "sim/scenario/disk_scenario.h"
 
 #include "client/resp_reader.h"
 #include "sim/world/describe.h"

@@ -1,4 +1,4 @@
-#include "store/slot_log.h"
+#include "store/log/slot_log.h"
 
 #include <cmath>
 #include <utility>

@@ -1,6 +1,6 @@
-#include "sim/cases/scenario.h"
+#include "sim/scenario/scenario.h"
 
-#include "sim/cases/outage_watch.h"
+#include "sim/scenario/outage_watch.h"
 #include "sim/world/describe.h"
 
 namespace gimbal::sim {

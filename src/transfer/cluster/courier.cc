@@ -1,4 +1,4 @@
-#include "transfer/courier.h"
+#include "transfer/cluster/courier.h"
 
 #include <fmt/format.h>
 
@@ -25,21 +25,6 @@ bool WasNotRun(std::string_view error) {
 
 }  // namespace
 
-const std::string& KeyOf(Slot slot) {
-  static const std::vector<std::string> kKeys = [] {
-    std::vector<std::string> keys(kSlotCount);
-    for (size_t number = 0, found = 0; found < kSlotCount; ++number) {
-      std::string key = std::to_string(number);
-      std::string& known = keys[SlotOfKey(key)];
-      if (!known.empty()) continue;
-      known = std::move(key);
-      ++found;
-    }
-    return keys;
-  }();
-  return kKeys[slot];
-}
-
 Courier::Courier(CourierOptions options, OnReply on_reply)
     : options_(std::move(options)), on_reply_(std::move(on_reply)) {}
 
@@ -54,21 +39,22 @@ absl::Status Courier::Deliver() {
   const SystemClock clock;
   for (Instant progressed_at = clock.Now(); !jobs_.empty();) {
     const Instant began = clock.Now();
-    done_cost_ = 0;
+    done_bytes_ = 0;
     setback_ = owners_.empty() ? LearnOwners() : absl::OkStatus();
     if (absl::IsPermissionDenied(setback_)) return setback_;
     if (absl::Status ran = setback_.ok() ? RunRound() : absl::OkStatus(); !ran.ok()) return ran;
 
     const Instant now = clock.Now();
-    if (done_cost_ > 0) progressed_at = now;
-    if (now - progressed_at > kPatience) return setback_;
+    if (done_bytes_ == 0 && now - progressed_at > kPatience) return setback_;
     Duration rest = setback_.ok() ? std::min(now - began, kRestMax) : kRetryInterval;
     if (options_.rate_max > 0) {
       rest =
-          std::max<Duration>(rest, Duration(1s) * done_cost_ / options_.rate_max - (now - began));
+          std::max<Duration>(rest, Duration(1s) * done_bytes_ / options_.rate_max - (now - began));
     }
     if (!setback_.ok()) owners_.clear();
     std::this_thread::sleep_for(rest);
+    // After the rest, which a low rate can make longer than the patience.
+    if (done_bytes_ > 0) progressed_at = clock.Now();
   }
   return absl::OkStatus();
 }
@@ -120,8 +106,8 @@ absl::Status Courier::Collect(const Endpoint& from, const std::vector<Slot>& slo
       return setback_;
     }
     if (absl::Status taken = on_reply_(slot, **reply); !taken.ok()) return taken;
-    done_cost_ += queue.front().command.size();
-    for (const RespValue& part : (*reply)->elements) done_cost_ += part.text.size();
+    done_bytes_ += queue.front().command.size();
+    for (const RespValue& part : (*reply)->elements) done_bytes_ += part.text.size();
     queue.pop_front();
     if (queue.empty()) {
       jobs_.erase(slot);

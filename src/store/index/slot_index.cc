@@ -1,4 +1,4 @@
-#include "store/slot_index.h"
+#include "store/index/slot_index.h"
 
 #include <algorithm>
 #include <utility>

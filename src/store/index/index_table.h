@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <span>
 
-#include "store/account.h"
-#include "store/location.h"
+#include "store/log/location.h"
+#include "store/memory/account.h"
 #include "store/prefetch.h"
 
 namespace gimbal {

@@ -6,11 +6,11 @@
 #include <string>
 #include <string_view>
 
-#include "sim/cases/faults.h"
 #include "sim/clients/console.h"
 #include "sim/clients/traffic.h"
 #include "sim/cluster/cluster.h"
 #include "sim/runner/case.h"
+#include "sim/scenario/faults.h"
 #include "sim/world/failure.h"
 
 namespace gimbal::sim {

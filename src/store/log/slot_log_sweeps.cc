@@ -1,6 +1,6 @@
 // The two sweeps that read a log in order: for export, and for expiry.
 
-#include "store/slot_log.h"
+#include "store/log/slot_log.h"
 
 namespace gimbal {
 namespace {

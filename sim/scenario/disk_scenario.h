@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "sim/cases/checks.h"
+#include "sim/scenario/checks.h"
 
 namespace gimbal::sim {
 

@@ -1,4 +1,4 @@
-#include "sim/cases/faults.h"
+#include "sim/scenario/faults.h"
 
 #include <algorithm>
 

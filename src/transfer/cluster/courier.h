@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "transfer/link.h"
+#include "transfer/cluster/link.h"
 
 namespace gimbal::transfer {
 
@@ -61,12 +61,9 @@ class Courier {
   // By owner, the slots that have jobs and are not in this round.
   std::vector<std::deque<Slot>> waiting_;
 
-  // Of this round: the cost of what was done, and why something was not.
-  size_t done_cost_ = 0;
+  // Of this round: the bytes of what was done, and why something was not.
+  size_t done_bytes_ = 0;
   absl::Status setback_;
 };
-
-// A short key of that slot, to name it in a command.
-const std::string& KeyOf(Slot slot);
 
 }  // namespace gimbal::transfer

@@ -1,4 +1,4 @@
-#include "sim/cases/outage_watch.h"
+#include "sim/scenario/outage_watch.h"
 
 #include <algorithm>
 

@@ -7,9 +7,9 @@
 #include <cstdint>
 #include <optional>
 
-#include "store/account.h"
-#include "store/index_table.h"
-#include "store/paged_vector.h"
+#include "store/index/index_table.h"
+#include "store/memory/account.h"
+#include "store/memory/paged_vector.h"
 
 namespace gimbal {
 

@@ -10,9 +10,9 @@
 #include <limits>
 #include <string>
 
-#include "store/account.h"
-#include "store/location.h"
-#include "store/paged_vector.h"
+#include "store/log/location.h"
+#include "store/memory/account.h"
+#include "store/memory/paged_vector.h"
 #include "store/prefetch.h"
 #include "store/record_layout.h"
 

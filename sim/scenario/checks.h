@@ -4,7 +4,7 @@
 
 #include <string_view>
 
-#include "sim/cases/scenario.h"
+#include "sim/scenario/scenario.h"
 
 namespace gimbal::sim {
 
