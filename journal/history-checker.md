@@ -74,3 +74,20 @@ A partition test once reported reads unavailable for 2,056 ms. The history showe
 cut, and that TCP delivered after the heal, while the owner answered other clients' writes in about 1 ms. The meter excused such a client's
 failures but not its late successes. A first correction excused all of its slow answers, which review found too lenient; only those from
 across the cut are excused now. The same history then gives 481 ms.
+
+## Hashes, transactions and watches
+
+They needed no new model. A hash with three fields, or three keys written between `MULTI` and `EXEC`, is one register that is spelled
+differently; and since `HSET` counts the fields that it added, each write also shows whether the key was there. A watch seemed to need a
+client that converses, which neither the recorder nor the simulator has. But `WATCH k; GET k; MULTI; GET k; <write>; EXEC` can be sent in
+one piece, and if it goes ahead its two reads must agree. With watches ignored, 55 of 60 simulator seeds fail. It cannot see a key that
+came and went in between (0 of 60 with that bug planted), so a story covers that.
+
+`SCAN` is no read of one key, because a node passes over the slots that it does not own without saying so. It has a check of its own, on keys
+that never change; a scan that does not wait for a filling slot fails 21 of 60 seeds.
+
+## Redirects
+
+The meter of unavailability ignored `MOVED`, so a client sent round in circles counted as served. Counting every one would add up to half a
+second of mere silence to each stale request. It counts those after the first for a key. One more failure can also shorten what the meter
+sees, by showing a silence before it, so it measures with them and without and takes the longer.

@@ -61,6 +61,14 @@ Seeds are those of the time; each bug is kept as a story in `sim/stories`.
     sends, so a chunk took only eight, even of empty logs. Over a lane with 30 ms of delay that reordered the chunks,
     each pull then ended after about one. Empty logs no longer count, and that seed settles 0.7 s after its faults end.
     Story: `empty-slots-are-caught-up-many-at-a-time`.
+13. **Requests pipelined behind a `WATCH` were answered after more than 2 s.** 15 of the first 1,000 seeds of `swarm-compound`. A
+    connection is not read while its `WATCH` waits, and what lay behind it was then held for 1.5 s of its own. Giving only the `WATCH`
+    a deadline from its arrival still left 8 of 400. The connection now remembers a long wait, and takes it off what it reads next. Waits
+    under 100 ms do not count, or a client that always watches would always be late. Story: `a-pipeline-around-a-watch-is-answered-in-time`,
+    whose first form passed without the fix, because the write before the `WATCH` timed out.
+14. **A scan could miss an acknowledged key just after a failover.** Found by reading, not by a seed. The key was pending, inherited, and the store
+    still had its earlier tombstone: the store's scan passed over it, and the pending keys left it out as one that the store had. Backups
+    and `FLUSHALL` scan in the same way. Story: `a-scan-sees-an-inherited-key-above-its-tombstone`.
 
 Bugs 10 and 11 turned up in the ordinary test run, only because a slip in the first fix for bug 9 let the first
 coordinator start 200 ms early, which gave every seed a new meaning.

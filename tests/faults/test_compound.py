@@ -6,9 +6,10 @@ import pytest
 
 from harness import Connection
 
-from .cluster import PORT, members
+from .cluster import PORT, Cluster, members
 from .test_crash_mid_move import WITHIN_2_S, Move
 from .test_partitions import CUTS
+from .test_soak import Nemesis
 
 
 def scan(cluster, slot):
@@ -50,6 +51,15 @@ def test_transactions_outlive_a_partition(cluster, cut):
     cluster.faults.cut(CUTS[cut](cluster, members(cluster.wait_healthy()["tablets"][0])))
     time.sleep(3)
     cluster.faults.heal()
+    cluster.wait_healthy()
+    load.assert_promises_kept(*WITHIN_2_S)
+
+
+def test_transactions_outlive_random_faults_and_moves(network):
+    cluster = Cluster(network, servers=7, coordinators=3)
+    load, nemesis = cluster.load("--compound", "--hot-keys", 48), Nemesis(cluster, seed=2)
+    for _ in range(4):
+        nemesis.round()
     cluster.wait_healthy()
     load.assert_promises_kept(*WITHIN_2_S)
 
