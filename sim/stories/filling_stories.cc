@@ -98,6 +98,7 @@ void ChainedMovesFollowEveryLink(Story& s) {
   s.See("SET first 1", "+OK");
   s.See("SET second 1", "+OK");
   s.See("SET deleted 1", "+OK");
+  const Nodes complete = s.tablet().members;
   auto bulk = s.Lose<SlotPull>();
   s.MoveTo(s.Outsider(), /*new_backups=*/true);
   s.See("SET second 2", "+OK");
@@ -106,9 +107,12 @@ void ChainedMovesFollowEveryLink(Story& s) {
   s.See("GET first", "1");
   s.See("GET second", "2");
   s.Saw("key_pull.went_on_to_an_older_donor");
+  // Or the bulk pulls might all happen to begin at a donor that has everything.
+  auto shortcuts = s.Lose<SlotPull>([&](const Envelope& e) { return Includes(complete, e.to); });
   bulk.Lift();
+  s.AwaitMark("fill.went_on_to_an_older_donor");
+  shortcuts.Lift();
   s.AwaitSettled();
-  s.Saw("fill.went_on_to_an_older_donor");
   s.See("GET deleted", Story::kNil);
 }
 
