@@ -15,7 +15,7 @@ from harness import Cluster, SecureCluster
 
 from .rig import floors, redis
 from .rig.cores import Cores
-from .rig.generator import RECORD_BYTES, WORKLOADS, Generator, as_events, size
+from .rig.generator import RECORD_BYTES, UNEVEN_VALUES, WORKLOADS, Generator, as_events, size
 from .rig.gimbal import Shuttle, budget_for, gimbal_cluster
 
 MODES = {"default": [], "new-backups": ["--new-backups"], "copy-first": ["--copy-first"]}
@@ -115,7 +115,7 @@ def describe(summary, range_bytes, stream):
 def measure(args, cores, folder, stage, stream):
     # The range gets as many requests again as one owner's part of the rest.
     keys = ["--range", f"0-{SLOTS - 1},keys={args.background // RECORD_BYTES},share={stage.owners}",
-            "--range", f"{stage.slots},keys={args.size // RECORD_BYTES},share=1"]
+            "--range", f"{stage.slots},keys={args.size // RECORD_BYTES},share=1", *UNEVEN_VALUES]
     generator = Generator(args, cores, folder, stage.address, *keys, *stage.client_flags,
                           connections=args.connections)
     generator.load()

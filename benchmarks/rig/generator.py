@@ -9,6 +9,8 @@ from harness import GIMBAL
 
 # A key and its value, as the generator makes them by default.
 RECORD_BYTES = 22 + 200
+# The same on average. A write that keeps a record's size leaves the cleaner nothing to do.
+UNEVEN_VALUES = ["--value-size", "180-220"]
 
 WORKLOADS = {
     "zipf": ["--zipf", 0.99],

@@ -23,7 +23,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   Store store(pool);
   for (const auto& copy : LoadFolder(folder, owner, store).copies) {
     CHECK(copy->slot < kSlotCount && copy->id != 0);
-    for (const Entry& entry : copy->pending) CHECK(copy->records->MergeRun(entry.records));
+    for (const Entry& entry : copy->pending) CHECK(copy->records->Apply(entry.records));
   }
   return 0;
 }

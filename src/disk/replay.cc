@@ -63,7 +63,7 @@ void Replay::PrefetchAhead() const {
     const Record first = EncodedRecord(applied.records.data()).Decode();
     probes.at(count++) = {copy->records.get(), HashOf(first.key)};
   });
-  SlotStore::Prefetch(std::span(probes).first(count), SlotStore::Purpose::kRestore);
+  SlotStore::Prefetch(std::span(probes).first(count), SlotStore::Purpose::kMerge);
 }
 
 bool Replay::ReplayAhead() {

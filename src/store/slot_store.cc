@@ -51,7 +51,7 @@ std::optional<Record> SlotStore::Find(const Key& key) const {
 
 // Each pass reads only what the one before it fetched.
 void SlotStore::Prefetch(std::span<const Probe> probes, Purpose purpose) {
-  const bool merging = purpose != Purpose::kFind;
+  const bool merging = purpose == Purpose::kMerge;
   for (const auto [store, hash] : probes) {
     if (merging) {
       PrefetchObject(*store);
@@ -74,17 +74,26 @@ void SlotStore::Prefetch(std::span<const Probe> probes, Purpose purpose) {
     found.emplace_back(&store->log_, entry->Where());
     store->log_.PrefetchSegment(entry->Where().segment);
   }
-  // A merge reads no further than the old record's key. Records start anywhere in a line.
+  // Records start anywhere in a line.
   for (const auto& [log, at] : found) {
-    PrefetchLines(log->BytesAt(at), 1 + (purpose == Purpose::kMerge ? 1 : kLinesPerRecord));
+    PrefetchLines(log->BytesAt(at), 1 + kLinesPerRecord);
   }
 }
 
-void SlotStore::Merge(const Record& record) { Merge(record, IndexHashOf(record.key), {}); }
+void SlotStore::Merge(const Record& record) {
+  const uint32_t hash = IndexHashOf(record.key);
+  Merge(record, hash, {}, Lookup(record.key, hash));
+}
 
-bool SlotStore::MergeRun(std::string_view run) {
+bool SlotStore::Apply(std::string_view run) {
   while (const std::optional<Record> record = TakeRecord(run)) {
-    Merge(*record, IndexHashOf(record->key), {.bytes = EncodedSize(*record) + run.size()});
+    const uint32_t hash = IndexHashOf(record->key);
+    IndexEntry* entry = Lookup(record->key, hash);
+    if (entry != nullptr && CanOverwrite(log_.Read(entry->Where()), *record)) {
+      log_.Overwrite(entry->Where(), *record);
+    } else {
+      Merge(*record, hash, {.bytes = EncodedSize(*record) + run.size()}, entry);
+    }
   }
   return run.empty();
 }
@@ -125,20 +134,8 @@ bool SlotStore::Replaces(const Record& record, Location old_at) const {
 }
 
 void SlotStore::Restore(std::string_view run) {
-  while (!run.empty()) {
-    const EncodedRecord encoded(run.data());
-    run.remove_prefix(encoded.Size());
-    const Record record = encoded.Decode();
-    const uint32_t hash = IndexHashOf(record.key);
-    IndexEntry* entry = Lookup(record.key, hash);
-    if (entry == nullptr) {
-      index_.ExpectToDouble();
-    } else if (CanOverwrite(log_.Read(entry->Where()), record)) {
-      log_.Overwrite(entry->Where(), record);
-      continue;
-    }
-    Merge(record, hash, {}, entry);
-  }
+  index_.ExpectToDouble();
+  Apply(run);
 }
 
 void SlotStore::Erase(const Key& key) {
@@ -187,10 +184,6 @@ uint64_t SlotStore::Digest() const {
 
 IndexEntry* SlotStore::Lookup(const Key& key, uint32_t hash) const {
   return index_.Find(hash, [&](Location at) { return log_.Read(at).key == key; });
-}
-
-void SlotStore::Merge(const Record& record, uint32_t hash, SlotLog::Outlook outlook) {
-  Merge(record, hash, outlook, Lookup(record.key, hash));
 }
 
 // `record` may be a view of this very log, so the old record goes only after the new is stored.

@@ -32,8 +32,8 @@ class SlotStore {
   // Finds kept tombstones too.
   std::optional<Record> Find(const Key& key) const;
 
-  // Starts fetching what a Find(), a Merge() or a Restore() of each key will touch.
-  enum class Purpose : uint8_t { kFind, kMerge, kRestore };
+  // Starts fetching what a Find(), or a Merge() or an Apply(), of each key will touch.
+  enum class Purpose : uint8_t { kFind, kMerge };
   struct Probe {
     const SlotStore* store;
     uint64_t key_hash;
@@ -44,15 +44,15 @@ class SlotStore {
   // tombstone removes the key, and itself stays only while tombstones are kept. Copies the bytes.
   void Merge(const Record& record);
 
-  // Merge() for each record of a run. Stops and returns false if it is malformed.
-  bool MergeRun(std::string_view run);
-  // The same, and much faster for a long run of records that are mostly new. The others are stored
-  // too, as garbage.
+  // Both are Merge() for each record of a run, and stop and return false if it is malformed.
+  // For the log's entries. It writes over an older record of the same size, which leaves nothing to
+  // clean; a sweep that has passed there misses the write, so its reader must follow the log too.
+  bool Apply(std::string_view run);
+  // For a long run of records that are mostly new. The others are stored too, as garbage.
   bool MergeBulk(std::string_view run);
 
-  // MergeRun() for a store that is being loaded, of a valid run. It writes over an older record of
-  // the same size, which leaves nothing to clean but which a sweep would miss; and the index grows
-  // in large steps, until EndRestoring() trims it.
+  // Apply() for a store that is being loaded, of a valid run. The index grows in large steps, until
+  // EndRestoring() trims it.
   void Restore(std::string_view run);
   void EndRestoring() { index_.Trim(); }
 
@@ -104,7 +104,6 @@ class SlotStore {
   SlotStore(Store& store, Account account);
 
   IndexEntry* Lookup(const Key& key, uint32_t hash) const;
-  void Merge(const Record& record, uint32_t hash, SlotLog::Outlook outlook);
   // Decides the fate of a record that is in the log and not in the index.
   void IndexOrKill(Location at, uint32_t hash);
   bool Replaces(const Record& record, Location old_at) const;

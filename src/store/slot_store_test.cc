@@ -111,8 +111,8 @@ class ModelledSlot {
       run += record;
     }
     // Only a sweep that has not begun can bear records being written over.
-    if (cursor_ == LogCursor{}) return slot_->Restore(run);
-    EXPECT_TRUE(run.size() % 2 == 0 ? slot_->MergeRun(run) : slot_->MergeBulk(run));
+    if (cursor_ == LogCursor{} && run.size() % 2 == 0) return slot_->Restore(run);
+    EXPECT_TRUE(slot_->MergeBulk(run));
   }
 
   void ToggleTombstones() {
@@ -256,7 +256,7 @@ TEST_F(SlotStoreTest, RestoresOverARecordOfTheSameSizeAndStillFindsItByVersionAn
 TEST_F(SlotStoreTest, StopsAtTheMalformedPartOfARun) {
   const std::string good = Encode({.key = {"a"}, .value = "1", .version = Version{1}});
   const std::string cut = Encode({.key = {"b"}, .value = "2", .version = Version{2}});
-  for (const auto merge : {&SlotStore::MergeBulk, &SlotStore::MergeRun}) {
+  for (const auto merge : {&SlotStore::MergeBulk, &SlotStore::Apply}) {
     EXPECT_FALSE((*slot.*merge)(good + cut.substr(0, cut.size() - 1)));
     EXPECT_FALSE((*slot.*merge)(std::string(40, '\xFF')));
     EXPECT_TRUE(slot->Find({"a"}));

@@ -79,6 +79,9 @@ void SlotLog::Cover(Segment& segment, const Record& record) {
   if (record.expires_at == 0 || record.IsTombstone()) return;
   segment.earliest_expiry = std::min(segment.earliest_expiry, record.expires_at);
   earliest_expiry_ = std::min(earliest_expiry_, record.expires_at);
+  if (segment.position < expiry_hand_) {
+    earliest_expiry_in_round_ = std::min(earliest_expiry_in_round_, record.expires_at);
+  }
 }
 
 void SlotLog::Kill(Location at) {

@@ -18,6 +18,10 @@ constexpr size_t kHugePageBytes = 2 * kMiB;
 // A region starts on small pages, so that a nearly empty server stays small.
 constexpr size_t kHugeFromBytes = 4 * kMiB;
 
+// Each release interrupts every core that runs a shard, so a large surplus goes in large steps.
+constexpr size_t kReleaseBytesMax = 8 * kMiB;
+constexpr size_t kReleaseShare = 4;
+
 size_t RoundUp(size_t value, size_t unit) { return (value + unit - 1) / unit * unit; }
 size_t EndOfHugePage(size_t offset) { return RoundUp(offset + 1, kHugePageBytes); }
 
@@ -49,9 +53,11 @@ Region::~Region() { munmap(mapping_, capacity_ + kHugePageBytes); }
 size_t Region::SetTop(size_t top) {
   CHECK(top <= capacity_);
   const size_t old_top = top_.exchange(top);
-  const size_t releasing_from = releasing_from_;
+  const Pages releasing = releasing_;
   RaiseEdge(RoundUpToStep(top));
-  return old_top <= releasing_from && releasing_from < top ? EndOfHugePage(releasing_from) : 0;
+  const size_t from = releasing.first * kSmallStepBytes;
+  const bool clash = releasing.end != 0 && old_top <= from && from < top;
+  return clash ? EndOfHugePage(releasing.end * kSmallStepBytes - 1) : 0;
 }
 
 size_t Region::BytesAhead() const {
@@ -82,14 +88,16 @@ bool Region::ReleaseStep() {
   size_t edge = edge_;
   const size_t surplus_from = SurplusFrom();
   if (edge <= surplus_from) return false;
-  const size_t from = std::max(surplus_from, EndOfHugePage(edge - 1) - kHugePageBytes);
-  releasing_from_ = from;
+  const size_t wanted = std::min((edge - surplus_from) / kReleaseShare, kReleaseBytesMax);
+  const size_t from = std::max(surplus_from, EndOfHugePage(edge - wanted - 1) - kHugePageBytes);
+  releasing_ = {static_cast<uint32_t>(from / kSmallStepBytes),
+                static_cast<uint32_t>(edge / kSmallStepBytes)};
   if (Top() <= from) {
     madvise(base_ + from, edge - from, MADV_DONTNEED);
     edge_.compare_exchange_strong(edge, from);
     RaiseEdge(RoundUpToStep(Top()));
   }
-  releasing_from_ = kNowhere;
+  releasing_ = Pages{};
   return true;
 }
 

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 
 namespace gimbal {
 
@@ -31,7 +32,7 @@ class Region {
   // Then it returns where those end: from the old top to there, nothing may be stored until
   // Releasing() has been false.
   size_t SetTop(size_t top);
-  bool Releasing() const { return releasing_from_ != kNowhere; }
+  bool Releasing() const { return releasing_.load().end != 0; }
 
   // For both.
 
@@ -40,15 +41,18 @@ class Region {
   size_t BytesAhead() const;
   size_t SurplusBytes() const;
 
-  // For the pager. A step is at most one huge page a thread; both return whether there was one to
-  // take.
+  // For the pager. Both return whether there was a step to take.
 
   void SetReserve(size_t bytes) { reserve_ = bytes; }
   bool FaultStep(Crew& crew);
   bool ReleaseStep();
 
  private:
-  static constexpr size_t kNowhere = ~size_t{0};
+  // In the smallest steps by which the edge moves, so that both ends can be read at once.
+  struct alignas(uint64_t) Pages {
+    uint32_t first;
+    uint32_t end;
+  };
 
   size_t RoundUpToStep(size_t offset) const;
   size_t SurplusFrom() const;
@@ -61,7 +65,7 @@ class Region {
   std::atomic<size_t> top_ = 0;
   std::atomic<size_t> edge_ = 0;
   std::atomic<size_t> reserve_ = 0;
-  std::atomic<size_t> releasing_from_ = kNowhere;
+  std::atomic<Pages> releasing_ = Pages{};
 };
 
 }  // namespace gimbal

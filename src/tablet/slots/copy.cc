@@ -30,7 +30,7 @@ void Copy::Extend(Version new_since) {
 }
 
 void Copy::Apply(const Entry& entry, TabletEvents& events) {
-  CHECK(records->MergeRun(entry.records));
+  CHECK(records->Apply(entry.records));
   if (horizon != Version{} && records->AreTombstonesABurden()) {
     Mark("copy.gave_up_its_horizon");
     if (Planted("copy.horizon_outlives_its_tombstones")) {
