@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "base/marks.h"
+#include "tablet/slots/prefetcher.h"
 
 namespace gimbal {
 namespace {
@@ -123,6 +124,11 @@ void KeyPuller::OnReply(NodeId from, const KeyReply& reply) {
                                           : round_trip_ + round_trip_ / 32;
   patience_ = std::clamp(4 * sample, kPatienceMin, kPatienceMax);
 
+  Prefetcher prefetcher(slots_, SlotStore::Purpose::kMerge);
+  for (const Wanted& wanted : batch.keys) {
+    if (!prefetcher.IsFull()) prefetcher.Add(wanted.slot, {wanted.key, wanted.space});
+  }
+  prefetcher.Fetch();
   for (size_t i = 0; i < batch.keys.size(); ++i) {
     if (i < reply.answers.size()) {
       Settle(std::move(batch.keys[i]), from, reply.answers[i]);
