@@ -6,7 +6,7 @@ Three servers, so that each holds every record.
 from harness import wait_until
 
 from .rig.cores import Cores
-from .rig.generator import RECORD_BYTES, Generator
+from .rig.generator import RECORD_BYTES, UNEVEN_VALUES, Generator
 from .rig.gimbal import budget_for, gimbal_cluster
 
 
@@ -21,7 +21,8 @@ def measure(args, cores, folder, name, memory):
     with gimbal_cluster(args, cores, folder, memory) as cluster:
         server = cluster["s1"]
         empty = server.resident_bytes()
-        generator = Generator(args, cores, folder, server.address, "--keys", args.keys, connections=32)
+        generator = Generator(args, cores, folder, server.address, "--keys", args.keys, *UNEVEN_VALUES,
+                              connections=32)
         generator.load()
         loaded = server.resident_bytes()
         status = wait_until(lambda: (s := cluster.server_status("s1"))["records"] == args.keys and s)

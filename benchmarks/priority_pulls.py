@@ -1,7 +1,7 @@
 """How many pulls it takes to serve reads of keys that have not arrived, over a slow link.
 
-A move is held to a crawl while uniform reads hit its range. What the target sends to the other
-servers goes through a proxy that delays it; the reads' median latency shows that it did.
+A move is held to a crawl while uniform reads hit its range. Every link between two servers,
+whichever of them dialled it, goes through a proxy that delays it; the reads' median shows that.
 """
 
 import contextlib
@@ -32,20 +32,21 @@ def define(parser):
 
 
 def host_of(name):
-    """One for each server, or placement would give the lone target a copy of everything."""
-    return f"127.0.0.{name[1:]}"
+    return f"127.0.1.{name[1:]}"
 
 
 def behind_proxy(name):
-    return [] if name == TARGET else ["--host", host_of(name), "--bind", "127.0.0.1"]
+    return ["--host", host_of(name), "--bind", "127.0.0.1"]
 
 
-def start_proxy(args, cluster):
-    """A server's first ports are for clients, and the next as many for its peers."""
-    routes = [f"{host_of(server.name)}:{server.port + offset}:{args.round_trip if offset >= args.threads else 0}"
-              for server in cluster.servers if server.name != TARGET for offset in range(2 * args.threads)]
+def start_proxies(args, cluster, stack):
+    """A server's first ports are for clients, who are not delayed; the rest are for its peers."""
     script = Path(__file__).with_name("rig") / "delay_proxy.py"
-    return Process("proxy", 0, [sys.executable, script, *routes], cluster.folder).start()
+    for name, offsets, delay in [("clients", range(args.threads), 0),
+                                 ("peers", range(args.threads, 2 * args.threads + 2), args.round_trip)]:
+        routes = [f"{host_of(server.name)}:{server.port + offset}:{delay}"
+                  for server in cluster.servers for offset in offsets]
+        stack.callback(Process(f"proxy-{name}", 0, [sys.executable, script, *routes], cluster.folder).start().kill)
 
 
 def run(args, folder):
@@ -53,10 +54,10 @@ def run(args, folder):
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(gimbal_cluster(
             args, cores, folder, budget_for(args.keys * RECORD_BYTES), flags_of=behind_proxy,
-            before_init=lambda cluster: stack.callback(start_proxy(args, cluster).kill)))
+            before_init=lambda cluster: start_proxies(args, cluster, stack)))
         shuttle = Shuttle.find(cluster, [TARGET])
         generator = Generator(args, cores, folder, cluster[TARGET].address, "--value-size", 20,
-                              "--range", f"{shuttle.slots},keys={args.keys}")
+                              "--range", f"{shuttle.slots},keys={args.keys}", connections=8)
         generator.load()
         move = cluster.admin("move", shuttle.slots, "--to", TARGET, "--max-rate", "64K", "--no-wait")
         summary = generator.run("reads", "--rate", args.rate, "--writes", 0, "--warmup", 0,

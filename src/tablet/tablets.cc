@@ -11,6 +11,7 @@ namespace {
 
 // While a membership changes or fills, timeouts are part of what clients wait for.
 constexpr Duration kBusyTickInterval = 10ms;
+constexpr Duration kWarmingTickInterval = 1ms;
 
 }  // namespace
 
@@ -105,6 +106,7 @@ void Tablets::AdvanceHandovers(Instant now) {
   for (auto handover = handovers_.begin(); handover != handovers_.end();) {
     auto install = handover->Advance(now);
     if (!install) {
+      if (handover->WasWarming()) next_tick_ = std::min(next_tick_, now + kWarmingTickInterval);
       ++handover;
       continue;
     }

@@ -10,6 +10,11 @@ namespace {
 
 constexpr Duration kSealPatience = 10ms;
 
+// A move's target faults its first pages in before the requests come: the burst in which it does
+// can hold up the whole process for milliseconds. A repair does not wait.
+constexpr size_t kWarmBytes = 4 * 1024 * 1024;
+constexpr Duration kWarmingMax = 40ms;
+
 }  // namespace
 
 Handover::Handover(Context& context, Peers& peers, Tablet proposal)
@@ -46,6 +51,11 @@ void Handover::CountDownPromises(Instant now) {
   }
 }
 
+bool Handover::NeedsWarming(Instant now) const {
+  return proposal_.move != MoveId{} && Includes(proposal_.filling, context_.self) &&
+         now - began_ < kWarmingMax && !context_.pool.Warm(kWarmBytes);
+}
+
 // Seals stop the old epoch, so they wait until there is a prospect of starting the new one.
 bool Handover::MaySeal() const {
   const auto answered = [&](NodeId member) { return peers_.HasAnswered(member, began_); };
@@ -74,7 +84,8 @@ bool Handover::WorthWaitingFor(NodeId earlier) const {
 
 std::optional<Install> Handover::Advance(Instant now) {
   if (!sealing_began_) {
-    if (!MaySeal()) return std::nullopt;
+    warming_ = NeedsWarming(now);
+    if (warming_ || !MaySeal()) return std::nullopt;
     Mark("handover.sealing");
     sealing_began_ = now;
   }

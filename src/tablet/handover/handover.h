@@ -23,10 +23,14 @@ class Handover {
 
   void OnSealed(NodeId from, const Sealed& sealed);
 
+  // The last Advance() waited for memory, of which no message will tell.
+  bool WasWarming() const { return warming_; }
+
   // Takes whatever step is due; the last returns what to install.
   std::optional<Install> Advance(Instant now);
 
  private:
+  bool NeedsWarming(Instant now) const;
   bool MaySeal() const;
   void CountDownPromises(Instant now);
   void SendSeals(Instant now);
@@ -37,6 +41,7 @@ class Handover {
   Tablet proposal_;
   Nodes earlier_;
   Instant began_;
+  bool warming_ = false;
   std::optional<Instant> sealing_began_;
   std::map<NodeId, Instant> seals_sent_at_;
   SealAnswers answers_;
