@@ -28,7 +28,7 @@ struct ShardOptions {
   // Reports go to NodeId::Coordinator(0) and up.
   uint16_t coordinators = 1;
   // Of records in a bulk chunk: small enough to make or merge in one slice.
-  size_t chunk_bytes = 16 * 1024;
+  size_t chunk_bytes = 32 * 1024;
   Users users;
 };
 

@@ -115,17 +115,17 @@ bool SlotStore::MergeBulk(std::string_view run) {
 
 void SlotStore::IndexOrKill(Location at, uint32_t hash) {
   const Record record = log_.Read(at);
-  IndexEntry* entry = Lookup(record.key, hash);
-  if (entry != nullptr) {
-    if (!Replaces(record, entry->Where())) return log_.Kill(at);
-    Retire(entry->Where());
-  }
   if (record.IsTombstone() && !log_.KeepsTombstones()) {
-    if (entry != nullptr) index_.Erase(entry);
+    Merge(record, hash, {}, Lookup(record.key, hash));
     return log_.Kill(at);
   }
+  const auto same_key = [&](Location other) { return log_.Read(other).key == record.key; };
+  if (IndexEntry* entry = index_.FindOrInsert(hash, at, same_key)) {
+    if (!Replaces(record, entry->Where())) return log_.Kill(at);
+    Retire(entry->Where());
+    entry->MoveTo(at);
+  }
   Count(record, +1);
-  entry == nullptr ? index_.Insert(hash, at) : entry->MoveTo(at);
 }
 
 bool SlotStore::Replaces(const Record& record, Location old_at) const {

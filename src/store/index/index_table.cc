@@ -2,23 +2,20 @@
 
 #include <algorithm>
 #include <cstring>
-#include <memory>
 
 namespace gimbal {
 namespace {
 
-// A table of a few cache lines is quick to search even when full. A larger one is kept between
-// three quarters and seven eighths full.
-constexpr size_t kSmallEntries = 48;
 constexpr size_t kSmallStep = 3;
 
 size_t CapacityFor(size_t size, size_t expected) {
-  const size_t to_grow = size + kSmallStep <= kSmallEntries ? size + kSmallStep : size + size / 3;
+  const size_t to_grow =
+      size + kSmallStep <= IndexTable::kSmallEntries ? size + kSmallStep : size + size / 3;
   return std::max(to_grow, expected + expected / 5);
 }
 
 size_t CountIn(IndexTable::Entries entries) {
-  return entries.size() - std::ranges::count_if(entries, &IndexEntry::IsEmpty);
+  return std::ranges::count_if(entries, [](const IndexEntry& entry) { return !entry.IsEmpty(); });
 }
 
 void Clear(IndexEntry* entries, size_t count) {
@@ -49,27 +46,20 @@ IndexTable IndexTable::Build(Account& account, int depth, size_t expected, Entri
   return table;
 }
 
-bool IndexTable::IsFull() const {
-  return size_ >= (capacity_ <= kSmallEntries ? capacity_ : capacity_ - capacity_ / 8);
-}
-
 bool IndexTable::IsSparse() const { return size_ + kSmallStep < capacity_ / 2; }
 
 bool IndexTable::IsRoomy() const { return capacity_ > CapacityFor(size_, 0); }
 
-void IndexTable::Insert(uint32_t hash, Location location) {
-  IndexEntry* at = From(hash).data();
+IndexEntry* IndexTable::MakeGapBefore(IndexEntry* at) {
   IndexEntry* end = Data() + capacity_;
   IndexEntry* gap = at;
   while (gap != end && !gap->IsEmpty()) ++gap;
   if (gap != end) {
     std::move_backward(at, gap, gap + 1);
-  } else {
-    for (gap = at - 1; !gap->IsEmpty();) --gap;
-    at = std::move(gap + 1, at, gap);
+    return at;
   }
-  std::construct_at(at, hash, location);
-  ++size_;
+  for (gap = at - 1; !gap->IsEmpty();) --gap;
+  return std::move(gap + 1, at, gap);
 }
 
 void IndexTable::Erase(IndexEntry* entry) {

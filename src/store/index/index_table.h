@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 
 #include "store/log/location.h"
@@ -45,13 +46,19 @@ class IndexTable {
  public:
   using Entries = std::span<IndexEntry>;
 
+  // A table of a few cache lines is quick to search even when full. A larger one is kept between
+  // three quarters and seven eighths full.
+  static constexpr size_t kSmallEntries = 48;
+
   // A table of the entries in `low` and then `high`, with room for `expected` if that is more.
   static IndexTable Build(Account& account, int depth, size_t expected, Entries low,
                           Entries high = {});
   void Free(Account& account) { account.Free(block_); }
 
   int Depth() const { return depth_; }
-  bool IsFull() const;
+  bool IsFull() const {
+    return size_ >= (capacity_ <= kSmallEntries ? capacity_ : capacity_ - capacity_ / 8);
+  }
   bool IsSparse() const;
   // Larger than if it were built now.
   bool IsRoomy() const;
@@ -72,13 +79,18 @@ class IndexTable {
     if (capacity_ != 0) PrefetchLines(Data() + HomeOf(hash) - 1, 2);
   }
 
-  // It must not be full. An IndexEntry would be passed through memory, and reading that back waits
-  // for the record that was just stored.
-  void Insert(uint32_t hash, Location location);
+  // It must not be full, and `from` is From(hash). An IndexEntry would be passed through memory,
+  // and reading that back waits for the record that was just stored.
+  void Insert(Entries from, uint32_t hash, Location location) {
+    const bool free = !from.empty() && from.front().IsEmpty();
+    std::construct_at(free ? from.data() : MakeGapBefore(from.data()), hash, location);
+    ++size_;
+  }
   void Erase(IndexEntry* entry);
 
  private:
   IndexEntry* Data() const { return reinterpret_cast<IndexEntry*>(block_.Data()); }
+  IndexEntry* MakeGapBefore(IndexEntry* at);
   size_t HomeOf(uint32_t hash) const { return uint64_t{hash << depth_} * capacity_ >> 32; }
 
   Block block_;

@@ -6,9 +6,9 @@
 namespace gimbal {
 namespace {
 
-// On average. The next table to split holds twice this, and takes some 10 us to rebuild.
-constexpr size_t kTableEntriesMax = 768;
-constexpr size_t kTableEntriesMin = kTableEntriesMax / 4;
+// Making more at once would be a stall, and so would splitting tables with much in them.
+constexpr size_t kTablesMadeAheadMax = 256;
+constexpr size_t kEntriesSplitAheadMax = 2048;
 constexpr size_t kEntriesExpectedMin = 16;
 
 // The table that table `number` was split from.
@@ -16,13 +16,13 @@ size_t ParentOf(size_t number) { return number - std::bit_floor(number); }
 
 }  // namespace
 
-void SlotIndex::Insert(uint32_t hash, Location location) {
-  if (tables_.Size() == 0) tables_.Append();
-  if (size_ >= tables_.Size() * kTableEntriesMax) SplitNext();
-  IndexTable& table = tables_[TableOf(hash)];
-  if (table.IsFull()) Replace(table, Build(table.Depth(), table.All()));
-  table.Insert(hash, location);
-  ++size_;
+void SlotIndex::Expect(size_t entries) {
+  // Each gets its full size later, when its first few entries have come.
+  expected_ = 0;
+  const size_t tables =
+      std::min((entries + kTableEntriesMax - 1) / kTableEntriesMax, kTablesMadeAheadMax);
+  while (size_ <= kEntriesSplitAheadMax && tables > 1 && tables_.Size() < tables) AddTable();
+  expected_ = entries;
 }
 
 void SlotIndex::Erase(IndexEntry* entry) {
@@ -88,8 +88,9 @@ void SlotIndex::Replace(IndexTable& table, IndexTable with) {
   table = std::move(with);
 }
 
-void SlotIndex::SplitNext() {
+void SlotIndex::AddTable() {
   IndexTable& upper = tables_.Append();
+  if (tables_.Size() == 1) return;
   IndexTable& lower = tables_[ParentOf(tables_.Size() - 1)];
   const int depth = lower.Depth() + 1;
   const IndexTable::Entries all = lower.All();

@@ -25,10 +25,17 @@ class SlotIndex {
   template <typename Matches>
   IndexEntry* Find(uint32_t hash, Matches matches) const {
     if (tables_.Size() == 0) return nullptr;
-    for (IndexEntry& entry : tables_[TableOf(hash)].From(hash)) {
-      if (entry.Hash() != hash || entry.IsEmpty()) break;
-      if (matches(entry.Where())) return &entry;
-    }
+    return FindIn(tables_[TableOf(hash)].From(hash), hash, matches);
+  }
+
+  // The same, but inserts an entry where that would return null.
+  template <typename Matches>
+  IndexEntry* FindOrInsert(uint32_t hash, Location location, Matches matches) {
+    IndexTable& table = TableWithRoomFor(hash);
+    const IndexTable::Entries from = table.From(hash);
+    if (IndexEntry* found = FindIn(from, hash, matches)) return found;
+    table.Insert(from, hash, location);
+    ++size_;
     return nullptr;
   }
 
@@ -40,10 +47,13 @@ class SlotIndex {
     if (tables_.Size() != 0) tables_[TableOf(hash)].Prefetch(hash);
   }
 
-  void Insert(uint32_t hash, Location location);
+  void Insert(uint32_t hash, Location location) {
+    FindOrInsert(hash, location, [](Location) { return false; });
+  }
   void Erase(IndexEntry* entry);
 
-  void Expect(size_t entries) { expected_ = entries; }
+  // Makes the tables for so many while they are empty, and so cheap to split.
+  void Expect(size_t entries);
   // If it has outgrown what was expected, and memory is plentiful.
   void ExpectToDouble();
   // Gives back the room for entries that were expected and did not come.
@@ -58,6 +68,26 @@ class SlotIndex {
   bool FreeSome();
 
  private:
+  // On average. The next table to split holds twice this, and takes some 10 us to rebuild.
+  static constexpr size_t kTableEntriesMax = 768;
+  static constexpr size_t kTableEntriesMin = kTableEntriesMax / 4;
+
+  template <typename Matches>
+  static IndexEntry* FindIn(IndexTable::Entries from, uint32_t hash, Matches matches) {
+    for (IndexEntry& entry : from) {
+      if (entry.Hash() != hash || entry.IsEmpty()) break;
+      if (matches(entry.Where())) return &entry;
+    }
+    return nullptr;
+  }
+
+  IndexTable& TableWithRoomFor(uint32_t hash) {
+    if (size_ >= tables_.Size() * kTableEntriesMax) AddTable();
+    IndexTable& table = tables_[TableOf(hash)];
+    if (table.IsFull()) Replace(table, Build(table.Depth(), table.All()));
+    return table;
+  }
+
   // Tables are numbered by the top bits of the hash read backwards, so that splitting one only
   // ever adds a table at the end.
   size_t TableOf(uint32_t hash) const {
@@ -72,7 +102,7 @@ class SlotIndex {
 
   IndexTable Build(int depth, IndexTable::Entries low, IndexTable::Entries high = {});
   void Replace(IndexTable& table, IndexTable with);
-  void SplitNext();
+  void AddTable();
   void JoinLast();
 
   PagedVector<IndexTable> tables_;
