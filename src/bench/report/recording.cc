@@ -46,7 +46,14 @@ std::string Recording::Encode() const {
 }
 
 absl::StatusOr<Recording> Recording::Decode(std::istream& input) try {
-  auto recording = nlohmann::json::parse(input).get<Recording>();
+  // The library would cast a real to an integer, however large.
+  bool has_reals = false;
+  const auto json = nlohmann::json::parse(input, [&](int, auto, const nlohmann::json& value) {
+    has_reals |= value.is_number_float();
+    return true;
+  });
+  if (has_reals) return absl::DataLossError("it has a number that is not whole");
+  auto recording = json.get<Recording>();
   if (recording.window <= 0ns) return absl::DataLossError("its windows have no length");
   return recording;
 } catch (const nlohmann::json::exception& error) {
