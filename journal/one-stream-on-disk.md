@@ -84,3 +84,56 @@ second each. So the aims of 0.9 and 1.2 are **not shown**, and need a quiet mach
 
 `gimbal recover` took 8 s to bring those servers back to three copies. It pulls every slot again, even from the shard's own disk copy.
 That is what makes a mix of disks safe: for each slot the owner asks every disk how far it goes, and takes the furthest.
+
+## On a quiet machine
+
+The figures above, and a later 0.77 of the throughput at 49 times the p99, were mostly the other work on that machine. The benchmark
+now lets two clusters take turns on the same CPUs. On an idle machine, with 2 M records and three rounds of 1.5 s, one run of each:
+
+| | before (abd3125) | after (9b96b02) |
+|---|---|---|
+| a spare core: throughput, at one write in nine / half writes | 1.03 / 1.00 | 0.96 / 0.97 |
+| p99 | 1.09 / 0.95 | 0.98 / 0.94 |
+| no spare core: throughput | 0.91 / 0.92 | 0.99 / 1.01 |
+| p99 | 1.16 / **2.58** | 1.08 / 0.89 |
+| M records loaded a CPU second, as written / overwritten; both runs | 1.7, 1.8 / 1.2, 1.1 | 2.9, 2.9 / 2.5, 2.9 |
+
+So with a spare core there had been nothing to fix. Without one there was.
+
+**Writing.** The scribe copied 100 ms of blocks into the page cache and flushed it, without a pause, on a shard's core. `SCHED_IDLE`
+would let the shard in, but starves the disk at saturation, and a thread without privileges cannot leave it again; it was not tried.
+Instead the scribe writes each block directly and sleeps until the disk has it. A backlog makes the writes larger, or a distant
+disk would never catch up. The last part of a page goes through the cache at each sync, so the files are as they were.
+
+That changed what a sync means, so the power was cut again, on one machine: three servers under load on ext4 on a loop device,
+killed, the device's contents copied without the cache above it, and recovered from the copy. Six cuts lost the last 28 to 115 ms,
+and nothing older. One left an empty file, which was named.
+
+**Loading.** Measured on a busy machine, with 1.5 M records in one shard:
+
+- *Direct reads, a file ahead.* Filling the page cache and copying from it was most of the kernel's time that was ours to save.
+- *No batches.* They cost 64 MiB of fresh pages and two copies of each entry. Now 32 entries of any slots are prefetched together,
+  as a pipeline's requests are. Groups of 16 and 64 were no different.
+- *Writing over a record of the same size*, which a running store may not do because a sweep would miss it; and no cleaning unless it
+  is urgent. With the two above, user time for an overwritten stream went from 0.75 to 0.98 s to 0.43 to 0.51, and the peak of memory from 590 MB to 450.
+- For records written once those did *nothing* (0.47 to 0.57 s before, 0.58 to 0.62 after): each small index was rebuilt every third
+  insert. It now doubles while loading and is trimmed at the end, which gave 0.49.
+- One load in `SlotIndex::Insert` was a tenth of the profile. A nine-byte entry was built on the stack and read back whole, which
+  waits for every earlier store, the record's own included. With that and a longer prefetch in the checksum: 0.36 to 0.46.
+- *CRC-64 from ISA-L failed.* Alone it did 13 GB/s from memory where XXH3 did 8.5, but the load took **twice** as long, because the
+  replay then missed the cache on every record; presumably it prefetches past the cache. XXH3 prefetching 4 KiB ahead does 12 GB/s.
+- Prefetching less for an entry that will probably overwrite was lost in the noise, and was taken out.
+- The first quiet run showed 1.5 M a second by the clock and 2.9 M by CPU: with `--cpus`, every shard had been loading on the one spare core.
+
+**What is still missed.** An overwritten stream has about one entry for each record beside the images, and each that counts is a
+few random misses: 2.5 M a second. The worst is the first round of sweeps, when no file can go yet and every entry since the
+beginning is replayed, some only to be replaced by an image: 1.1 M. Stopping a server there on purpose gave files of 2.65 times the data and
+2.4 times the user time. Skipping those entries needs to know of the later image beforehand, and to go back if that one is damaged; we did not
+build it. Sweeping two bytes for each one logged would halve the entries, for half as much wear again, every day, to gain on a restart
+that the disk limits anyway.
+
+## Files of another format
+
+Writing the test of a rollback showed that a file of any other format counted as damage. A server would have started empty, and its new
+stream would then have removed those files, so starting the wrong program after `gimbal shutdown` could destroy every copy. Files one
+format away are now read, and further ones stop the server before it has told anyone that it exists.

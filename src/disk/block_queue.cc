@@ -32,7 +32,13 @@ void BlockQueue::Await(Duration patience) {
 }
 
 std::vector<LogBlock> BlockQueue::Take() {
+  // What a burst left over goes back a buffer at a time, and not under the lock.
+  std::string surplus;
   const std::lock_guard lock(mutex_);
+  if (spare_buffers_.size() > blocks_.size() + 1) {
+    surplus = std::move(spare_buffers_.back());
+    spare_buffers_.pop_back();
+  }
   return std::exchange(blocks_, {});
 }
 
