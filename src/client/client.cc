@@ -2,9 +2,9 @@
 
 #include <utility>
 
+#include "client/net/reactor.h"
 #include "client/object_pool.h"
-#include "client/reactor.h"
-#include "client/router.h"
+#include "client/routing/router.h"
 
 namespace gimbal::client {
 namespace {

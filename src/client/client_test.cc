@@ -6,9 +6,9 @@
 #include <thread>
 
 #include "client/fake_shard.h"
-#include "client/hedging.h"
-#include "client/hot_keys.h"
-#include "client/reactor.h"
+#include "client/net/reactor.h"
+#include "client/routing/hedging.h"
+#include "client/routing/hot_keys.h"
 
 namespace gimbal::client {
 namespace {

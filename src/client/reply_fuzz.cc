@@ -1,10 +1,10 @@
 // Any bytes from a server: as replies to requests, and as either kind of map.
 
 #include "base/check.h"
-#include "client/remote.h"
+#include "client/net/remote.h"
 #include "client/request.h"
 #include "client/resp_reader.h"
-#include "client/slot_routes.h"
+#include "client/routing/slot_routes.h"
 
 namespace gimbal {
 namespace {
@@ -31,7 +31,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     if (read.status != RespRead::Status::kComplete) break;
     CHECK(read.size > 0 && read.size <= input.size());
     CHECK(ReadResp(input.substr(0, read.size - 1), part).status == RespRead::Status::kIncomplete);
-    remotes.Find(reply.text);
+    remotes.Find(ReadRedirect(reply.text));
     client::RetryHintIn(reply.text);
     using enum client::Verb;
     for (const client::Verb verb : {kGet, kGetVersioned, kSet, kDelete}) {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/slot.h"
-#include "client/reactor.h"
+#include "client/net/reactor.h"
 #include "client/resp_reader.h"
 #include "gimbal/client.h"
 

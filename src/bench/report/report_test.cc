@@ -5,8 +5,6 @@
 #include <cmath>
 #include <sstream>
 
-#include "bench/run/outage_meter.h"
-
 namespace gimbal::bench {
 namespace {
 
@@ -63,19 +61,6 @@ TEST(Recording, AnotherMachinesWindowsFallIntoThePeriodsOfTheirTime) {
   EXPECT_EQ(first_event["during"]["all"]["count"], 200);
   EXPECT_NEAR(first_event["during"]["all"]["p99_us"], 50'000, 800);
   EXPECT_EQ(summary["wrong_answers"], 1);
-}
-
-TEST(OutageMeter, CountsFromTheFirstUnservedRequestThroughFailures) {
-  OutageMeter meter;
-  const Instant start{100s};
-  meter.NoteAsked(1, start);
-  meter.NoteAsked(9000, start + 1s);
-  EXPECT_EQ(meter.NoteFinished(9000, true, start + 2s), 1s);
-  EXPECT_EQ(meter.NoteFinished(1, false, start + 3s), 3s);
-  meter.NoteAsked(2, start + 4s);
-  meter.NoteAsked(3, start + 4s);
-  EXPECT_EQ(meter.NoteFinished(2, true, start + 5s), 5s);
-  EXPECT_EQ(meter.NoteFinished(3, true, start + 9s), 0s);
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "client/reactor.h"
+#include "client/net/reactor.h"
 
 namespace gimbal::bench {
 namespace {

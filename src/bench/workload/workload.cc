@@ -10,11 +10,10 @@
 
 #include "bench/workload/keys.h"
 #include "bench/workload/values.h"
+#include "store/record.h"
 
 namespace gimbal::bench {
 namespace {
-
-constexpr size_t kValueBytesMax = 1 << 20;
 
 using Halves = std::pair<std::string, std::string>;
 

@@ -1,4 +1,4 @@
-#include "client/slot_routes.h"
+#include "client/routing/slot_routes.h"
 
 #include <algorithm>
 #include <utility>
@@ -10,22 +10,15 @@ namespace {
 // cluster was made anew and counts from the start.
 constexpr int kOlderMapsIgnoredMax = 8;
 
-// [host, port, ...]
-Remote* RemoteIn(const RespValue& node, Remotes& remotes) {
-  if (node.elements.size() < 2) return nullptr;
-  return remotes.Find(node.elements[0].text, node.elements[1].integer);
-}
-
 }  // namespace
 
-// [[first, last, owner, replicas...], ...]. Stock clients leave the replicas alone.
+// Stock clients leave the replicas alone.
 bool SlotRoutes::LoadClusterSlots(const RespValue& reply, Remotes& remotes) {
   std::vector<Entry> entries;
-  for (const RespValue& range : reply.elements) {
-    const auto& fields = range.elements;
-    Remote* owner = fields.size() < 3 ? nullptr : RemoteIn(fields[2], remotes);
+  for (const auto& [slots, nodes] : ReadClusterSlots(reply)) {
+    Remote* owner = remotes.Find(nodes.front());
     if (owner == nullptr) return false;
-    entries.push_back({fields[0].integer, fields[1].integer, {{owner, true}}});
+    entries.push_back({slots, {{owner, true}}});
   }
   return Replace(std::move(entries));
 }
@@ -39,10 +32,11 @@ bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Remotes& remotes) {
   bool filling = false;
   for (const RespValue& tablet : reply.elements[1].elements) {
     const auto& fields = tablet.elements;
-    if (fields.size() < 4) return false;
-    Entry& entry = entries.emplace_back(Entry{fields[0].integer, fields[1].integer});
+    const std::optional<SlotRange> slots = ReadSlots(tablet);
+    if (!slots || fields.size() < 4) return false;
+    Entry& entry = entries.emplace_back(Entry{*slots});
     for (const RespValue& member : fields[3].elements) {
-      Remote* remote = member.elements.size() < 3 ? nullptr : RemoteIn(member, remotes);
+      Remote* remote = member.elements.size() < 3 ? nullptr : remotes.Find(ReadAddress(member));
       if (remote == nullptr) return false;
       entry.route.push_back({remote, member.elements[2].integer == 0});
       filling |= !entry.route.back().complete;
@@ -56,17 +50,12 @@ bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Remotes& remotes) {
 }
 
 bool SlotRoutes::Replace(std::vector<Entry> entries) {
-  const auto valid = [](const Entry& entry) {
-    return 0 <= entry.first && entry.first <= entry.last && entry.last <= kAllSlots.last;
-  };
-  if (entries.empty() || entries.size() > kSlotCount || !std::ranges::all_of(entries, valid)) {
-    return false;
-  }
+  if (entries.empty() || entries.size() > kSlotCount) return false;
   routes_.resize(1);
   route_of_slot_.fill(0);
   for (Entry& entry : entries) {
-    std::fill(route_of_slot_.begin() + entry.first, route_of_slot_.begin() + entry.last + 1,
-              static_cast<uint16_t>(routes_.size()));
+    std::fill(route_of_slot_.begin() + entry.slots.first,
+              route_of_slot_.begin() + entry.slots.last + 1, static_cast<uint16_t>(routes_.size()));
     routes_.push_back(std::move(entry.route));
   }
   return true;

@@ -8,7 +8,8 @@
 #include <string_view>
 #include <vector>
 
-#include "client/pipeline.h"
+#include "client/cluster_replies.h"
+#include "client/net/pipeline.h"
 
 namespace gimbal::client {
 
@@ -73,8 +74,7 @@ class Remotes {
   Remotes(Reactor& reactor, RemoteSettings settings);
 
   // Null if the address cannot be one.
-  Remote* Find(std::string_view host, int64_t port);
-  Remote* Find(std::string_view host_and_port);
+  Remote* Find(std::optional<HostAndPort> address);
 
   // Each in turn; null if there are none.
   Remote* Next() { return all_.empty() ? nullptr : &all_[turn_++ % all_.size()]; }
@@ -84,7 +84,7 @@ class Remotes {
   Reactor& reactor_;
   RemoteSettings settings_;
   std::deque<Remote> all_;
-  std::map<std::pair<int64_t, std::string>, Remote*> by_address_;
+  std::map<std::pair<uint16_t, std::string>, Remote*> by_address_;
   size_t turn_;  // Starts at random, so that clients do not all ask the same shard for the map.
 };
 

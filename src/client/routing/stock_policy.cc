@@ -1,8 +1,8 @@
 // What redis-py, ioredis and go-redis have in common: everything goes to the owner, and the map is
 // loaded again only when it has proved wrong.
 
-#include "client/policy.h"
 #include "client/resp_writer.h"
+#include "client/routing/policy.h"
 
 namespace gimbal::client {
 namespace {

@@ -3,12 +3,12 @@
 #include <memory>
 #include <string>
 
+#include "client/net/reactor.h"
+#include "client/net/remote.h"
 #include "client/object_pool.h"
-#include "client/policy.h"
-#include "client/reactor.h"
-#include "client/remote.h"
 #include "client/request.h"
-#include "client/slot_routes.h"
+#include "client/routing/policy.h"
+#include "client/routing/slot_routes.h"
 
 namespace gimbal::client {
 

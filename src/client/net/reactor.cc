@@ -1,4 +1,4 @@
-#include "client/reactor.h"
+#include "client/net/reactor.h"
 
 #include <poll.h>
 #include <sys/epoll.h>

@@ -1,4 +1,4 @@
-#include "client/pipeline.h"
+#include "client/net/pipeline.h"
 
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -7,7 +7,7 @@
 #include <cerrno>
 #include <utility>
 
-#include "client/remote.h"
+#include "client/net/remote.h"
 
 namespace gimbal::client {
 

@@ -1,4 +1,4 @@
-#include "client/remote.h"
+#include "client/net/remote.h"
 
 #include <netdb.h>
 #include <netinet/in.h>
@@ -7,7 +7,6 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <charconv>
 #include <memory>
 #include <random>
 #include <utility>
@@ -125,23 +124,16 @@ void Remote::NoteBroken(std::string tls_error) {
 Remotes::Remotes(Reactor& reactor, RemoteSettings settings)
     : reactor_(reactor), settings_(std::move(settings)), turn_(std::random_device()()) {}
 
-Remote* Remotes::Find(std::string_view host, int64_t port) {
-  if (host.empty() || port <= 0 || port > UINT16_MAX) return nullptr;
+Remote* Remotes::Find(std::optional<HostAndPort> address) {
+  if (!address || address->host.empty()) return nullptr;
+  const auto [host, port] = *address;
   Remote*& remote = by_address_[{port, std::string(host)}];
   if (remote == nullptr) {
-    remote = &all_.emplace_back(reactor_, settings_, host, static_cast<uint16_t>(port));
+    remote = &all_.emplace_back(reactor_, settings_, host, port);
     // Later, every shard gets requests from a move or a hedge, when a handshake would hurt most.
     remote->OpenAll();
   }
   return remote;
-}
-
-Remote* Remotes::Find(std::string_view host_and_port) {
-  const size_t colon = host_and_port.rfind(':');
-  if (colon == std::string_view::npos) return nullptr;
-  int64_t port = 0;
-  std::from_chars(host_and_port.begin() + colon + 1, host_and_port.end(), port);
-  return Find(host_and_port.substr(0, colon), port);
 }
 
 }  // namespace gimbal::client

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "client/reactor.h"
+#include "client/net/reactor.h"
 #include "client/request.h"
 #include "crypto/tls.h"
 

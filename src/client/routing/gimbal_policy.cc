@@ -3,10 +3,10 @@
 
 #include <random>
 
-#include "client/hedging.h"
-#include "client/hot_keys.h"
-#include "client/policy.h"
 #include "client/resp_writer.h"
+#include "client/routing/hedging.h"
+#include "client/routing/hot_keys.h"
+#include "client/routing/policy.h"
 
 namespace gimbal::client {
 namespace {

@@ -4,9 +4,9 @@
 #include <optional>
 #include <span>
 
-#include "client/remote.h"
+#include "client/net/remote.h"
 #include "client/request.h"
-#include "client/slot_routes.h"
+#include "client/routing/slot_routes.h"
 
 namespace gimbal::client {
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/slot.h"
-#include "client/remote.h"
+#include "client/net/remote.h"
 #include "client/resp_reader.h"
 
 namespace gimbal::client {
@@ -35,8 +35,7 @@ class SlotRoutes {
 
  private:
   struct Entry {
-    int64_t first;
-    int64_t last;
+    SlotRange slots;
     Route route;
   };
 

@@ -1,4 +1,4 @@
-#include "client/router.h"
+#include "client/routing/router.h"
 
 #include <utility>
 
@@ -37,7 +37,7 @@ Router::Router(Reactor& reactor, Options options)
       policy_(options_.policy == Policy::kStock ? MakeStockPolicy() : MakeGimbalPolicy(options_)),
       remotes_(reactor, SettingsFor(options_, *policy_)),
       map_alarm_(reactor, [this] { LoadMap(); }) {
-  for (const std::string& seed : options_.seeds) remotes_.Find(seed);
+  for (const std::string& seed : options_.seeds) remotes_.Find(ReadAddress(seed));
   LoadMap();
 }
 
@@ -137,7 +137,7 @@ bool Router::HandleError(Request& request, Remote& from, std::string_view error)
 // "MOVED <slot> <host>:<port>", or the same with ASK.
 void Router::Redirect(Request& request, Remote& from, std::string_view error) {
   ++counters_.redirects;
-  Remote* target = remotes_.Find(error.substr(error.rfind(' ') + 1));
+  Remote* target = remotes_.Find(ReadRedirect(error));
   const Instant now = Reactor::Now();
   // Past its deadline a write must not be sent: the servers may have forgotten an earlier attempt.
   if (target == nullptr || now >= request.deadline ||
