@@ -80,12 +80,15 @@ bool EventLoop::Poll(Instant deadline) {
     Dispatch(events_[next_event_++], Priority::kOrdinary);
     if (Behind() && Now() >= turn_end) break;
   }
-  return !events_.empty();
+  return std::ranges::any_of(events_, [&](const Poller::Event& event) {
+    return watched_[event.token & UINT32_MAX].priority != Priority::kBackground;
+  });
 }
 
 void EventLoop::Dispatch(const Poller::Event& event, Priority priority) {
   const auto fd = static_cast<int>(event.token & UINT32_MAX);
-  if (TokenOf(fd) == event.token && watched_[fd].priority == priority) {
+  const bool urgent = watched_[fd].priority == Priority::kUrgent;
+  if (TokenOf(fd) == event.token && urgent == (priority == Priority::kUrgent)) {
     watched_[fd].watcher->OnReady(event.ready);
   }
 }

@@ -22,7 +22,8 @@ class Watcher {
 };
 
 // Urgent descriptors are served first in every turn, however many ordinary ones are waiting.
-enum class Priority : uint8_t { kOrdinary, kUrgent };
+// Those for background work are served as ordinary ones, but leave the loop idle.
+enum class Priority : uint8_t { kOrdinary, kUrgent, kBackground };
 
 // One thread's sockets. Its owner writes the loop, `while (...) { loop.Poll(deadline); ... }`, and
 // so decides what else a turn does. Only Post() may be called from other threads.
@@ -38,7 +39,7 @@ class EventLoop final : private Watcher {
 
   // Waits until something is ready or the deadline comes (to within microseconds; Instant{} does
   // not wait), and runs watchers for a bounded time. Those left over are first in the next call.
-  // Returns whether anything was ready.
+  // Returns whether anything was ready, other than for background work.
   bool Poll(Instant deadline);
 
   // Some watchers are ready and have not run yet.

@@ -75,7 +75,9 @@ struct SlotPull {
   uint64_t id = 0;
   uint32_t bytes = 1;
   std::vector<SlotAsk> asks;
-  GIMBAL_FIELDS(id, bytes, asks)
+  // The filler has given up on its pulls with lower ids.
+  uint64_t oldest_awaited = 0;
+  GIMBAL_FIELDS(id, bytes, asks, oldest_awaited)
 
   bool Valid() const { return bytes > 0 && !asks.empty(); }
 };

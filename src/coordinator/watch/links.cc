@@ -15,6 +15,8 @@ constexpr size_t kUnrelatedLinksMax = 2;
 // A repair sends copies over the very network that is short of room, so then a link must stay
 // silent for this long. One that is only congested lets a ping through sooner.
 constexpr Duration kBrokenInCongestionAfter = 5s;
+// Among more, one link or another stalls far more often than one is cut.
+constexpr size_t kFewServersMax = 16;
 // The links come back one by one, and the last must not be blamed.
 constexpr Duration kCongestionLingers = 2s;
 
@@ -63,13 +65,17 @@ void Links::Review(const ClusterMap& map) {
     if (IsCongested()) return std::max(kBrokenInCongestionAfter, patience_.Grace());
     // A repair has had its grace, and a second would take it past 2 s.
     if (awaited.contains(link.first) || awaited.contains(link.second)) return kBrokenAfter;
-    return kBrokenAfter + patience_.LinkGrace();
+    return kBrokenAfter + Grace();
   };
   for (const auto& [link, silence] : silent) {
     if (silence < limit_of(link)) continue;
     broken_.insert(link);
     broken_at_[link.first] = broken_at_[link.second] = now;
   }
+}
+
+Duration Links::Grace() const {
+  return patience_.LinkGrace(reports_.servers().size() > kFewServersMax);
 }
 
 void Links::MatchComplaints() {
@@ -100,7 +106,7 @@ std::map<Links::Link, Duration> Links::FindSilent() const {
       if (until <= from) continue;
       Duration& longest = silent[std::minmax(accuser, accused)];
       // The time in which an end was unheard uses up some of the grace, and leaves some to redial.
-      const Duration used = std::min(from - complaint.first_at, patience_.LinkGrace() / 2);
+      const Duration used = std::min(from - complaint.first_at, Grace() / 2);
       longest = std::max(longest, until - from + used);
     }
   }

@@ -63,8 +63,8 @@ void Patience::ReviewCongestion() {
                         : "the network is no longer congested");
 }
 
-Duration Patience::LinkGrace() const {
-  return std::min(Grace(), std::max(grace_min_, kLinkGraceInDoubt));
+Duration Patience::LinkGrace(bool in_doubt) const {
+  return std::min(Grace(in_doubt), std::max(grace_min_, kLinkGraceInDoubt));
 }
 
 Duration Patience::Grace(bool in_doubt) const {

@@ -27,7 +27,7 @@ class Patience {
 
   // `in_doubt` if this very silence looks like the network's.
   Duration Grace(bool in_doubt = false) const;
-  Duration LinkGrace() const;
+  Duration LinkGrace(bool in_doubt) const;
   // Server after server is coming back from a long silence, so the rest are likely to.
   bool IsCongested() const { return congested_; }
 

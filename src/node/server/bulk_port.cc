@@ -21,7 +21,9 @@ constexpr Duration kStepInterval = 1s;
 BulkPort::BulkPort(EventLoop& loop, BulkRelay& relay, uint16_t shard)
     : relay_(relay), dock_(relay.DockOf(shard)) {
   loop.Watch(dock_.inbound.bell(), *this, {.read = true});
-  if (!relay.has_own_thread()) loop.Watch(relay.fd(), relay_watcher_, {.read = true});
+  if (relay.has_own_thread()) return;
+  // It stays ready until the relay is stepped, which waits for the shard to be idle.
+  loop.Watch(relay.fd(), relay_watcher_, {.read = true}, Priority::kBackground);
 }
 
 void BulkPort::Send(NodeId to, const Endpoint& port, const Message& message) {

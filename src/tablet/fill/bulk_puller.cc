@@ -107,8 +107,10 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
   // In advance, until the pull ends and what it brought is known.
   fill.allowance.Spend(bytes);
   donors_.OnAsked(donor);
-  context_.outbox.Send(donor, message);
   pulls_.emplace(message.id, std::move(pull));
+  message.oldest_awaited =
+      std::ranges::find(pulls_, donor, [](const auto& entry) { return entry.second.donor; })->first;
+  context_.outbox.Send(donor, message);
 }
 
 void BulkPuller::GiveUp(Fill& fill, const Tablet& lineage, SlotTask task) {

@@ -91,6 +91,10 @@ void Donor::OnKeyPull(NodeId from, const KeyPull& pull) {
 }
 
 void Donor::OnSlotPull(NodeId from, const SlotPull& pull) {
+  // Or each new pull could wait behind abandoned ones until it is abandoned too.
+  std::erase_if(sweeps_, [&](const Sweep& sweep) {
+    return sweep.filler == from && sweep.pull.id < pull.oldest_awaited;
+  });
   if (sweeps_.size() < kSweepsMax) sweeps_.push_back({from, pull});
 }
 
