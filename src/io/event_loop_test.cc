@@ -31,6 +31,15 @@ class Busy final : public Watcher {
   std::function<void()> action_;
 };
 
+TEST(EventLoopTest, BackgroundDescriptorsAreServedButLeaveItIdle) {
+  EventLoop loop;
+  const Busy background(loop, Priority::kBackground, [] {});
+  EXPECT_FALSE(loop.Poll(Instant{}));
+  EXPECT_EQ(background.runs, 1);
+  const Busy request(loop, Priority::kOrdinary, [] {});
+  EXPECT_TRUE(loop.Poll(Instant{}));
+}
+
 TEST(EventLoopTest, SleepsUntilTheDeadline) {
   EventLoop loop;
   const Instant deadline = loop.Now() + 300us;
