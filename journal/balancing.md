@@ -34,6 +34,28 @@ nothing and are left out; no wrong answer or failed request).
   in records between servers of 29 MB. Slots now count only until the cluster holds 32 MB.
 - *Levelling servers.* One thread can be saturated in a server that is barely over its share. Requests now go by shard.
 
-**Left.** Hot slots are cut only from a tablet's ends. Any handover is preferred to any copy, so a hot shard gives away
-its cold tablets before its hot one is copied; that is why there are so many steps. A server that joins a large cluster
-takes a little from many others, which can put it over the bound on peers.
+## The map grew without end
+
+The three shifts above hid it. These are from the unit tests' rig, whose servers only pretend: two shards each, and a new hot range every minute.
+
+| | before (6043666) | after (3ef1285) |
+|---|---|---|
+| tablets on 5 servers after 40 shifts, from 40 | 470 | 80 |
+| tablets on 30 servers after 16 shifts, from 240 | 1,021 | 480 |
+| steps in the first four shifts, on 5 servers | 229 | 147 |
+| 10 of 300 servers crash and come back: steps; new tablets | 297; 135 | 216; 61 |
+| 1 of 6 servers is drained: the busiest over the mean; steps to mend that | 1.20; 18 | 1.04; 0 |
+
+- **Nothing undid a split**, since only neighbours on the same shards were merged, and at 5,376 tablets the balancer would have stopped for good.
+  Beyond twice a new cluster's tablets, the cheapest now go to their neighbours' members.
+- **One outlier set everyone moving.** In a large cluster there always is one. Each server and shard now has its own trigger. Among 1,000
+  real servers that made 95 steps from loading to the end of ten minutes; an earlier run, which also had false repairs, made 900.
+- **Any handover beat any copy**, so a hot shard first gave its backups slivers. A copy now wins if it does four times as much.
+- **A drain made each newcomer the owner**, however busy. The "143 moves" that one `gimbal rebalance` then reported are probably a
+  miscount as well: it added up the whole remaining plan in each round, though only four steps began.
+- **The sum of squares is no proof with two goals.** After those changes, memory and requests passed two tablets back and forth for ever,
+  each step good by its own measure. Allowing each 10% of the other's share only moved the loop. No step may now take either end further
+  outside the other goal's 5%, except for a shard that is over 1.2 of its share.
+
+**Left.** Hot slots are cut only from a tablet's ends. **The bound of 16 peers does not hold** under the balancer: spreading a hot tablet
+over many owners gives its backups that many peers (25 among 30 servers), and a server that joins 300 took pieces from enough to have 31.

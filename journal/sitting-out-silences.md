@@ -23,13 +23,15 @@ number of repairs at once: the same proposal restores service and begins the cop
 
 **What was wrong.**
 
-- *Braking only links.* The first version (fdfb851) got 1,000 servers through ten minutes, and through a flood of writes, with no false
+- *Braking only links.* The first version (about fc6b340) got 1,000 servers through ten minutes, and through a flood of writes, with no false
   verdict. Then we capped each machine of 40 servers at 40 Mbit/s, with 2% loss, and flooded them again. Not one link was blamed, but reports
   were late too, so **servers were declared down at over 200 a second**, and came back as fast. The rule for congestion comes from that log.
 - *Two graces in a row.* The simulator's seed 560 missed the 2 s. A repair that had waited for a silent server then waited as long for
   its recruit's broken link. Links that a repair is waiting for now get no grace.
 - *The same second for links.* A link is found 100 ms later than a server, and the end that is left out may hold promises. The simulator's
   longest outages came to 1.93 s. With 0.7 s, the longest in 3,000 seeds was 1.48 s.
+- *Trusting to a near miss.* Among 60 overloaded servers the first silence of all was one of 0.9 s on one server's links, and four tablets
+  were repaired for nothing. In a cluster of more than 16, links now always get their grace.
 
 **The price.** For ten minutes after a hiccup, a machine that loses power or hangs costs 1.4 s. In congestion it is not replaced
 until that is over, or for 30 s, which is outside the promised 2 s: nothing then tells it from the hundreds that are alive.

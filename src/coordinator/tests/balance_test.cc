@@ -119,6 +119,15 @@ TEST_F(Balance, ADrainSpreadsWhatItsServerOwned) {
   EXPECT_LT(PeakRequests(), 1.1);
 }
 
+TEST_F(Balance, DoesNotFollowABurstThatIsOver) {
+  Form(5);
+  SwitchOn();
+  requests_ = [](Slot slot) { return slot < 500 ? 1000 : 0; };
+  Run(2s);
+  requests_ = [](Slot) { return 0; };
+  ExpectRest();
+}
+
 TEST_F(Balance, HandsOverToBackupsRatherThanCopy) {
   Form(5);
   SwitchOn();

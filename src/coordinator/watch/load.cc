@@ -9,6 +9,8 @@ namespace {
 
 // Long enough to even out chance, short enough to follow a shift within a few reports.
 constexpr double kSmoothingSeconds = 2;
+// A fall by this factor is no chance. Smoothed, a bulk load would be balanced long after its end.
+constexpr double kEndedBelow = 16;
 constexpr uint64_t kRecordOverhead = 48;
 
 }  // namespace
@@ -17,7 +19,14 @@ void Load::Take(NodeId from, const LoadReport& report, const ClusterMap& map) {
   slots_.resize(kSlotCount);
   const double seconds = Seconds(report.period);
   if (seconds <= 0) return;
-  const double weight = 1 - std::exp(-seconds / kSmoothingSeconds);
+  double expected = 0;
+  double counted = 0;
+  for (const SlotLoad& load : report.slots) {
+    expected += slots_[load.slot].Requests() * seconds;
+    counted += static_cast<double>(load.reads) + load.writes;
+  }
+  const bool has_ended = expected > kEndedBelow * (counted + kEndedBelow);
+  const double weight = has_ended ? 1 : 1 - std::exp(-seconds / kSmoothingSeconds);
 
   const Tablet* tablet = nullptr;
   for (const SlotLoad& load : report.slots) {
