@@ -7,7 +7,7 @@ all three jobs, so in the second each owns a third of the records, and takes tha
 import time
 
 from .rig.cores import Cores
-from .rig.generator import RECORD_BYTES, Generator
+from .rig.generator import RECORD_BYTES, UNEVEN_VALUES, Generator
 from .rig.gimbal import budget_for, gimbal_cluster
 
 
@@ -35,7 +35,7 @@ def measure(args, cluster, generator, name, rate):
 def run(args, folder):
     cores = Cores(args)
     with gimbal_cluster(args, cores, folder, budget_for(args.keys * RECORD_BYTES)) as cluster:
-        generator = Generator(args, cores, folder, cluster["s1"].address, "--keys", args.keys)
+        generator = Generator(args, cores, folder, cluster["s1"].address, "--keys", args.keys, *UNEVEN_VALUES)
         generator.load()
         spread = measure(args, cluster, generator, "all", args.rate * args.servers)
         cluster.admin("move", "0-16383", "--to", "s1")
