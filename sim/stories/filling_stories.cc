@@ -68,6 +68,21 @@ void OnceRecordsMoveWithTheSlot(Story& s) {
   s.Saw("key_pull.sent");
 }
 
+void ANewWriteNeedsNoPullAndItsRepeatStillDoes(Story& s) {
+  const auto bulk = s.Lose<SlotPull>();
+  const ServerNumber first_owner = NumberOf(s.tablet().Owner());
+  s.MoveTo(s.Outsider());
+  const std::string write =
+      fmt::format("SETV k v ONCE 7 1 SINCE {}", static_cast<uint64_t>(StartOf(s.tablet().epoch)));
+  auto keys = s.Lose<KeyPull>();
+  const std::string applied = s.Do(write);
+  s.See(write, applied);
+  Expect(applied.starts_with(':'), "the write waited for a pull");
+  keys.Lift();
+  s.MoveTo(first_owner);
+  s.See(write, applied);
+}
+
 void DonorsKeepTheirCopiesUntilTheLineageEnds(Story& s) {
   s.See("SET k " + std::string(200'000, 'x'), "+OK");
   const MemoryPool& source = s.ServerOf(s.tablet().Owner()).pool();
@@ -203,6 +218,7 @@ std::vector<Script> FillingStories() {
           {"deletion-outlives-the-bulk-pull", DeletionOutlivesTheBulkPull},
           {"late-priority-pull-revives-nothing", LatePriorityPullRevivesNothing},
           {"once-records-move-with-the-slot", OnceRecordsMoveWithTheSlot},
+          {"a-new-write-needs-no-pull", ANewWriteNeedsNoPullAndItsRepeatStillDoes},
           {"donors-keep-their-copies", DonorsKeepTheirCopiesUntilTheLineageEnds},
           {"lineage-outlives-source-and-target", LineageOutlivesSourceAndTarget},
           {"chained-moves-follow-every-link", ChainedMovesFollowEveryLink},

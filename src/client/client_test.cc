@@ -31,13 +31,14 @@ class ClientTest : public testing::Test {
     for (size_t i = 0; i < shards_.size(); ++i) shards_[i].usual = fmt::format("$1\r\n{}\r\n", i);
   }
 
-  void SetMembers(std::vector<int> members, int filling = -1) {
-    map_ = fmt::format("*2\r\n:{}\r\n*1\r\n*4\r\n:0\r\n:16383\r\n:1\r\n*{}\r\n", ++map_version_,
+  void SetMembers(std::vector<int> members, int filling = -1, int reached = 1) {
+    map_ = fmt::format("*2\r\n:{}\r\n*1\r\n*5\r\n:0\r\n:16383\r\n:1\r\n*{}\r\n", ++map_version_,
                        members.size());
     for (const int member : members) {
       map_ += fmt::format("*3\r\n$9\r\n127.0.0.1\r\n:{}\r\n:{:d}\r\n", shards_[member].port(),
                           member == filling);
     }
+    map_ += fmt::format(":{}\r\n", reached);
   }
 
   void SetStockOwner(int owner) {
@@ -167,6 +168,18 @@ TEST_F(ClientTest, AWriteKeepsItsNameThroughEveryKindOfRetry) {
   EXPECT_THAT(received[0], MatchesRegex("SETV k v ONCE [0-9]+ 1"));
   EXPECT_EQ(std::ranges::count(received, received[0]), 4);
   EXPECT_THAT(received[4], MatchesRegex("SETV k v IFVERSION 3 PX 50 ONCE [0-9]+ 2"));
+}
+
+TEST_F(ClientTest, ARepeatedWriteClaimsNoMoreThanWasKnownAtItsFirstAttempt) {
+  SetMembers({0, 1, 2}, /*filling=*/0, /*reached=*/50);
+  Connect();
+  SetMembers({3, 1, 2}, /*filling=*/3, /*reached=*/90);
+  shards_[0].usual = "-UNCERTAIN x\r\n";
+  shards_[3].usual = ":91\r\n";
+  EXPECT_EQ(Set().version, 91);
+  EXPECT_EQ(Set().version, 91);
+  EXPECT_THAT(shards_[3].received, testing::ElementsAre(MatchesRegex(".* ONCE [0-9]+ 1 SINCE 50"),
+                                                        MatchesRegex(".* ONCE [0-9]+ 2 SINCE 90")));
 }
 
 TEST_F(ClientTest, AWriteStuckAtAPausedOwnerGoesToItsSuccessor) {

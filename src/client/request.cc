@@ -10,8 +10,9 @@ namespace {
 void EncodeWrite(const Operation& write, std::optional<WriteName> name, std::string& out) {
   const WriteOptions& options = write.options;
   const bool is_set = write.verb == Verb::kSet;
-  const size_t extras =
-      (options.if_version ? 2 : 0) + options.if_absent + (options.expiry ? 2 : 0) + (name ? 3 : 0);
+  const bool has_since = name && name->since != 0;
+  const size_t extras = (options.if_version ? 2 : 0) + options.if_absent +
+                        (options.expiry ? 2 : 0) + (name ? 3 : 0) + (has_since ? 2 : 0);
   AppendCommandHeader(2 + is_set + extras, out);
   if (is_set) {
     AppendArgument(extras > 0 ? "SETV" : "SET", out);
@@ -34,6 +35,10 @@ void EncodeWrite(const Operation& write, std::optional<WriteName> name, std::str
     AppendArgument("ONCE", out);
     AppendArgument(name->client, out);
     AppendArgument(name->sequence, out);
+  }
+  if (has_since) {
+    AppendArgument("SINCE", out);
+    AppendArgument(name->since, out);
   }
 }
 

@@ -30,6 +30,8 @@ struct Operation {
 struct WriteName {
   uint64_t client;
   uint64_t sequence;
+  // What the log had reached before the first attempt. It spares a filling owner a pull.
+  uint64_t since;
 };
 
 void EncodeOperation(const Operation& operation, std::optional<WriteName> name, std::string& out);

@@ -31,6 +31,10 @@ Every write to a key, by any command, gives it a higher version than it ever had
 of the request within 60 s returns the first outcome and changes nothing, across moves and crashes.
 `CONFLICT` is an outcome; the other errors are not.
 
+`SINCE v` may follow. It spares a server that is still filling the search for an earlier outcome.
+`v` must be what `GIMBAL MAP` gave as `reached` for the key's slot *before the first attempt*, and
+the same in every repeat; with a later one, a repeat may be applied again.
+
 ## Errors
 
 | error | meaning | was the write applied? |

@@ -82,7 +82,7 @@ class FakeNode : public NodeView, private Transaction {
     return slot % 2 == 0 ? std::optional<uint64_t>(slot) : std::nullopt;
   }
 
-  std::optional<Record> Get(const Key& key) override {
+  std::optional<Record> GetSince(const Key& key, Version /*since*/) override {
     ++reads;
     const auto found = records_.find({key.space, std::string(key.bytes)});
     if (found == records_.end() || found->second.record.ExpiredAt(now)) return std::nullopt;

@@ -106,9 +106,9 @@ constexpr Command kStrings[] = {
 
 constexpr Command kVersions[] = {
     Read("getv key", 2, kOneKey, h::GetV, "Returns the value and its version, or nil.", kOwn),
-    Write("setv key value [IFVERSION n|NX] [PX ms] [ONCE client seq]", -3, kOneKey, h::SetV,
-          "Sets the value and returns its version.", kOwn),
-    Write("delv key [IFVERSION n] [ONCE client seq]", -2, kOneKey, h::DelV,
+    Write("setv key value [IFVERSION n|NX] [PX ms] [ONCE client seq [SINCE v]]", -3, kOneKey,
+          h::SetV, "Sets the value and returns its version.", kOwn),
+    Write("delv key [IFVERSION n] [ONCE client seq [SINCE v]]", -2, kOneKey, h::DelV,
           "Deletes the key and returns the deletion's version, or 0 if it was absent.", kOwn),
 };
 
@@ -227,8 +227,10 @@ constexpr Command kCluster[] = {
     Node("cluster|keyslot key", 3, h::ClusterKeySlot, "Returns the key's slot."),
     Family("gimbal", "Serves Gimbal's own client and tests."),
     Node("gimbal|map", 2, h::GimbalMap,
-         "Returns [version, [[first, last, epoch, [[host, port, filling]...]]...]], with live "
-         "members only and the owner first.",
+         "Returns [version, [[first, last, epoch, [[host, port, filling]...], reached]...]], with "
+         "live "
+         "members only and the owner first. `reached` is a version that the log has come to, or 0 "
+         "while the tablet changes hands.",
          kOwn),
     Needing(Rights::kReadWrite, Node("gimbal|digest first last", 4, h::GimbalDigest,
                                      "Returns a digest of each slot's records, or nil without a "

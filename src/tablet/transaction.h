@@ -23,7 +23,10 @@ class Transaction {
 
   // The live record, this transaction's own writes included; never a tombstone, never expired.
   // The view lasts until the transaction ends.
-  virtual std::optional<Record> Get(const Key& key) = 0;
+  std::optional<Record> Get(const Key& key) { return GetSince(key, Version{}); }
+  // For a key that cannot have been written until after `since`. It needs no pull if the copy goes
+  // back that far.
+  virtual std::optional<Record> GetSince(const Key& key, Version since) = 0;
 
   // Equal at two moments only if the key was not written in between, even if it is absent at both.
   // For an absent key it may differ although it was not.

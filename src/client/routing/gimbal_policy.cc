@@ -18,6 +18,7 @@ constexpr Duration kBackoffFirst = 1ms;
 constexpr Duration kBackoffMax = 20ms;
 // Reading from a backup a little longer than needed costs less than thousands of clients polling.
 constexpr Duration kMapLifetimeWhileFilling = 400ms;
+constexpr Duration kMapLifetimeWhileChanging = 20ms;
 constexpr Duration kMapLifetime = 10s;
 // A remote is avoided once it has been silent for this many hedging delays.
 constexpr int kDelaysUntilAvoided = 2;
@@ -38,10 +39,11 @@ class GimbalPolicy final : public RoutingPolicy {
     settings.writes_apart = true;
   }
 
-  void Prepare(const Operation& operation, Request& request) override {
+  void Prepare(const Operation& operation, const SlotRoutes& routes, Request& request) override {
     if (operation.verb == Verb::kLoadMap) return AppendCommand({"GIMBAL", "MAP"}, request.encoded);
     request.hot = request.IsRead() && spread_hot_keys_ && hot_keys_.Note(operation.key);
     last_write_.sequence += request.IsWrite();
+    last_write_.since = routes.filling() ? routes.ReachedBy(request.slot) : 0;
     EncodeOperation(operation, last_write_, request.encoded);
   }
 
@@ -50,6 +52,7 @@ class GimbalPolicy final : public RoutingPolicy {
   }
 
   Duration MapLifetime(const SlotRoutes& routes) override {
+    if (routes.changing()) return Jittered(kMapLifetimeWhileChanging);
     return Jittered(routes.filling() ? kMapLifetimeWhileFilling : kMapLifetime);
   }
 

@@ -17,7 +17,7 @@ class RoutingPolicy {
 
   virtual void Configure(RemoteSettings& settings) const = 0;
   // Encodes a new request.
-  virtual void Prepare(const Operation& operation, Request& request) = 0;
+  virtual void Prepare(const Operation& operation, const SlotRoutes& routes, Request& request) = 0;
   virtual bool LoadMap(const RespValue& reply, Remotes& remotes, SlotRoutes& routes) const = 0;
   // How soon to load the map again though nothing went wrong.
   virtual Duration MapLifetime(const SlotRoutes& routes) = 0;

@@ -59,7 +59,7 @@ Request& Router::Start(const Operation& operation, Instant now) {
   request.batch = batch_;
   request.progress = {};
   request.encoded.clear();
-  policy_->Prepare(operation, request);
+  policy_->Prepare(operation, routes_, request);
   return request;
 }
 

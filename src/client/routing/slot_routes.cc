@@ -23,18 +23,23 @@ bool SlotRoutes::LoadClusterSlots(const RespValue& reply, Remotes& remotes) {
   return Replace(std::move(entries));
 }
 
-// [version, [[first, last, epoch, [[host, port, filling], ...]], ...]]
+// [version, [[first, last, epoch, [[host, port, filling], ...], reached], ...]]
 bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Remotes& remotes) {
   if (reply.elements.size() < 2) return false;
   const int64_t version = reply.elements[0].integer;
   if (version < version_ && ++older_in_a_row_ <= kOlderMapsIgnoredMax) return false;
   std::vector<Entry> entries;
   bool filling = false;
+  bool changing = false;
   for (const RespValue& tablet : reply.elements[1].elements) {
     const auto& fields = tablet.elements;
     const std::optional<SlotRange> slots = ReadSlots(tablet);
     if (!slots || fields.size() < 4) return false;
     Entry& entry = entries.emplace_back(Entry{*slots});
+    if (fields.size() > 4) {
+      entry.reached = static_cast<uint64_t>(fields[4].integer);
+      changing |= entry.reached == 0;
+    }
     for (const RespValue& member : fields[3].elements) {
       Remote* remote = member.elements.size() < 3 ? nullptr : remotes.Find(ReadAddress(member));
       if (remote == nullptr) return false;
@@ -46,19 +51,26 @@ bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Remotes& remotes) {
   version_ = version;
   older_in_a_row_ = 0;
   filling_ = filling;
+  changing_ = changing;
   return true;
 }
 
 bool SlotRoutes::Replace(std::vector<Entry> entries) {
   if (entries.empty() || entries.size() > kSlotCount) return false;
   routes_.resize(1);
+  reached_ = {0};
   route_of_slot_.fill(0);
   for (Entry& entry : entries) {
     std::fill(route_of_slot_.begin() + entry.slots.first,
               route_of_slot_.begin() + entry.slots.last + 1, static_cast<uint16_t>(routes_.size()));
     routes_.push_back(std::move(entry.route));
+    reached_.push_back(entry.reached);
   }
   return true;
+}
+
+uint64_t SlotRoutes::ReachedBy(Slot slot) const {
+  return route_of_slot_[slot] < reached_.size() ? reached_[route_of_slot_[slot]] : 0;
 }
 
 void SlotRoutes::SetOwner(Slot slot, Remote& owner) {

@@ -27,25 +27,32 @@ class SlotRoutes {
 
   // Empty if nobody is known to hold the slot.
   std::span<RouteMember> Of(Slot slot) { return routes_[route_of_slot_[slot]]; }
+  // A version that the slot's log is known to have reached, or 0.
+  uint64_t ReachedBy(Slot slot) const;
   void SetOwner(Slot slot, Remote& owner);
 
   bool loaded() const { return routes_.size() > 1; }
   // Whether some member was filling when the map was loaded.
   bool filling() const { return filling_; }
+  // And whether some tablet was changing hands.
+  bool changing() const { return changing_; }
 
  private:
   struct Entry {
     SlotRange slots;
     Route route;
+    uint64_t reached = 0;
   };
 
   bool Replace(std::vector<Entry> entries);
 
-  std::vector<Route> routes_{1};  // The first is empty.
+  std::vector<Route> routes_{1};   // The first is empty.
+  std::vector<uint64_t> reached_;  // By route; the later ones may have none.
   std::array<uint16_t, kSlotCount> route_of_slot_{};
   int64_t version_ = 0;
   int older_in_a_row_ = 0;
   bool filling_ = false;
+  bool changing_ = false;
 };
 
 }  // namespace gimbal::client

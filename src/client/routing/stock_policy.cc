@@ -17,7 +17,8 @@ class StockPolicy final : public RoutingPolicy {
  public:
   void Configure(RemoteSettings& /*settings*/) const override {}
 
-  void Prepare(const Operation& operation, Request& request) override {
+  void Prepare(const Operation& operation, const SlotRoutes& /*routes*/,
+               Request& request) override {
     if (operation.verb == Verb::kLoadMap) {
       AppendCommand({"CLUSTER", "SLOTS"}, request.encoded);
     } else {

@@ -23,6 +23,8 @@ struct WriteOptions {
   std::optional<Version> expected;
   std::optional<TimeArgument> time;
   std::optional<OnceId> once;
+  // The slot's log had come this far before the request was first sent.
+  Version since{};
 };
 
 // Returns the error, if there is one. NX and PX are allowed only where there is a value.
@@ -43,6 +45,10 @@ std::string_view ParseOptions(Args words, bool has_value, WriteOptions& options)
       const std::optional<uint64_t> sequence = ParseInteger<uint64_t>(words[++i]);
       if (!client || !sequence) return "ERR ONCE takes two unsigned 64-bit integers";
       options.once = {*client, *sequence};
+    } else if (IsWord(words[i], "since") && left >= 1 && options.once) {
+      const std::optional<uint64_t> version = ParseInteger<uint64_t>(words[++i]);
+      if (!version || *version > kVersionMax) return "ERR SINCE takes an integer from 0 to 2^53";
+      options.since = Version{*version};
     } else {
       return kSyntaxError;
     }
@@ -53,10 +59,13 @@ std::string_view ParseOptions(Args words, bool has_value, WriteOptions& options)
 // Runs `write`, which replies, unless the request has an outcome already. The outcome is the reply
 // itself, which reads the same in both protocols, and commits together with the write.
 template <typename Write>
-void RunOnce(const std::optional<OnceId>& id, Transaction& transaction, Reply& reply, Write write) {
+void RunOnce(const WriteOptions& options, Transaction& transaction, Reply& reply, Write write) {
+  const std::optional<OnceId>& id = options.once;
   if (!id) return write();
   const Key key{{reinterpret_cast<const char*>(id->data()), sizeof(OnceId)}, KeySpace::kOnce};
-  if (const std::optional<Record> outcome = transaction.Get(key)) return reply.Raw(outcome->value);
+  // A version that is yet to come is from some other cluster, and says nothing.
+  const Version since = options.since < transaction.WriteVersion() ? options.since : Version{};
+  if (const auto outcome = transaction.GetSince(key, since)) return reply.Raw(outcome->value);
   const Reply outcome = reply.Nested();
   write();
   if (Planted("once.conflict_is_not_logged") && outcome.Written().starts_with('-')) return;
@@ -93,7 +102,7 @@ void SetV(Args args, Transaction& transaction, Reply& reply) {
   if (options.time) deadline = PositiveDeadline(*options.time, "setv", transaction.Now(), reply);
   if (!deadline) return;
 
-  RunOnce(options.once, transaction, reply, [&] {
+  RunOnce(options, transaction, reply, [&] {
     if (options.expected) {
       const Version current = VersionOf(args[1], transaction);
       if (current != *options.expected) return ReplyConflict(current, reply);
@@ -108,7 +117,7 @@ void DelV(Args args, Transaction& transaction, Reply& reply) {
   const std::string_view error = ParseOptions(args.subspan(2), /*has_value=*/false, options);
   if (!error.empty()) return reply.Error(error);
 
-  RunOnce(options.once, transaction, reply, [&] {
+  RunOnce(options, transaction, reply, [&] {
     const Version current = VersionOf(args[1], transaction);
     if (options.expected && current != *options.expected) return ReplyConflict(current, reply);
     if (current == Version{}) return reply.Integer(0);

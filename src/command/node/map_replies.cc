@@ -178,7 +178,7 @@ void WriteGimbalMap(const NodeView& node, Reply& reply) {
   reply.Array(map.tablets().size());
   for (const Tablet& tablet : map.tablets()) {
     const Endpoints members = LiveMembers(tablet, map);
-    reply.Array(4);
+    reply.Array(5);
     WriteRange(tablet.slots, reply);
     reply.Integer(static_cast<int64_t>(tablet.epoch));
     reply.Array(members.size());
@@ -187,6 +187,7 @@ void WriteGimbalMap(const NodeView& node, Reply& reply) {
       WriteAddress(member, reply);
       reply.Integer(Includes(tablet.filling, member.id) ? 1 : 0);
     }
+    reply.Integer(tablet.started ? static_cast<int64_t>(StartOf(tablet.epoch)) : 0);
   }
 }
 

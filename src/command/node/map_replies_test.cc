@@ -99,7 +99,7 @@ TEST_F(MapRepliesTest, EachAddressKnowsWhichItIs) {
 
 TEST_F(MapRepliesTest, GimbalMapSaysWhoIsFilling) {
   EXPECT_THAT(node_("gimbal map"),
-              HasSubstr("*4\r\n:100\r\n:16383\r\n:5\r\n*3\r\n*3\r\n$2\r\nh2\r\n:7000\r\n:1\r\n"
+              HasSubstr("*5\r\n:100\r\n:16383\r\n:5\r\n*3\r\n*3\r\n$2\r\nh2\r\n:7000\r\n:1\r\n"
                         "*3\r\n$2\r\nh3\r\n:7000\r\n:0\r\n"));
 }
 

@@ -36,7 +36,7 @@ WallMs SlotTransaction::Now() const {
   return now_;
 }
 
-std::optional<Record> SlotTransaction::Find(const Key& key) {
+std::optional<Record> SlotTransaction::Find(const Key& key, Version since) {
   if (wrote()) {
     const auto own = latest_write_.find(key);
     if (own != latest_write_.end()) return Decoded(writes_[own->second]);
@@ -50,14 +50,14 @@ std::optional<Record> SlotTransaction::Find(const Key& key) {
   auto stored = copy_->records->Find(key);
   const bool guess = key.space == KeySpace::kOnce ? Planted("read.does_not_pull_once_records")
                                                   : Planted("read.takes_missing_for_absent");
-  if (!stored && !copy_->IsComplete() && !guess) {
+  if (!stored && copy_->since > since && !guess) {
     missed_.push_back({std::string(key.bytes), key.space});
   }
   return stored;
 }
 
-std::optional<Record> SlotTransaction::Get(const Key& key) {
-  auto record = Find(key);
+std::optional<Record> SlotTransaction::GetSince(const Key& key, Version since) {
+  auto record = Find(key, since);
   if (!record || record->IsTombstone()) return std::nullopt;
   if (record->expires_at == 0 || !record->ExpiredAt(Now())) return record;
   // Nobody relies on an old ONCE record's absence, so each member forgets those by itself.

@@ -28,7 +28,7 @@ class SlotTransaction final : public Transaction {
 
   void Begin(const Replica& replica, Slot slot, const Copy& copy, View view);
 
-  std::optional<Record> Get(const Key& key) override;
+  std::optional<Record> GetSince(const Key& key, Version since) override;
   uint64_t StampOf(const Key& key) override;
   std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
                                absl::FunctionRef<void(const Record&)> visit) override;
@@ -62,7 +62,7 @@ class SlotTransaction final : public Transaction {
     size_t operator()(const Key& key) const { return HashOf(key); }
   };
 
-  std::optional<Record> Find(const Key& key);
+  std::optional<Record> Find(const Key& key, Version since);
   // Those that only pending entries have, with hashes from `from` up to `end`.
   void AddPendingKeys(uint64_t from, uint64_t end, std::vector<Key>& keys) const;
   void Write(const Record& record);
