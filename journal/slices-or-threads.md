@@ -34,5 +34,5 @@ own faults, on small pages, was slower still and timed out. So: **give a server 
 ## How much of a busy turn
 
 One slice a turn gave only 140 MB/s under 40-key auctions, whose turns are long. Giving background work half as much time as the turn's requests
-took (f1da979) doubled that, but for single requests it gained little speed and took the ratio to 2.4-3.8. It is now an eighth, which is
-still one slice after a short turn.
+took (f1da979) doubled that, but for single requests it gained little speed and took the ratio to 2.4-3.8. We settled on an eighth, and at least
+one slice. That was wrong too, and so was "never idle": see [working only when idle](only-when-idle.md), which replaced it.

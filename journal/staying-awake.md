@@ -28,8 +28,7 @@ yielded, a background share of a half) runs with it were no better, and some wer
 Both stay. Copy first is faster and flatter whenever the source can bear its load until the copy ends. Ownership first relieves the source within
 milliseconds, which is what an overloaded server needs, and is what recovery uses.
 
-## What to try next
+## Afterwards
 
-Keep the source as a fourth member that answers reads for clients that have not been redirected yet, and forwards their writes. The target would then
-see writes and bulk data only, as in copy first. It needs forwarding, since one `MOVED` for a write makes a stock client reload its whole map. It is not
-built, and its price is that the source is not relieved. Gimbal's own client already avoids the hop, by reading from a complete backup.
+The hop was not the main cost after all: see [what the tail was made of](only-when-idle.md), which also says why the source does not go on answering
+reads. Gimbal's own client already avoids the hop, by reading from a complete backup.

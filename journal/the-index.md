@@ -39,7 +39,7 @@ about 25% to the table and 20% to the segment's descriptor, which is the price o
 `SlotStore::Prefetch` exists so that a batch pays for them side by side. Prefetching
 the rest of the record inside `Find` changed nothing that we could measure (949 ns) and was dropped.
 
-`MergeRun` aimed at 15 M records a second and **falls short**: 12.5 M into slots of 600 records and 8.2 M
+Merging a run aimed at 15 M records a second and **falls short**: 12.5 M into slots of 600 records and 8.2 M
 into slots of 170,000, where tables also split (e5a5d59). It was 7 to 9 M and 4 to 5 M before
 parsing was inlined and the run was prefetched. `Export` does 20 M and 30 M.
 
