@@ -10,7 +10,7 @@ from pathlib import Path
 
 from harness import GIMBAL
 
-from . import (connections, day, disk, failover, grow, handover, memory, move, priority_pulls, saturation,
+from . import (broken_move, connections, day, disk, failover, grow, handover, memory, move, priority_pulls, saturation,
                share, tls)
 from .rig import table
 
@@ -21,6 +21,7 @@ BENCHMARKS = {
     "share": share,
     "tls": tls,
     "handover": handover,
+    "broken-move": broken_move,
     "failover": failover,
     "day": day,
     "grow": grow,
