@@ -17,6 +17,10 @@ constexpr Duration kLongUnheard = 1s;
 constexpr Duration kReconnectTime = 2s;
 constexpr Duration kRegroupTime = 500ms;
 
+// So many silent at once are a zone that is lost, or a network that is full.
+constexpr size_t kCrowd = 10;
+constexpr Duration kGraceOfACrowd = 3s;
+
 // Servers take different times to load their disks, and replacing one means copying all its data.
 constexpr Duration kRestartTime = 30s;
 
@@ -57,21 +61,19 @@ void Roster::SetDraining(ServerId id, bool draining) {
 // A peer that is heard, and does not complain, vouches for a server.
 void Roster::FindTheMissing() {
   missing_.clear();
-  late_ = 0;
+  silent_ = late_ = 0;
   size_t live = 0;
   size_t heard = 0;
   for (const auto& [id, server] : context_.map().servers()) {
     if (server.state == ServerState::kDown) continue;
     ++live;
     const Duration unheard = context_.reports.Unheard(id);
-    if (unheard >= kLate && unheard < kUnheard + kGraceInDoubt && !context_.reports.HasHungUp(id)) {
-      ++late_;
+    if (unheard >= kLate && !context_.reports.HasHungUp(id)) {
+      ++silent_;
+      if (unheard < kUnheard + kGraceInDoubt) ++late_;
     }
-    if (context_.reports.Hears(id)) {
-      ++heard;
-    } else if (unheard >= std::max(kLongUnheard, SilenceMax(id))) {
-      missing_.insert(id);
-    }
+    if (context_.reports.Hears(id)) ++heard;
+    if (unheard >= kLongUnheard) missing_.insert(id);
   }
   if (2 * heard <= live) {
     hears_most_since_.reset();
@@ -79,6 +81,8 @@ void Roster::FindTheMissing() {
     hears_most_since_ = context_.clock.Now();
   }
 
+  std::erase_if(missing_,
+                [&](ServerId id) { return context_.reports.Unheard(id) < SilenceMax(id); });
   if (missing_.empty()) return;
   const auto is_heard = [&](NodeId node) { return context_.reports.Hears(node.server); };
   for (const Tablet& tablet : context_.map().tablets()) {
@@ -99,9 +103,18 @@ void Roster::AwaitTheStopped() {
 }
 
 // More servers than crash together have more likely lost a switch, or their machine, for a moment.
-Duration Roster::SilenceMax(ServerId id) const {
+// If it is most of them, the rest could not take their place anyway.
+Duration Roster::Grace() const {
+  if (silent_ >= kCrowd) {
+    return std::max(patience_.Grace(), hears_most_since_ ? kGraceOfACrowd : kGraceInCongestion);
+  }
   const bool in_doubt = late_ >= kCopies || context_.links.IsCongested();
-  const Duration grace = context_.reports.HasHungUp(id) ? Duration{} : patience_.Grace(in_doubt);
+  return in_doubt || context_.reports.AreMany() ? patience_.Grace(in_doubt)
+                                                : patience_.ShortGrace(false);
+}
+
+Duration Roster::SilenceMax(ServerId id) const {
+  const Duration grace = context_.reports.HasHungUp(id) ? Duration{} : Grace();
   return std::max(kUnheard + grace, hears_most_since_ ? Duration{} : kLongUnheard);
 }
 

@@ -28,6 +28,7 @@ class Roster {
  private:
   void FindTheMissing();
   void AwaitTheStopped();
+  Duration Grace() const;
   // How long a server may go unheard while its peers accuse it.
   Duration SilenceMax(ServerId id) const;
   void EjectTheSilent();
@@ -41,7 +42,9 @@ class Roster {
   const Patience& patience_;
   std::set<ServerId> draining_;
   std::set<ServerId> missing_;
-  // Live servers whose reports are late, with no sign of why.
+  // Live servers whose reports are late, with no sign of why; and those that have not been for
+  // long.
+  size_t silent_ = 0;
   size_t late_ = 0;
   // Servers whose refusal is already logged.
   std::set<ServerId> refused_;

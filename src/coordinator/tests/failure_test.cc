@@ -204,9 +204,9 @@ TEST_F(Failure, AGraceAppliesToLinksToo) {
 TEST_F(Failure, ANearMissMakesItSitOutLongerSilencesUntilTheNetworkHasBeenSteady) {
   Form(6);
   Silence("s1", 190ms);
-  Silence("s2", 1s);
+  Silence("s2", 800ms);
   server("s3").running = false;
-  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s3"}); }, 1400ms));
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s3"}); }, 1100ms));
 
   Run(10min);
   server("s4").running = false;
@@ -237,6 +237,12 @@ TEST_F(Failure, ThreeServersThatFallSilentTogetherAreWaitedFor) {
   for (const std::string& name : names) server(name).running = false;
   ExpectNoChangeFor(1100ms);
   EXPECT_TRUE(RunUntil([&] { return ServesWithout(names); }, 300ms));
+}
+
+TEST_F(Failure, WhenMostServersFallSilentTheRestAreNotGivenTheirTablets) {
+  Form(20);
+  for (auto& [id, server] : servers_) server.running = server.info.name.size() == 2;
+  ExpectNoChangeFor(20s);
 }
 
 TEST_F(Failure, CongestionIsNotRepairedButLinksThatStaySilentAre) {

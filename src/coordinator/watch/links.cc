@@ -15,8 +15,6 @@ constexpr size_t kUnrelatedLinksMax = 2;
 // A repair sends copies over the very network that is short of room, so then a link must stay
 // silent for this long. One that is only congested lets a ping through sooner.
 constexpr Duration kBrokenInCongestionAfter = 5s;
-// Among more, one link or another stalls far more often than one is cut.
-constexpr size_t kFewServersMax = 16;
 // The links come back one by one, and the last must not be blamed.
 constexpr Duration kCongestionLingers = 2s;
 
@@ -74,9 +72,7 @@ void Links::Review(const ClusterMap& map) {
   }
 }
 
-Duration Links::Grace() const {
-  return patience_.LinkGrace(reports_.servers().size() > kFewServersMax);
-}
+Duration Links::Grace() const { return patience_.ShortGrace(reports_.AreMany()); }
 
 void Links::MatchComplaints() {
   accused_.clear();

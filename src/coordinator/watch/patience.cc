@@ -15,16 +15,13 @@ constexpr Duration kSilenceMin = 150ms;
 // A longer one was an outage, and waiting for it would have gained nothing.
 constexpr Duration kSilenceMax = kUnheard + kGraceInDoubt;
 constexpr Duration kDoubtLasts = 10min;
-// Less than a server's: the end that is left out may hold promises, which must then run out.
-constexpr Duration kLinkGraceInDoubt = 700ms;
+constexpr Duration kShortGraceInDoubt = 700ms;
 
 // Congestion is many long silences that end at different times; after a cut they end together.
 constexpr Duration kLongSilence = 600ms;
 constexpr size_t kLongSilencesMin = 10;
 constexpr Duration kEndsApartMin = 600ms;
 constexpr Duration kEndsKeptFor = 2s;
-// A repair would send copies over the very network that is short of room.
-constexpr Duration kGraceInCongestion = 30s;
 
 }  // namespace
 
@@ -63,8 +60,8 @@ void Patience::ReviewCongestion() {
                         : "the network is no longer congested");
 }
 
-Duration Patience::LinkGrace(bool in_doubt) const {
-  return std::min(Grace(in_doubt), std::max(grace_min_, kLinkGraceInDoubt));
+Duration Patience::ShortGrace(bool in_doubt) const {
+  return std::min(Grace(in_doubt), std::max(grace_min_, kShortGraceInDoubt));
 }
 
 Duration Patience::Grace(bool in_doubt) const {

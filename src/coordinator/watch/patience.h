@@ -11,6 +11,8 @@ namespace gimbal::coordination {
 
 // The most that still leaves time to recover from a crash within 2 s.
 inline constexpr Duration kGraceInDoubt = 1s;
+// A repair would send copies over the very network that is short of room.
+inline constexpr Duration kGraceInCongestion = 30s;
 
 // How much longer than usual a silence is sat out. A network that has lately lost touch with a
 // running server, and found it again by itself, is expected to do so again.
@@ -27,7 +29,8 @@ class Patience {
 
   // `in_doubt` if this very silence looks like the network's.
   Duration Grace(bool in_doubt = false) const;
-  Duration LinkGrace(bool in_doubt) const;
+  // Leaves more of the 2 s for what follows, such as promises that must run out.
+  Duration ShortGrace(bool in_doubt) const;
   // Server after server is coming back from a long silence, so the rest are likely to.
   bool IsCongested() const { return congested_; }
 
