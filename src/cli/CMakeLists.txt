@@ -23,3 +23,5 @@ foreach(ahead 1 2)
   target_compile_definitions(gimbal-ahead-${ahead} PRIVATE GIMBAL_FORMATS_AHEAD=${ahead})
   target_link_libraries(gimbal-ahead-${ahead} PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,gimbal_cli>")
 endforeach()
+
+target_compile_definitions(cli_test PRIVATE GIMBAL_FORMATS_FOLDER="${CMAKE_CURRENT_SOURCE_DIR}/formats")
