@@ -127,7 +127,7 @@ and nothing older. One left an empty file, which was named.
 
 **What is still missed.** An overwritten stream has about one entry for each record beside the images, and each that counts is a
 few random misses: 2.5 M a second. The worst is the first round of sweeps, when no file can go yet and every entry since the
-beginning is replayed, some only to be replaced by an image: 1.1 M. Stopping a server there on purpose gave files of 2.65 times the data and
+beginning is replayed, some only to be replaced by an image. That is our explanation of one run at 1.1 M: stopping a cluster there on purpose gave files of 2.65 times the data and
 2.4 times the user time. Skipping those entries needs to know of the later image beforehand, and to go back if that one is damaged; we did not
 build it. Sweeping two bytes for each one logged would halve the entries, for half as much wear again, every day, to gain on a restart
 that the disk limits anyway.

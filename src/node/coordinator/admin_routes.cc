@@ -122,8 +122,19 @@ void AdminRoute::Run(const Call& call) const try {
 }
 
 Json ParseArguments(const std::string& body) {
-  const auto shallow = [](int depth, Json::parse_event_t, Json&) { return depth < 8; };
-  return Json::parse(body, shallow, /*allow_exceptions=*/false);
+  // Every number in the API is a count, and the library would cast any real to one unchecked.
+  bool in_range = true;
+  const auto keep = [&](int depth, Json::parse_event_t, Json& value) {
+    if (value.is_number_float()) {
+      const auto real = value.get<double>();
+      in_range = in_range && real >= 0 && real < 0x1p63;
+      value = static_cast<uint64_t>(in_range ? real : 0);
+    }
+    return depth < 8;
+  };
+  Json arguments = Json::parse(body, keep, /*allow_exceptions=*/false);
+  if (!in_range) arguments = Json::value_t::discarded;
+  return arguments;
 }
 
 }  // namespace gimbal
