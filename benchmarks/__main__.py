@@ -13,6 +13,8 @@ from harness import GIMBAL
 from . import (broken_move, connections, day, disk, failover, grow, handover, memory, move, priority_pulls, saturation,
                share, tls)
 from .rig import table
+from .rig.generator import size
+from .rig.touch_memory import touch_memory
 
 BENCHMARKS = {
     "move": move,
@@ -43,6 +45,7 @@ def parse_args():
         own.add_argument("--generators", type=int, default=14, help="the most threads that send load")
         own.add_argument("--no-pin", action="store_true", help="for a quick try on a busy machine")
         own.add_argument("--no-disk", action="store_true", help="run the servers without a --data-dir")
+        own.add_argument("--touch-memory", type=size, default=0, help="use so much once first, in a virtual machine")
         own.add_argument("--server-flags", default="", help="added to every Gimbal server's")
         own.add_argument("--bench-flags", default="", help="added to every gimbal bench's")
         own.add_argument("--out", type=Path, default=GIMBAL.parent / "bench",
@@ -61,6 +64,8 @@ def main():
     folder.mkdir(parents=True)
 
     busy = os.getloadavg()[0]
+    if args.touch_memory:
+        touch_memory(args.touch_memory)
     rows = BENCHMARKS[args.name].run(args, folder)
     (folder / "results.json").write_text(json.dumps({"flags": vars(args), "rows": rows}, default=str))
     print(f"\n== {args.name} (load average before: {busy:.1f}; details in {folder})")

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <thread>
 
 #include "base/check.h"
 #include "store/memory/crew.h"
@@ -79,6 +80,8 @@ bool Region::FaultStep(Crew& crew) {
     const size_t start = from + job * kHugePageBytes;
     const size_t end = std::min(to, start + kHugePageBytes);
     for (size_t page = start; page < end; page += kPageBytes) Touch(base_ + page);
+    // Even an idle thread gets a whole time slice now and then, and a shard may be waiting for it.
+    std::this_thread::yield();
   });
   RaiseEdge(to);
   return true;
