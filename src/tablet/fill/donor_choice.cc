@@ -26,8 +26,8 @@ std::optional<NodeId> DonorChoice::Pick(const Tablet& tablet, const Nodes& refus
   const auto cost = [&](NodeId node) {
     const auto found = experience_.find(node);
     const Experience known = found == experience_.end() ? Experience{} : found->second;
-    return std::tuple(std::max(known.shunned_until, now), !IsGood(tablet, node),
-                      !Includes(tablet.donors, node), known.in_flight, known.last_asked);
+    return std::tuple(std::max(known.shunned_until, now), !IsGood(tablet, node), known.in_flight,
+                      known.last_asked);
   };
   std::optional<NodeId> best;
   const auto consider = [&](NodeId node) {
