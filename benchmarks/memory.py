@@ -3,11 +3,16 @@
 Three servers, so that each holds every record.
 """
 
+import time
+
 from harness import wait_until
 
 from .rig.cores import Cores
 from .rig.generator import RECORD_BYTES, UNEVEN_VALUES, Generator
 from .rig.gimbal import budget_for, gimbal_cluster
+
+# For the buffers of the load to go back.
+SETTLING_SECONDS = 8
 
 
 def define(parser):
@@ -21,12 +26,12 @@ def measure(args, cores, folder, name, memory):
     with gimbal_cluster(args, cores, folder, memory) as cluster:
         server = cluster["s1"]
         empty = server.resident_bytes()
-        generator = Generator(args, cores, folder, server.address, "--keys", args.keys, *UNEVEN_VALUES,
-                              connections=32)
+        generator = Generator(args, cores, folder, server.address, "--keys", args.keys, connections=32)
         generator.load()
+        time.sleep(SETTLING_SECONDS)
         loaded = server.resident_bytes()
         status = wait_until(lambda: (s := cluster.server_status("s1"))["records"] == args.keys and s)
-        writes = generator.run(name, "--writes", 1, "--batch", 40, "--duration", args.seconds)
+        writes = generator.run(name, "--writes", 1, *UNEVEN_VALUES, "--batch", 40, "--duration", args.seconds)
         overwritten = server.resident_bytes()
         generator.run(f"{name}-check", "--writes", 0, "--batch", 40, "--duration", 2, quiet=True)
     steady = writes["phases"]["before"]

@@ -4,6 +4,11 @@
 
 #include "cli/subcommand.h"
 
+// jemalloc's settings. Left alone it gives pages back only in a thread that allocates: a shard pays
+// for that, and an idle one keeps what a burst left over.
+// NOLINTNEXTLINE(*-non-const-global-variables, readability-identifier-naming)
+const char* malloc_conf = "background_thread:true,max_background_threads:1,dirty_decay_ms:1000";
+
 namespace gimbal {
 namespace {
 
