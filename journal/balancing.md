@@ -50,6 +50,7 @@ The three shifts above hid it. These are from the unit tests' rig, whose servers
   Beyond twice a new cluster's tablets, the cheapest now go to their neighbours' members.
 - **One outlier set everyone moving.** In a large cluster there always is one. Each server and shard now has its own trigger. Among 1,000
   real servers that made 95 steps from loading to the end of ten minutes; an earlier run, which also had false repairs, made 900.
+  But a later one (485ec58) made nearly 3,000, almost all while a bulk load swept the slots in order. It still chases a load like that.
 - **Any handover beat any copy**, so a hot shard first gave its backups slivers. A copy now wins if it does four times as much.
 - **A drain made each newcomer the owner**, however busy. The "143 moves" that one `gimbal rebalance` then reported are probably a
   miscount as well: it added up the whole remaining plan in each round, though only four steps began.

@@ -12,6 +12,7 @@ fed on themselves.
 | A report arrives later than the shard says it sent it | A paused server sends none, so a pause teaches nothing. A near miss of 150 ms is enough, and comes before most failovers would. |
 | Two servers complain of each other, and then stop | A shard counts pings, not time, so one that was paused accuses nobody. |
 | Three servers are late at once, or three links with no end in common | Two faults cannot explain that, and the 2 s are promised for two. It needs no history. |
+| Ten servers are silent at once | That is a zone or the network. If it is most of them, the rest could not take their place anyway. |
 | Ten servers come back from long silences, not all together | A cut ends for all at once; congestion lets them through one by one. |
 | **Against:** the connection was closed in good order, and not dialled again | Only the server's own kernel does that. |
 
@@ -26,12 +27,17 @@ number of repairs at once: the same proposal restores service and begins the cop
 - *Braking only links.* The first version (about fc6b340) got 1,000 servers through ten minutes, and through a flood of writes, with no false
   verdict. Then we capped each machine of 40 servers at 40 Mbit/s, with 2% loss, and flooded them again. Not one link was blamed, but reports
   were late too, so **servers were declared down at over 200 a second**, and came back as fast. The rule for congestion comes from that log.
+- *Waiting for servers to come back before calling it congestion.* Sixty machines capped at 2 Mbit/s all fell silent together, and none came back:
+  57 were declared down in three seconds, and every tablet went to the few that were left, again and again, some 8,000 repairs in 25 s.
+  Afterwards it healed by itself, with as many records as before. Now a crowd of silent servers is evidence too, and under the same cap, with the flood sent
+  from the servers' own machines, there was not one verdict. We did not repeat the test with 1,000.
 - *Two graces in a row.* The simulator's seed 560 missed the 2 s. A repair that had waited for a silent server then waited as long for
   its recruit's broken link. Links that a repair is waiting for now get no grace.
 - *The same second for links.* A link is found 100 ms later than a server, and the end that is left out may hold promises. The simulator's
-  longest outages came to 1.93 s. With 0.7 s, the longest in 3,000 seeds was 1.48 s.
+  longest outages came to 1.93 s. With 0.7 s they still passed 1.7 s in 6 of 35,000 seeds, so clusters of up to 16 now give a server 0.7 s too.
+  The longest in 8,000 seeds is then 1.57 s, and the 99th percentile 1.14 s; it was 0.72 s with no grace at all.
 - *Trusting to a near miss.* Among 60 overloaded servers the first silence of all was one of 0.9 s on one server's links, and four tablets
   were repaired for nothing. In a cluster of more than 16, links now always get their grace.
 
-**The price.** For ten minutes after a hiccup, a machine that loses power or hangs costs 1.4 s. In congestion it is not replaced
+**The price.** For ten minutes after a hiccup, a machine that loses power or hangs costs 1.1 to 1.4 s, and a zone of ten servers or more always 3.3 s. In congestion it is not replaced
 until that is over, or for 30 s, which is outside the promised 2 s: nothing then tells it from the hundreds that are alive.
