@@ -4,7 +4,6 @@
 
 #include <array>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "check/operation.h"
@@ -17,7 +16,7 @@ using Command = std::vector<std::string>;
 inline constexpr std::array<std::string_view, 3> kParts = {"0", "1", "2"};
 
 struct Spelling {
-  std::string_view key_name;
+  std::string key_name;
   uint64_t once_client = 0;
   uint32_t value_bytes = 0;  // Roughly.
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "wire/timing.h"
 
 namespace gimbal {
 namespace {
@@ -77,9 +78,11 @@ void Handover::SendSeals(Instant now) {
 
 // One answer from each epoch is safe, but every member that answers is one whose promises need
 // not be waited out, and the old owner's log is the longest.
+// One that the coordinator cannot hear, and so calls down, may well be answering here.
 bool Handover::WorthWaitingFor(NodeId earlier) const {
-  return !answers_.contains(earlier) && context_.map.IsLive(earlier.server) &&
-         !peers_.IsSilent(earlier);
+  if (answers_.contains(earlier) || peers_.IsSilent(earlier)) return false;
+  return context_.map.IsLive(earlier.server) ||
+         peers_.HasAnswered(earlier, context_.clock.Now() - 2 * kPingInterval);
 }
 
 std::optional<Install> Handover::Advance(Instant now) {
