@@ -174,3 +174,10 @@ def test_rebalance_puts_a_new_server_to_work(new_cluster):
     assert cluster.admin("rebalance")["moves"]
     assert cluster.server_status("s4")["records"] > 0
     assert_holds(cluster.client(), records)
+
+
+def test_a_cluster_is_not_healthy_with_a_server_that_has_just_been_killed(cluster):
+    cluster["s1"].kill()
+    status = cluster.status()
+    holds_copies = any("s1" in [tablet["owner"], *tablet["backups"]] for tablet in status["tablets"])
+    assert not (status["healthy"] and holds_copies)

@@ -36,7 +36,13 @@ TabletState StateOf(const Context& context, const Roster& roster, const Tablet& 
       (missing > 0 && !HasEnoughServers(context, roster))) {
     return TabletState::kUnavailable;
   }
-  if (missing > 0 || context.links.AnyBroken(tablet.members)) return TabletState::kRepairing;
+  // Before any verdict: whoever asks may be about to stop another server on the strength of it.
+  const bool one_has_ended = std::ranges::any_of(tablet.members, [&](NodeId member) {
+    return context.reports.HasHungUp(member.server, Duration{});
+  });
+  if (missing > 0 || one_has_ended || context.links.AnyBroken(tablet.members)) {
+    return TabletState::kRepairing;
+  }
   if (tablet.IsSettled()) return TabletState::kOk;
   if (tablet.move != MoveId{}) return TabletState::kMoving;
   // A split, a merge or a renewal, which changes no member.

@@ -190,7 +190,7 @@ Request Workload::Issue(Operation op, Instant now) {
   const uint64_t scatter = op.value * 0x9E3779B97F4A7C15 >> 32;
   const uint32_t limit = scatter % 16 == 0 ? options_.value_bytes_max : 32;
   const Spelling spelling{
-      .key_name = std::string(name),
+      .key_name = name,
       .once_client = std::hash<std::string>{}(options_.prefix) + options_.recorder,
       .value_bytes = static_cast<uint32_t>(scatter / 16 % (limit + 1))};
   return {op, CommandsFor(op, spelling), op.IsRead() && !options_.plain && Chance(40)};

@@ -92,10 +92,10 @@ bool Reports::Hears(const Server& server) const {
 }
 
 // A running shard that has given up on a connection dials again for its next report.
-bool Reports::HasHungUp(ServerId id) const {
+bool Reports::HasHungUp(ServerId id, Duration for_at_least) const {
   const Server* server = Find(id);
   return server != nullptr && std::ranges::all_of(server->shards, [&](const Shard& shard) {
-           return shard.hung_up_at && clock_.Now() - *shard.hung_up_at >= kLate;
+           return shard.hung_up_at && clock_.Now() - *shard.hung_up_at >= for_at_least;
          });
 }
 

@@ -61,7 +61,7 @@ class Reports {
   Duration Unheard(ServerId id) const { return clock_.Now() - HeardAt(id); }
   bool Hears(ServerId id) const;
   // Its process has ended: it closed its connections, which no network does, and has not come back.
-  bool HasHungUp(ServerId id) const;
+  bool HasHungUp(ServerId id, Duration for_at_least = kLate) const;
   size_t CountHeard() const;
   // So many that one link or another stalls far more often than one is cut.
   bool AreMany() const { return servers_.size() > 16; }
