@@ -74,3 +74,15 @@ changes what a sweep promises about a donor that is itself filling.
 Keeping the source as a member that answers reads would remove the hop and free the target's time for merging. But a stock client reloads its whole map on one
 `MOVED`, so the source would have to forward writes too, and hide the new owner from those clients until the data has arrived. That is `--copy-first` with two
 more hops for each write. It would improve the figures of the default mode by taking away what the mode is for, so we did not build it.
+
+## From the source only, or from all donors
+
+The source has just lost its load, and the backups have not, so the source alone might be the better donor. In turn, three times each: uniform keys from a stock client at
+170,000 a second, two moves of 400 MB.
+
+| | MB/s | p99 over steady: all | moving slots |
+|---|---|---|---|
+| the source only, while it answers (62c1f10) | 519, 347, 589 | 1.07, 1.89, 1.29 | 1.33, 3.65, 1.79 |
+| all donors (6b79c90) | 491, 373, 585 | 1.35, 1.43, 1.28 | 1.65, 1.82, 1.58 |
+
+A tie: the target is the limit, and a donor's idle time is free wherever it is. All donors stay, since that needs no rule and spares a source that is still busy.
