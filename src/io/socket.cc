@@ -76,11 +76,13 @@ absl::StatusOr<Socket> Socket::Connect(const Address& address) {
 std::optional<size_t> Socket::Receive(std::span<char> into) {
   const ssize_t count = recv(fd(), into.data(), into.size(), 0);
   if (count == 0) return std::nullopt;
+  was_reset_ |= count < 0 && errno == ECONNRESET;
   return count > 0 ? static_cast<size_t>(count) : NothingMoved();
 }
 
 std::optional<size_t> Socket::Send(std::string_view bytes) {
   const ssize_t count = send(fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  was_reset_ |= count < 0 && (errno == ECONNRESET || errno == EPIPE);
   return count >= 0 ? static_cast<size_t>(count) : NothingMoved();
 }
 
@@ -95,7 +97,7 @@ bool Socket::HasPeerClosed() const {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_state == TCP_CLOSE_WAIT;
+  return was_reset_ || info.tcpi_state == TCP_CLOSE_WAIT;
 }
 
 uint16_t Socket::LocalPort() const {

@@ -36,7 +36,8 @@ class Socket {
   // probes an idle one so that a vanished host is noticed.
   void GiveUpAfter(Duration silence);
 
-  // The other end has closed it in good order, as its kernel does when a process ends.
+  // The other end has closed it, as its kernel does when a process ends: in good order or, with
+  // input left unread, by a reset.
   bool HasPeerClosed() const;
 
   int fd() const { return descriptor_.get(); }
@@ -44,6 +45,7 @@ class Socket {
 
  private:
   Descriptor descriptor_;
+  bool was_reset_ = false;
 };
 
 // Lets the process open as many sockets as its hard limit allows, and returns how many that is.
