@@ -44,6 +44,7 @@ The longest (seed 1369) has a coordinator that no server hears; its standby take
 **The margin has since been spent.** The coordinator now gives silence a second longer once it has seen a silence end, and the swarm's faults
 often show it one. At `5119f76`, seeds 1 to 35,000 all pass, with the same median but a p99 of about 1,320 ms. At least six were still out at 1,700 ms,
 where the watch ends (439, 21663, 23579, 25412, 27133, 31987), and served only in the last 300 ms of the bound.
+[A shorter grace](sitting-out-silences.md) has won most of it back: a p99 of 770 ms in 3,000 seeds.
 
 **Not done.** A move across an unnoticed cut still stalls for one promise, as a failover does. The first idea, that the new owner should also
 reach every old member before it seals, only postpones that: the old owner goes on renewing its promises until the backups are sealed.

@@ -39,5 +39,18 @@ number of repairs at once: the same proposal restores service and begins the cop
 - *Trusting to a near miss.* Among 60 overloaded servers the first silence of all was one of 0.9 s on one server's links, and four tablets
   were repaired for nothing. In a cluster of more than 16, links now always get their grace.
 
-**The price.** For ten minutes after a hiccup, a machine that loses power or hangs costs 1.1 to 1.4 s, and a zone of ten servers or more always 3.3 s. In congestion it is not replaced
+- *A second for a silence that two crashes explain.* A recorder written apart from ours saw writes out for 2.06 and 2.08 s after two faults among
+  six and seven servers. The verdicts had come after 1.3 s, though so small a cluster should have had them after 1.0: "more than 16" counted every process
+  that had reported in the last hour, so ten restarts made a small cluster large. But the budget was wrong too. It gave the coordinator all
+  that the *tablet* could spare, and the recorder's client needed 0.4 s more to find the new owner past two silent servers.
+
+**The rule now** asks whether two crashes could explain what is seen. If so the grace is 0.4 s at most, at any size. The second is only for a server
+that has been silent together with two others, and it keeps it when they come back, since connections recover one by one. Only servers that are up count
+towards 16. In `swarm` seeds 1 to 3,000, with the stories and aimed cases, the outages' 99th percentile is 0.77 s and the longest 1.29 s.
+
+We gave something up. One or two servers that are alone in being silent for 0.7 to 1.3 s are now replaced, and [get their seats back](../docs/coordinator.md) if they return in time.
+Nothing tells them from crashed ones, and the promise comes first. Among 1,000 servers a silence took a machine with 40 of them, which is company; and links
+among many keep their 0.7 s, since no crash is found by its links. **The runs with 60 and 1,000 servers were not repeated** with this rule.
+
+**The price.** For ten minutes after a hiccup, a machine that loses power or hangs is called down after 0.7 s, three together after 1.3 s, and a zone of ten servers or more always 3.3 s. In congestion it is not replaced
 until that is over, or for 30 s, which is outside the promised 2 s: nothing then tells it from the hundreds that are alive.

@@ -57,7 +57,7 @@ class Coordinator::Parts {
 
   void Round() {
     senses.reports.ForgetTheLongGone();
-    senses.patience.Review();
+    senses.patience.Review(map());
     senses.links.Review(map());
     heard = senses.reports.CountHeard();
     if (term) term->Decide();

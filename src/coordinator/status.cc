@@ -20,6 +20,11 @@ bool IsPresent(const Context& context, const Roster& roster, NodeId member) {
   return context.IsRunning(member.server) && !IsLost(context, roster, member.server);
 }
 
+// Known before any verdict: whoever asks may be about to stop another server on the strength of it.
+bool HasEnded(const Context& context, NodeId member) {
+  return context.reports.HasHungUp(member.server, Duration{});
+}
+
 // With fewer, a tablet that has lost a member cannot get another, and so cannot serve.
 bool HasEnoughServers(const Context& context, const Roster& roster) {
   size_t present = 0;
@@ -36,10 +41,8 @@ TabletState StateOf(const Context& context, const Roster& roster, const Tablet& 
       (missing > 0 && !HasEnoughServers(context, roster))) {
     return TabletState::kUnavailable;
   }
-  // Before any verdict: whoever asks may be about to stop another server on the strength of it.
-  const bool one_has_ended = std::ranges::any_of(tablet.members, [&](NodeId member) {
-    return context.reports.HasHungUp(member.server, Duration{});
-  });
+  const bool one_has_ended =
+      std::ranges::any_of(tablet.members, [&](NodeId member) { return HasEnded(context, member); });
   if (missing > 0 || one_has_ended || context.links.AnyBroken(tablet.members)) {
     return TabletState::kRepairing;
   }
@@ -57,13 +60,13 @@ bool HasThreeCopies(const Context& context, const Tablet& tablet, TabletState st
 }
 
 uint32_t CopiesMissing(const Context& context, const Roster& roster, const Tablet& tablet) {
+  const auto runs = [&](NodeId node) {
+    return IsPresent(context, roster, node) && !HasEnded(context, node);
+  };
   size_t complete = std::ranges::count_if(tablet.members, [&](NodeId member) {
-    return IsPresent(context, roster, member) && !Includes(tablet.filling, member);
+    return runs(member) && !Includes(tablet.filling, member);
   });
-  if (tablet.move != MoveId{}) {
-    complete += std::ranges::count_if(
-        tablet.donors, [&](NodeId donor) { return IsPresent(context, roster, donor); });
-  }
+  if (tablet.move != MoveId{}) complete += std::ranges::count_if(tablet.donors, runs);
   return kCopies - std::min(complete, kCopies);
 }
 

@@ -37,6 +37,7 @@ Roster::Roster(const Context& context, const Notes& notes, const Patience& patie
 }
 
 void Roster::Review() {
+  WeighTheSilence();
   FindTheMissing();
   AwaitTheStopped();
   EjectTheSilent();
@@ -58,22 +59,35 @@ void Roster::SetDraining(ServerId id, bool draining) {
   context_.draft.PutServer(server);
 }
 
+// Connections come back one by one, so the last keep the grace that their company earned them.
+void Roster::WeighTheSilence() {
+  std::set<ServerId> silent;
+  size_t accused = 0;
+  late_ = 0;
+  for (const auto& [id, server] : context_.map().servers()) {
+    const Duration unheard = context_.reports.Unheard(id);
+    if (server.state == ServerState::kDown || unheard < kLate || context_.reports.HasHungUp(id)) {
+      continue;
+    }
+    silent.insert(id);
+    if (unheard < kUnheard + kLongGrace) ++late_;
+    if (unheard >= kUnheard && context_.links.IsAccused(id)) ++accused;
+  }
+  silent_ = silent.size();
+  std::erase_if(silent_in_company_, [&](ServerId id) { return !silent.contains(id); });
+  if (accused >= kCopies || silent_ >= kCrowd) silent_in_company_ = std::move(silent);
+}
+
 // A peer that is heard, and does not complain, vouches for a server.
 void Roster::FindTheMissing() {
   missing_.clear();
-  silent_ = late_ = 0;
   size_t live = 0;
   size_t heard = 0;
   for (const auto& [id, server] : context_.map().servers()) {
     if (server.state == ServerState::kDown) continue;
     ++live;
-    const Duration unheard = context_.reports.Unheard(id);
-    if (unheard >= kLate && !context_.reports.HasHungUp(id)) {
-      ++silent_;
-      if (unheard < kUnheard + kGraceInDoubt) ++late_;
-    }
     if (context_.reports.Hears(id)) ++heard;
-    if (unheard >= kLongUnheard) missing_.insert(id);
+    if (context_.reports.Unheard(id) >= kLongUnheard) missing_.insert(id);
   }
   if (2 * heard <= live) {
     hears_most_since_.reset();
@@ -104,17 +118,19 @@ void Roster::AwaitTheStopped() {
 
 // More servers than crash together have more likely lost a switch, or their machine, for a moment.
 // If it is most of them, the rest could not take their place anyway.
-Duration Roster::Grace() const {
+Duration Roster::Grace(ServerId id) const {
   if (silent_ >= kCrowd) {
-    return std::max(patience_.Grace(), hears_most_since_ ? kGraceOfACrowd : kGraceInCongestion);
+    return patience_.Grace(hears_most_since_ ? kGraceOfACrowd : kGraceInCongestion);
   }
-  const bool in_doubt = late_ >= kCopies || context_.links.IsCongested();
-  return in_doubt || context_.reports.AreMany() ? patience_.Grace(in_doubt)
-                                                : patience_.ShortGrace(false);
+  const bool congested = context_.links.IsCongested();
+  if (silent_in_company_.contains(id) || (congested && patience_.AreMany())) {
+    return patience_.Grace(kLongGrace);
+  }
+  return patience_.Grace(late_ >= kCopies || congested ? kGraceInDoubt : 0ms);
 }
 
 Duration Roster::SilenceMax(ServerId id) const {
-  const Duration grace = context_.reports.HasHungUp(id) ? Duration{} : Grace();
+  const Duration grace = context_.reports.HasHungUp(id) ? Duration{} : Grace(id);
   return std::max(kUnheard + grace, hears_most_since_ ? Duration{} : kLongUnheard);
 }
 

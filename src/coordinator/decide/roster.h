@@ -26,9 +26,10 @@ class Roster {
   bool IsMissing(ServerId id) const { return missing_.contains(id); }
 
  private:
+  void WeighTheSilence();
   void FindTheMissing();
   void AwaitTheStopped();
-  Duration Grace() const;
+  Duration Grace(ServerId id) const;
   // How long a server may go unheard while its peers accuse it.
   Duration SilenceMax(ServerId id) const;
   void EjectTheSilent();
@@ -46,6 +47,8 @@ class Roster {
   // long.
   size_t silent_ = 0;
   size_t late_ = 0;
+  // Those whose present silence has had more company than two crashes could explain.
+  std::set<ServerId> silent_in_company_;
   // Servers whose refusal is already logged.
   std::set<ServerId> refused_;
   std::optional<Instant> hears_most_since_;

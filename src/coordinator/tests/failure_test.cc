@@ -204,13 +204,45 @@ TEST_F(Failure, AGraceAppliesToLinksToo) {
 TEST_F(Failure, ANearMissMakesItSitOutLongerSilencesUntilTheNetworkHasBeenSteady) {
   Form(6);
   Silence("s1", 190ms);
-  Silence("s2", 800ms);
+  Silence("s2", 550ms);
   server("s3").running = false;
-  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s3"}); }, 1100ms));
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s3"}); }, 800ms));
 
   Run(10min);
   server("s4").running = false;
   EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s4"}); }, 400ms));
+}
+
+class TwoCrashes : public Failure, public WithParamInterface<size_t> {};
+
+TEST_P(TwoCrashes, AreRepairedWithin800MsOnADoubtedNetworkBesideALateServer) {
+  Form(GetParam());
+  Silence("s1", 190ms);
+  server("s2").running = server("s3").running = server("s5").heard = false;
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s2", "s3"}); }, 800ms));
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, TwoCrashes, Values(7, 60));
+
+TEST_F(Failure, RestartsDoNotMakeASmallClusterALargeOne) {
+  Form(5);
+  for (int i = 0; i < 20; ++i) {
+    Kill("s1");
+    AddServer("s1");
+    Run(1s);
+  }
+  for (const char* peer : {"s1", "s3", "s4", "s5"}) Cut("s2", peer);
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s2"}); }, 600ms));
+}
+
+TEST_F(Failure, TheLastOfSeveralSilentServersIsWaitedForAsLongAsTheFirst) {
+  Form(30);
+  for (const char* name : {"s1", "s8", "s20"}) server(name).running = false;
+  ExpectNoChangeFor(500ms);
+  server("s1").running = server("s8").running = true;
+  ExpectNoChangeFor(600ms);
+  server("s20").running = true;
+  ExpectNoChangeFor(2s);
 }
 
 TEST_F(Failure, APauseSaysNothingOfTheNetwork) {
@@ -229,6 +261,13 @@ TEST_F(Failure, AProcessThatHasEndedGetsNoGrace) {
   Silence("s1", 190ms);
   Kill("s2");
   EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s2"}); }, 400ms));
+}
+
+TEST_F(Failure, StatusMissesTheCopiesOfAProcessAsSoonAsItHasEnded) {
+  Form(5);
+  Kill(TabletAt(0).owner);
+  EXPECT_FALSE(Healthy());
+  EXPECT_EQ(TabletAt(0).copies_missing, 1);
 }
 
 TEST_F(Failure, ThreeServersThatFallSilentTogetherAreWaitedFor) {

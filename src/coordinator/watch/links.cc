@@ -63,7 +63,7 @@ void Links::Review(const ClusterMap& map) {
     if (IsCongested()) return std::max(kBrokenInCongestionAfter, patience_.Grace());
     // A repair has had its grace, and a second would take it past 2 s.
     if (awaited.contains(link.first) || awaited.contains(link.second)) return kBrokenAfter;
-    return kBrokenAfter + Grace();
+    return kBrokenAfter + patience_.LinkGrace();
   };
   for (const auto& [link, silence] : silent) {
     if (silence < limit_of(link)) continue;
@@ -71,8 +71,6 @@ void Links::Review(const ClusterMap& map) {
     broken_at_[link.first] = broken_at_[link.second] = now;
   }
 }
-
-Duration Links::Grace() const { return patience_.ShortGrace(reports_.AreMany()); }
 
 void Links::MatchComplaints() {
   accused_.clear();
@@ -102,7 +100,7 @@ std::map<Links::Link, Duration> Links::FindSilent() const {
       if (until <= from) continue;
       Duration& longest = silent[std::minmax(accuser, accused)];
       // The time in which an end was unheard uses up some of the grace, and leaves some to redial.
-      const Duration used = std::min(from - complaint.first_at, Grace() / 2);
+      const Duration used = std::min(from - complaint.first_at, patience_.LinkGrace() / 2);
       longest = std::max(longest, until - from + used);
     }
   }

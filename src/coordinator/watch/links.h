@@ -44,7 +44,6 @@ class Links {
 
   // The links that are complained of though both ends report, with how long that has been so.
   std::map<Link, Duration> FindSilent() const;
-  Duration Grace() const;
   void MatchComplaints();
   void NoteCongestion(const std::map<Link, Duration>& silent);
 

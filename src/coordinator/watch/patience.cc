@@ -13,9 +13,14 @@ namespace {
 // Most of the way to a failover.
 constexpr Duration kSilenceMin = 150ms;
 // A longer one was an outage, and waiting for it would have gained nothing.
-constexpr Duration kSilenceMax = kUnheard + kGraceInDoubt;
+constexpr Duration kSilenceMax = kUnheard + kLongGrace;
 constexpr Duration kDoubtLasts = 10min;
-constexpr Duration kShortGraceInDoubt = 700ms;
+
+// A link is found silent 100 ms later than a server is.
+constexpr Duration kLinkGraceInDoubt = kGraceInDoubt - 100ms;
+// No crash is found by its links, so this takes nothing from the 2 s.
+constexpr Duration kLinkGraceAmongMany = 700ms;
+constexpr ptrdiff_t kFewServersMax = 16;
 
 // Congestion is many long silences that end at different times; after a cut they end together.
 constexpr Duration kLongSilence = 600ms;
@@ -38,7 +43,10 @@ void Patience::NoteSilence(ServerId server, Duration silence) {
               silence / 1ms, std::max(grace_min_, kGraceInDoubt) / 1ms);
 }
 
-void Patience::Review() {
+void Patience::Review(const ClusterMap& map) {
+  many_ = std::ranges::count_if(map.servers(), [](const auto& entry) {
+            return entry.second.state != ServerState::kDown;
+          }) > kFewServersMax;
   ReviewCongestion();
   if (!doubts_until_ || clock_.Now() < *doubts_until_) return;
   doubts_until_.reset();
@@ -60,13 +68,15 @@ void Patience::ReviewCongestion() {
                         : "the network is no longer congested");
 }
 
-Duration Patience::ShortGrace(bool in_doubt) const {
-  return std::min(Grace(in_doubt), std::max(grace_min_, kShortGraceInDoubt));
+Duration Patience::Grace(Duration at_least) const {
+  const Duration learnt = congested_ ? kGraceInCongestion : doubts_until_ ? kGraceInDoubt : 0ms;
+  return std::max({grace_min_, at_least, learnt});
 }
 
-Duration Patience::Grace(bool in_doubt) const {
-  if (congested_) return std::max(grace_min_, kGraceInCongestion);
-  return in_doubt || doubts_until_ ? std::max(grace_min_, kGraceInDoubt) : grace_min_;
+Duration Patience::LinkGrace() const {
+  return std::max(grace_min_, many_           ? kLinkGraceAmongMany
+                              : doubts_until_ ? kLinkGraceInDoubt
+                                              : 0ms);
 }
 
 }  // namespace gimbal::coordination

@@ -6,11 +6,15 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "coordinator/event_log.h"
+#include "wire/cluster_map.h"
 
 namespace gimbal::coordination {
 
-// The most that still leaves time to recover from a crash within 2 s.
-inline constexpr Duration kGraceInDoubt = 1s;
+// All that a silence gets if two crashes could explain it. The rest of the 2 s is for a coordinator
+// that has crashed too, for promises to run out, and for clients to find the new owner.
+inline constexpr Duration kGraceInDoubt = 400ms;
+// For more silence at once than two crashes could explain.
+inline constexpr Duration kLongGrace = 1s;
 // A repair would send copies over the very network that is short of room.
 inline constexpr Duration kGraceInCongestion = 30s;
 
@@ -25,12 +29,13 @@ class Patience {
   // The network held up a running server's messages for this long, and no longer does.
   void NoteSilence(ServerId server, Duration silence);
   // Brings the answers below up to date.
-  void Review();
+  void Review(const ClusterMap& map);
 
-  // `in_doubt` if this very silence looks like the network's.
-  Duration Grace(bool in_doubt = false) const;
-  // Leaves more of the 2 s for what follows, such as promises that must run out.
-  Duration ShortGrace(bool in_doubt) const;
+  // For a server. `at_least` is what the look of this very silence has earned it.
+  Duration Grace(Duration at_least = {}) const;
+  Duration LinkGrace() const;
+  // So many servers are up that one link or another stalls far more often than one is cut.
+  bool AreMany() const { return many_; }
   // Server after server is coming back from a long silence, so the rest are likely to.
   bool IsCongested() const { return congested_; }
 
@@ -46,6 +51,7 @@ class Patience {
   // When each of the recent long silences ended.
   std::map<ServerId, Instant> back_at_;
   bool congested_ = false;
+  bool many_ = false;
 };
 
 }  // namespace gimbal::coordination

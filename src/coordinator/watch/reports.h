@@ -63,8 +63,6 @@ class Reports {
   // Its process has ended: it closed its connections, which no network does, and has not come back.
   bool HasHungUp(ServerId id, Duration for_at_least = kLate) const;
   size_t CountHeard() const;
-  // So many that one link or another stalls far more often than one is cut.
-  bool AreMany() const { return servers_.size() > 16; }
   // Another incarnation with that name is heard.
   bool HasHeardRival(const ServerInfo& server) const;
 

@@ -87,6 +87,25 @@ TEST_F(MeshTest, APeerThatClosesHasHungUpAndOneThatIsReplacedHasNot) {
   EXPECT_THAT(b_->hung_up, ElementsAre(a_.id));
 }
 
+// The kernel resets the connections of a process that ends with input unread.
+TEST_F(MeshTest, APeerThatResetsHasHungUpWhetherAReadOrAWriteFindsOut) {
+  for (const bool writes : {false, true}) {
+    b_->numbers.clear();
+    b_->hung_up.clear();
+    {
+      Socket socket = *Socket::Connect(b_->address);
+      const std::string greeting = Greeting({.from = a_.id, .to = b_->id});
+      RunUntil([&] { return socket.Send(greeting) == greeting.size(); });
+      RunUntil([&] { return !b_->numbers.empty(); });
+      const linger abort{.l_onoff = 1, .l_linger = 0};
+      ASSERT_EQ(setsockopt(socket.fd(), SOL_SOCKET, SO_LINGER, &abort, sizeof abort), 0);
+    }
+    if (writes) b_->mesh.Send(a_.id, MapWanted{2});
+    RunUntil([&] { return !b_->hung_up.empty(); });
+    EXPECT_THAT(b_->hung_up, ElementsAre(a_.id));
+  }
+}
+
 TEST_F(MeshTest, RepliesUseTheConnectionThatCameIn) {
   a_.mesh.Send(b_->id, MapWanted{1});
   a_.mesh.Send(b_->id, MapWanted{2});
