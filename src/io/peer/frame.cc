@@ -16,10 +16,21 @@ struct Header {
 };
 static_assert(sizeof(Header) == kFrameHeaderBytes);
 
+// ISA-L 2.30 returns with the upper halves of the vector registers in use. Until they are cleared,
+// recent Intel processors stall at every change between older and newer vector instructions, which
+// is on both sides of each memcpy. See journal/the-request-path.md.
+void ClearWideRegisters() {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx")) asm volatile("vzeroupper");
+#endif
+}
+
 // Not inverted at the end as is usual, so that a run of zeros is not a valid empty frame.
 uint32_t Checksum(std::string_view bytes) {
   auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data()));
-  return crc32_iscsi(data, static_cast<int>(bytes.size()), UINT32_MAX);
+  const uint32_t checksum = crc32_iscsi(data, static_cast<int>(bytes.size()), UINT32_MAX);
+  ClearWideRegisters();
+  return checksum;
 }
 
 template <typename EncodePayload>
