@@ -19,6 +19,8 @@ constexpr size_t kPipelineDepthMax = 16 * 1024;
 constexpr size_t kPipelinesComparedMax = 64;
 // Each held read ties one up. Thousands of clients open theirs at once, so they must be few.
 constexpr size_t kSpareConnectionsMax = 4;
+// A connect() takes tens of microseconds. Dozens in a row would hold up the caller's requests.
+constexpr Duration kOpeningInterval = 1ms;
 constexpr Duration kReconnectPause = 50ms;
 // A host that vanished sends no reset; the kernel gives its connections up after this long.
 constexpr int kUnacknowledgedMsMax = 10'000;
@@ -49,18 +51,27 @@ int ConnectTo(const addrinfo& address) {
 
 Remote::Remote(Reactor& reactor, const RemoteSettings& settings, std::string_view host,
                uint16_t port)
-    : reactor_(reactor), settings_(settings), host_(host), port_(port) {
+    : reactor_(reactor), settings_(settings), host_(host), port_(port), opening_(reactor, [this] {
+        OpenNext();
+      }) {
   const size_t wanted = std::max<size_t>(settings.connections, 1);
   const size_t for_writes = settings.writes_apart ? (wanted + 3) / 4 : 0;
   const size_t for_reads = std::max<size_t>(wanted - for_writes, 1);
   for (size_t i = 0; i < for_reads + for_writes; ++i) {
     lanes_[i >= for_reads].pipelines.emplace_back(reactor, *this);
   }
+  // Later, every shard gets requests from a move or a hedge, when a handshake would hurt most.
+  OpenNext();
 }
 
-void Remote::OpenAll() {
+void Remote::OpenNext() {
+  size_t index = opened_++;
   for (Lane& lane : lanes_) {
-    for (Pipeline& pipeline : lane.pipelines) pipeline.Open();
+    if (index < lane.pipelines.size()) {
+      lane.pipelines[index].Open();
+      return opening_.Set(Reactor::Now() + kOpeningInterval);
+    }
+    index -= lane.pipelines.size();
   }
 }
 
@@ -128,11 +139,7 @@ Remote* Remotes::Find(std::optional<HostAndPort> address) {
   if (!address || address->host.empty()) return nullptr;
   const auto [host, port] = *address;
   Remote*& remote = by_address_[{port, std::string(host)}];
-  if (remote == nullptr) {
-    remote = &all_.emplace_back(reactor_, settings_, host, port);
-    // Later, every shard gets requests from a move or a hedge, when a handshake would hurt most.
-    remote->OpenAll();
-  }
+  if (remote == nullptr) remote = &all_.emplace_back(reactor_, settings_, host, port);
   return remote;
 }
 

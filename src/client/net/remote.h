@@ -26,7 +26,6 @@ class Remote {
  public:
   Remote(Reactor& reactor, const RemoteSettings& settings, std::string_view host, uint16_t port);
 
-  void OpenAll();
   // Requests of one batch share a connection; others take an idle one if there is any. Returns
   // false if the remote has just failed or is far behind.
   bool Send(Request& request, bool asking, Instant now);
@@ -57,10 +56,14 @@ class Remote {
     Pipeline& PickLeastStuck();
   };
 
+  void OpenNext();
+
   Reactor& reactor_;
   const RemoteSettings& settings_;
   std::string host_;
   uint16_t port_;
+  Reactor::Alarm opening_;
+  size_t opened_ = 0;
   std::array<Lane, 2> lanes_;          // The second is for writes, if they go apart.
   Instant asked_at_ = Instant::max();  // The first read since it was last heard.
   bool probed_ = false;
