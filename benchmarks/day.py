@@ -23,6 +23,7 @@ FLAT = 1.5
 
 
 def define(parser):
+    parser.set_defaults(background_cpus=1)
     add = parser.add_argument
     add("--keys", type=int, default=2_000_000, help="over all slots; each region has a tenth more")
     add("--rate", type=int, default=200_000, help="keys a second")

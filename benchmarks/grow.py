@@ -15,16 +15,18 @@ SLOT_COPIES = 3 * 16384
 
 
 def define(parser):
-    parser.set_defaults(servers=10, threads=1)
+    parser.set_defaults(servers=10, threads=1, background_cpus=1)
     parser.add_argument("--keys", type=int, default=5_000_000, help="how many")
     parser.add_argument("--rate", type=int, default=100_000, help="keys a second")
+    parser.add_argument("--rounds", type=int, default=3, help="of growing and draining")
+    parser.add_argument("--steady", type=float, default=3, help="seconds before each")
 
 
 def measure(args, cluster, generator, name, commands, least_share):
     """`commands` are admin commands, which run in turn."""
     steps_before = len(steps(cluster))
     event = " && ".join(shell(GIMBAL, *command, "--at", cluster.at) for command in commands)
-    phases = generator.run(name, "--rate", args.rate, "--before", 5, "--maps", 32,
+    phases = generator.run(name, "--rate", args.rate, "--before", args.steady, "--maps", 32,
                            "--event", f"({event}) >/dev/null", quiet=True)["phases"]
     return {
         "case": name,
@@ -46,10 +48,13 @@ def run(args, folder):
         generator = Generator(args, cores, folder, cluster.servers[0].address, "--keys", args.keys)
         generator.load()
         added = [add_server(args, cores, cluster).name for _ in range(args.servers - first)]
-        grown = measure(args, cluster, generator, "grow", [["rebalance"]], len(added) / args.servers)
-
-        records = {server["name"]: server["records"] for server in cluster.status()["servers"]}
         drains = [["drain", name, *wait] for wait in (["--no-wait"], []) for name in added]
-        drained = measure(args, cluster, generator, "drain", [*drains, ["rebalance"]],
-                          sum(records[name] for name in added) / sum(records.values()))
-    return [grown, drained]
+        rows = []
+        for turn in range(1, args.rounds + 1):
+            rows.append(measure(args, cluster, generator, f"grow-{turn}", [["rebalance"]], len(added) / args.servers))
+            records = {server["name"]: server["records"] for server in cluster.status()["servers"]}
+            rows.append(measure(args, cluster, generator, f"drain-{turn}", [*drains, ["rebalance"]],
+                                sum(records[name] for name in added) / sum(records.values())))
+            for name in added:
+                cluster.admin("drain", name, "--cancel")
+    return rows

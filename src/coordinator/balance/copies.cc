@@ -9,6 +9,17 @@
 namespace gimbal::coordination {
 namespace {
 
+// Of its share. Only to relieve a server as full as this may anyone get too many peers.
+constexpr double kOutranksPeersFrom = 1.25;
+
+// Whether a step must keep within the bound on peers.
+enum class Peers { kBounded, kAny };
+
+// Each piece that a server takes may bring it the tablet's other members as new peers.
+size_t PiecesLeftFor(const Share& taker) {
+  return std::max<size_t>(1, (kPeersMax - std::min(kPeersMax, taker.peers.size())) / (kCopies - 1));
+}
+
 // The newcomer takes the leaver's place, as owner or as backup.
 Nodes Substitute(const Plan& plan, const Tablet& tablet, Nodes members, ServerId leaver,
                  ServerId newcomer) {
@@ -21,8 +32,7 @@ Nodes Substitute(const Plan& plan, const Tablet& tablet, Nodes members, ServerId
 // The members with the best servers in place of `leavers`; nothing if there are none that fit.
 std::optional<Nodes> Replace(const Plan& plan, const Plan::Stock& stock, const Nodes& leavers) {
   const Tablet& tablet = *stock.tablet;
-  Nodes stayers = tablet.members;
-  for (const NodeId leaver : leavers) stayers = Without(stayers, leaver);
+  const Nodes stayers = NotIn(leavers, tablet.members);
   const std::optional<Nodes> completed = plan.placement().Complete(
       tablet, stock.slots, stayers, Placement::Need::kOptional, tablet.members);
   if (!completed) return std::nullopt;
@@ -46,23 +56,18 @@ Nodes WithIdlestAsOwner(const Plan& plan, const Nodes& members) {
                  members);
 }
 
-bool MayBegin(const Plan& plan, const Plan::Stock& stock, const Nodes& members) {
-  return std::ranges::all_of(members, [&](NodeId member) {
-    return Includes(stock.tablet->members, member) || plan.MayCopyTo(member.server, stock.slots);
-  });
-}
-
 bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, const Levels& ownership,
-                           Levels::Concern concern, ServerId giver, ServerId taker) {
+                           Levels::Concern concern, Peers peers, ServerId giver, ServerId taker) {
   const Context& context = plan.context();
   if (context.links.IsShaky(taker)) return false;
+  if (peers == Peers::kAny && levels.Ratio({giver}) < kOutranksPeersFrom) return false;
   // Ownership goes with the copy if it would otherwise have to follow.
   const Share& from = plan.census().Of(giver);
   const Share& to = plan.census().Of(taker);
   const bool wants_owner = to.slots_owned * from.weight < from.slots_owned * to.weight;
 
   struct Choice {
-    std::tuple<bool, bool, bool, double> rank;
+    std::tuple<bool, bool, double> rank;
     Plan::Stock* stock;
     SlotRange slots;
     Nodes members;
@@ -73,14 +78,15 @@ bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, const Levels& owner
     if (NodeOn(tablet.members, taker)) continue;
     const Nodes members = Substitute(plan, tablet, tablet.members, giver, taker);
     if (Crowding(context, members) > Crowding(context, tablet.members)) continue;
-    const auto cut = levels.FindCut(concern, {giver}, {taker}, stock->slots,
-                                    [&](SlotRange slots) { return plan.census().Weight(slots); });
-    if (!cut || !plan.MayCopyTo(taker, cut->slots)) continue;
+    if (peers == Peers::kBounded && plan.placement().StrainsPeers(members)) continue;
+    const auto cut = levels.FindCut(
+        concern, {giver}, {taker}, stock->slots,
+        [&](SlotRange slots) { return plan.census().Weight(slots); }, PiecesLeftFor(to));
+    if (!cut || !plan.MayCopy(*stock, cut->slots, members, /*urgent=*/false)) continue;
     if (!ownership.Tolerates(tablet.Owner(), members.front(), OwnershipOf(plan, cut->slots))) {
       continue;
     }
-    const std::tuple rank(plan.placement().StrainsPeers(taker, members),
-                          (tablet.Owner().server == giver) != wants_owner,
+    const std::tuple rank((tablet.Owner().server == giver) != wants_owner,
                           cut->slots != stock->slots, -cut->amount);
     if (!best || rank < best->rank) best = {rank, stock, cut->slots, members};
   }
@@ -96,11 +102,18 @@ bool StepTowardsEvenMemory(Plan& plan, Levels::Concern concern) {
   const Levels levels = MemoryLevels(plan);
   const Levels ownership = OwnershipLevels(plan);
   const std::vector<NodeId> givers = levels.Givers();
-  return std::ranges::any_of(levels.Takers(), [&](NodeId taker) {
-    return std::ranges::any_of(givers, [&](NodeId giver) {
-      return StepTowardsEvenMemory(plan, levels, ownership, concern, giver.server, taker.server);
-    });
-  });
+  const std::vector<NodeId> takers = levels.Takers();
+  for (const Peers peers : {Peers::kBounded, Peers::kAny}) {
+    for (const NodeId taker : takers) {
+      if (std::ranges::any_of(givers, [&](NodeId giver) {
+            return StepTowardsEvenMemory(plan, levels, ownership, concern, peers, giver.server,
+                                         taker.server);
+          })) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -119,7 +132,7 @@ absl::Status PlanDrains(Plan& plan) {
       status = absl::FailedPreconditionError(fmt::format(
           "no other server has the memory to take {} ({:.1f} MB)", Describe(stock.slots),
           static_cast<double>(context.load.Of(stock.slots).memory_bytes) / 1e6));
-    } else if (MayBegin(plan, stock, *members)) {
+    } else if (plan.MayCopy(stock, stock.slots, *members, /*urgent=*/false)) {
       const bool owner_leaves = Includes(leavers, stock.tablet->Owner());
       plan.Step(stock, stock.slots, owner_leaves ? WithIdlestAsOwner(plan, *members) : *members,
                 /*urgent=*/false, context.List(leavers) + " is draining");
@@ -139,7 +152,7 @@ void PlanSeparation(Plan& plan) {
     for (const NodeId leaver : old | std::views::reverse) {
       const std::optional<Nodes> members = Replace(plan, stock, {leaver});
       if (!members || Crowding(context, *members) >= crowding) continue;
-      if (MayBegin(plan, stock, *members)) {
+      if (plan.MayCopy(stock, stock.slots, *members, /*urgent=*/false)) {
         plan.Step(stock, stock.slots, *members, /*urgent=*/false, "copies share a zone or a host");
       }
       break;

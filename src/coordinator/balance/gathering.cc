@@ -43,11 +43,6 @@ bool AreCompatible(const Nodes& from, const Nodes& to) {
       to, [&](NodeId member) { return NodeOn(from, member.server).value_or(member) == member; });
 }
 
-Nodes NotIn(const Nodes& others, Nodes nodes) {
-  for (const NodeId other : others) nodes = Without(nodes, other);
-  return nodes;
-}
-
 std::vector<Stray> FindStrays(Plan& plan) {
   const Context& context = plan.context();
   const std::span<const Tablet> tablets = context.map().tablets();
@@ -70,7 +65,7 @@ std::vector<Stray> FindStrays(Plan& plan) {
       }
       const auto copies = static_cast<double>(NotIn(tablet.members, neighbour->members).size());
       strays.push_back({copies * plan.census().Weight(tablet.slots),
-                        context.load.Of(tablet.slots).Requests(), &stock, neighbour});
+                        context.load.Of(tablet.slots).lasting_requests, &stock, neighbour});
     }
   }
   std::ranges::stable_sort(strays, {}, [](const Stray& stray) {
@@ -84,15 +79,13 @@ bool KeepsLevel(const Plan& plan, const Levels& memory, const Levels& ownership,
                 const Stray& stray) {
   const Tablet& tablet = *stray.stock->tablet;
   const Nodes& members = stray.neighbour->members;
-  const double weight = plan.census().Weight(tablet.slots);
-  const auto may_join = [&](NodeId node) {
-    return memory.Tolerates({node.server}, weight) && plan.MayCopyTo(node.server, tablet.slots) &&
-           !plan.context().links.IsShaky(node.server);
-  };
-  const auto may_leave = [&](NodeId node) { return memory.Tolerates({node.server}, -weight); };
+  const Nodes joiners = NotIn(tablet.members, members);
+  const auto is_shaky = [&](NodeId node) { return plan.context().links.IsShaky(node.server); };
   return ownership.Tolerates(tablet.Owner(), members.front(), OwnershipOf(plan, tablet.slots)) &&
-         std::ranges::all_of(NotIn(tablet.members, members), may_join) &&
-         std::ranges::all_of(NotIn(members, tablet.members), may_leave);
+         memory.Tolerates(NotIn(members, tablet.members), joiners,
+                          plan.census().Weight(tablet.slots)) &&
+         plan.MayCopy(*stray.stock, tablet.slots, members, /*urgent=*/false) &&
+         std::ranges::none_of(joiners, is_shaky);
 }
 
 }  // namespace

@@ -13,6 +13,8 @@ constexpr double kStartUnder = 0.2;
 constexpr double kStopWithin = 0.05;
 // Less than the narrow band, so that helping one server never puts another outside it.
 constexpr double kOvershootMax = 0.04;
+// For a taker that needs large pieces. Even so the giver does not become an outlier.
+constexpr double kSacrificeMax = 0.15;
 constexpr double kCutMin = 0.005;
 
 // A cut may take at most this much of the difference; all of it would only swap the two.
@@ -74,6 +76,11 @@ bool Levels::Tolerates(NodeId giver, NodeId taker, double amount) const {
   return giver == taker || (Tolerates(giver, -amount) && Tolerates(taker, amount));
 }
 
+bool Levels::Tolerates(const Nodes& leavers, const Nodes& joiners, double amount) const {
+  return std::ranges::all_of(leavers, [&](NodeId id) { return Tolerates({id.server}, -amount); }) &&
+         std::ranges::all_of(joiners, [&](NodeId id) { return Tolerates({id.server}, amount); });
+}
+
 std::vector<NodeId> Levels::Extremes(int sign) const {
   std::vector<std::pair<double, NodeId>> found;
   for (const auto& [id, amount, share] : levels_) {
@@ -88,7 +95,8 @@ std::vector<NodeId> Levels::Extremes(int sign) const {
 
 std::optional<Levels::Cut> Levels::FindCut(Concern concern, NodeId giver, NodeId taker,
                                            SlotRange slots,
-                                           absl::FunctionRef<double(SlotRange)> amount_of) const {
+                                           absl::FunctionRef<double(SlotRange)> amount_of,
+                                           size_t pieces) const {
   const double surplus = Surplus(giver);
   const double deficit = -Surplus(taker);
   if (surplus <= 0 || deficit <= 0) return std::nullopt;
@@ -97,7 +105,8 @@ std::optional<Levels::Cut> Levels::FindCut(Concern concern, NodeId giver, NodeId
   const double most = kDifferenceTakenMax * (surplus + deficit);
   // Past the level of one of them, if the other needs that: larger pieces make fewer peers.
   const auto [lesser, greater] = std::minmax(surplus, deficit);
-  const double wanted = std::min({most, greater, lesser + kOvershootMax * share});
+  const double piece = std::min(deficit / static_cast<double>(pieces), kSacrificeMax * share);
+  const double wanted = std::min({most, greater, std::max(lesser + kOvershootMax * share, piece)});
 
   std::optional<Cut> best;
   const auto consider = [&](SlotRange part, double amount) {

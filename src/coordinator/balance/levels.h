@@ -2,11 +2,13 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <cstdint>
 #include <optional>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/slot.h"
+#include "wire/cluster_map.h"
 
 namespace gimbal::coordination {
 
@@ -38,6 +40,9 @@ class Levels {
   // this of each other's levels, or two could pass a tablet back and forth for ever.
   bool Tolerates(NodeId id, double change) const;
   bool Tolerates(NodeId giver, NodeId taker, double amount) const;
+  // For a quantity that goes by servers: each leaver's loses the amount, and each joiner's gains
+  // it.
+  bool Tolerates(const Nodes& leavers, const Nodes& joiners, double amount) const;
 
   // Says for whose sake a transfer may be made. Any other can be the opposite end of one.
   using Concern = absl::FunctionRef<bool(NodeId)>;
@@ -48,12 +53,14 @@ class Levels {
 
   // The part of `slots`, at one end or all of them, that had best go from one to the other, with
   // its amount. It narrows their difference by a margin, so it can never be worth moving back.
+  // The taker would like to get all that it lacks in no more than `pieces`.
   struct Cut {
     SlotRange slots;
     double amount = 0;
   };
   std::optional<Cut> FindCut(Concern concern, NodeId giver, NodeId taker, SlotRange slots,
-                             absl::FunctionRef<double(SlotRange)> amount_of) const;
+                             absl::FunctionRef<double(SlotRange)> amount_of,
+                             size_t pieces = SIZE_MAX) const;
 
  private:
   const Level* Find(NodeId id) const;

@@ -21,6 +21,9 @@ constexpr double kOneHotSlot = 0.85;
 constexpr double kWorthOfACopy = 0.25;
 // Of its share. A shard that is less busy copies only what would not make memory uneven.
 constexpr double kOutranksMemoryFrom = 1.2;
+// Likewise. In a cluster at half of its capacity such a shard is saturated, and cannot wait for a
+// copy. Any other is relieved only when its successor has the records, and so needs no pulls.
+constexpr double kUrgentFrom = 2;
 
 double BusiestShard(const Plan& plan) {
   double busiest = 0;
@@ -33,7 +36,7 @@ double BusiestShard(const Plan& plan) {
 }
 
 double AmountOf(const Context& context, bool busy, SlotRange slots) {
-  return busy ? context.load.Of(slots).Requests() : static_cast<double>(slots.Size());
+  return busy ? context.load.Of(slots).lasting_requests : static_cast<double>(slots.Size());
 }
 
 Levels LevelsOf(const Plan& plan, bool busy) {
@@ -73,7 +76,7 @@ class Relief {
     if (busy_) ConsiderCopying();
     if (stock_ == nullptr) return false;
     const NodeId taker = members_.front();
-    plan_.Step(*stock_, cut_.slots, members_, /*urgent=*/true,
+    plan_.Step(*stock_, cut_.slots, members_, IsUrgent(),
                fmt::format("{} has {:.2f} of its share of the {}, and {} has {:.2f}",
                            NameOf(giver_), levels_.Ratio(giver_), busy_ ? "requests" : "slots",
                            NameOf(taker), levels_.Ratio(taker)));
@@ -82,6 +85,8 @@ class Relief {
 
  private:
   double Amount(SlotRange slots) const { return AmountOf(context_, busy_, slots); }
+
+  bool IsUrgent() const { return levels_.Ratio(giver_) >= kUrgentFrom; }
 
   bool HasOneHotSlot() const {
     const double limit =
@@ -115,13 +120,23 @@ class Relief {
                               : fmt::format("{}'s shard {}", server.name, shard.shard);
   }
 
-  bool MayCopy(const Tablet& tablet, SlotRange slots, const Nodes& members) const {
-    const ServerId server = members.front().server;
-    const NodeId leaver = *std::ranges::find_if(
-        tablet.members, [&](NodeId member) { return !Includes(members, member); });
-    return plan_.MayCopyTo(server, slots) &&
-           (levels_.Ratio(giver_) > kOutranksMemoryFrom ||
-            memory_.Tolerates({leaver.server}, {server}, plan_.census().Weight(slots)));
+  // The backups stay, unless the new owner would be one peer too many. It then brings its own.
+  std::optional<Nodes> MembersUnder(NodeId owner, const Tablet& tablet, SlotRange slots) const {
+    const Placement& placement = plan_.placement();
+    std::optional<Nodes> members = placement.HandOver(tablet, owner);
+    if (placement.StrainsPeers(*members)) {
+      members = placement.Complete(tablet, slots, {owner}, Placement::Need::kOptional);
+    }
+    if (!members || Crowding(context_, *members) > Crowding(context_, tablet.members)) return {};
+    return members;
+  }
+
+  bool MayCopy(const Plan::Stock& stock, SlotRange slots, const Nodes& members) const {
+    if (!plan_.MayCopy(stock, slots, members, IsUrgent())) return false;
+    const Nodes& old = stock.tablet->members;
+    const double weight = plan_.census().Weight(slots);
+    return levels_.Ratio(giver_) > kOutranksMemoryFrom ||
+           memory_.Tolerates(NotIn(members, old), NotIn(old, members), weight);
   }
 
   void Consider(Plan::Stock& stock, NodeId owner) {
@@ -129,18 +144,19 @@ class Relief {
     const auto cut = levels_.FindCut(concern_, giver_, owner, stock.slots,
                                      [&](SlotRange slots) { return Amount(slots); });
     if (!cut) return;
-    // A split has its price: a larger map, and a pause for the remainder too.
-    const bool copies = !Includes(tablet.members, owner);
-    const double worth = cut->amount * (cut->slots == stock.slots ? 2 : 1) *
-                         (copies ? kWorthOfACopy : 1) *
-                         (plan_.placement().StrainsPeers(owner.server, tablet.members) ? 0.5 : 1);
-    if (worth <= worth_) return;
-    const Nodes members = plan_.placement().HandOver(tablet, owner);
-    if (copies && !MayCopy(tablet, cut->slots, members)) return;
-    if (Crowding(context_, members) > Crowding(context_, tablet.members)) return;
+    const auto worth_of = [&](size_t copies) {
+      // A split has its price: a larger map, and a pause for the remainder too.
+      return cut->amount * (cut->slots == stock.slots ? 2 : 1) *
+             (copies == 0 ? 1 : kWorthOfACopy / static_cast<double>(copies));
+    };
+    if (worth_of(Includes(tablet.members, owner) ? 0 : 1) <= worth_) return;
+    const std::optional<Nodes> members = MembersUnder(owner, tablet, cut->slots);
+    if (!members) return;
+    const double worth = worth_of(NotIn(tablet.members, *members).size());
+    if (worth <= worth_ || !MayCopy(stock, cut->slots, *members)) return;
     stock_ = &stock;
     cut_ = *cut;
-    members_ = members;
+    members_ = *members;
     worth_ = worth;
   }
 

@@ -16,6 +16,9 @@ constexpr size_t kStepsPerRoundMax = 32;
 constexpr size_t kStepsShownMax = 512;
 // A server paces all its filling together, so more at once would only make each last longer.
 constexpr int kFillingPerServerMax = 2;
+// Each filler paces itself, and takes whatever time its donors have to spare. Several would leave a
+// donor none for a burst of requests.
+constexpr int kCopyingPerShardMax = 2;
 
 }  // namespace
 
@@ -48,12 +51,23 @@ bool Plan::MayStep() const {
   return steps_.size() < std::clamp(willing_.size() / 4, kStepsPerRoundMin, kStepsPerRoundMax);
 }
 
-bool Plan::MayCopyTo(ServerId server, SlotRange slots) const {
-  if (census().Room(server) < static_cast<double>(context_.load.Of(slots).memory_bytes)) {
-    return false;
-  }
-  return pace_ == Pace::kUnlimited || (census().Of(server).tablets_filling < kFillingPerServerMax &&
-                                       copying_ < context_.map().servers().size());
+bool Plan::MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, bool urgent) const {
+  const Nodes& old = stock.tablet->members;
+  const Nodes newcomers = NotIn(old, members);
+  const auto bytes = static_cast<double>(context_.load.Of(slots).memory_bytes);
+  const auto lacks_room = [&](NodeId node) { return census().Room(node.server) < bytes; };
+  if (std::ranges::any_of(newcomers, lacks_room)) return false;
+  if (newcomers.empty() || pace_ == Pace::kUnlimited) return true;
+
+  const auto fills_enough = [&](NodeId node) {
+    return census().Of(node.server).tablets_filling >= kFillingPerServerMax;
+  };
+  const auto gives_enough = [&](NodeId node) {
+    return census().Of(node.server).shards[node.shard].copying >= kCopyingPerShardMax;
+  };
+  return copying_ < context_.map().servers().size() &&
+         std::ranges::none_of(newcomers, fills_enough) &&
+         (urgent || std::ranges::none_of(old, gives_enough));
 }
 
 void Plan::Step(Stock& stock, SlotRange slots, const Nodes& members, bool urgent,

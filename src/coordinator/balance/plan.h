@@ -46,8 +46,9 @@ class Plan {
   bool MayStep() const;
   // Also false if the map has too many tablets.
   bool MaySplit() const;
-  // Also false if the server would not have the memory.
-  bool MayCopyTo(ServerId server, SlotRange slots) const;
+  // Whether a step may give these slots those members. False if a newcomer would not have the
+  // memory.
+  bool MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, bool urgent) const;
 
   // `slots` are at one end of the stock. Unless it is `urgent`, new members fill before the old
   // ones leave, so that no request waits for a pull.

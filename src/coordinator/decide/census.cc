@@ -63,12 +63,17 @@ void Census::Count(const Tablet& tablet, int sign) {
       if (peer != member && (share.peers[peer.server] += sign) == 0) share.peers.erase(peer.server);
     }
   }
+  if (!tablet.filling.empty()) {
+    for (const NodeId member : tablet.members) {
+      shares_.at(member.server).shards[member.shard].copying += sign;
+    }
+  }
 
   Share& owner = shares_.at(members.front().server);
   Share::Shard& shard = owner.shards[members.front().shard];
   const double slots = sign * static_cast<double>(tablet.slots.Size());
-  owner.requests += sign * usage.Requests();
-  shard.requests += sign * usage.Requests();
+  owner.requests += sign * usage.lasting_requests;
+  shard.requests += sign * usage.lasting_requests;
   owner.slots_owned += slots;
   shard.slots_owned += slots;
 }

@@ -25,6 +25,8 @@ struct Share {
     double weight = 0;
     double requests = 0;
     double slots_owned = 0;
+    // Tablets being copied, to it or from it.
+    int copying = 0;
   };
   std::vector<Shard> shards;
   // How many tablets it has in common with each peer.

@@ -10,9 +10,6 @@
 namespace gimbal::coordination {
 namespace {
 
-// Bounds heartbeats, connections, and the chance that three crashes hit one tablet; and is still
-// enough for a repair to run in parallel.
-constexpr size_t kPeersMax = 16;
 // Enough choice for an even spread, at a cost that does not grow with the cluster.
 constexpr size_t kCandidatesMax = 64;
 
@@ -93,7 +90,7 @@ std::optional<ServerId> Placement::Recruit(SlotRange slots, const Nodes& members
                     .full = census_.Room(id) < bytes,
                     .draining = context_.Server(id).state == ServerState::kDraining,
                     .crowding = Crowding(context_, joined),
-                    .strains_peers = StrainsPeers(id, members),
+                    .strains_peers = StrainsPeers(joined),
                     // What it is already filling counts again, so that a repair is spread.
                     .burden = census_.Fullness(id, weight * (1 + census_.Of(id).tablets_filling))};
     const bool fit = !rank.unheard && !rank.full && !rank.draining;
@@ -113,11 +110,13 @@ std::optional<ServerId> Placement::Recruit(SlotRange slots, const Nodes& members
   return best ? std::optional(best->second) : std::nullopt;
 }
 
-bool Placement::StrainsPeers(ServerId server, const Nodes& members) const {
-  const auto& peers = census_.Of(server).peers;
+bool Placement::StrainsPeers(const Nodes& members) const {
   return std::ranges::any_of(members, [&](NodeId member) {
-    return member.server != server && !peers.contains(member.server) &&
-           std::max(peers.size(), census_.Of(member.server).peers.size()) >= kPeersMax;
+    const auto& peers = census_.Of(member.server).peers;
+    const size_t strangers = std::ranges::count_if(members, [&](NodeId other) {
+      return other.server != member.server && !peers.contains(other.server);
+    });
+    return strangers > 0 && peers.size() + strangers > kPeersMax;
   });
 }
 

@@ -9,6 +9,10 @@
 
 namespace gimbal::coordination {
 
+// Bounds heartbeats, connections, and the chance that three crashes hit one tablet; and is still
+// enough for a repair to run in parallel.
+inline constexpr size_t kPeersMax = 16;
+
 // How badly some copies would fail together: pairs in one zone, and, worse, pairs on one host.
 int Crowding(const Context& context, const Nodes& nodes);
 // No kCopies of the willing servers are less crowded than this.
@@ -42,8 +46,8 @@ class Placement {
   // zone or a host with a backup.
   Nodes HandOver(const Tablet& old, NodeId owner) const;
 
-  // Whether joining `members` would give anyone more peers than the bound.
-  bool StrainsPeers(ServerId server, const Nodes& members) const;
+  // Whether a tablet with these members would give any of them more peers than the bound.
+  bool StrainsPeers(const Nodes& members) const;
 
  private:
   // Lower is better, and earlier fields matter more.

@@ -31,6 +31,11 @@ Nodes Without(Nodes nodes, NodeId node) {
   return nodes;
 }
 
+Nodes NotIn(const Nodes& others, Nodes nodes) {
+  for (const NodeId other : others) nodes = Without(nodes, other);
+  return nodes;
+}
+
 Nodes OwnedBy(NodeId owner, const Nodes& nodes) {
   Nodes result = Without(nodes, owner);
   result.insert(result.begin(), owner);

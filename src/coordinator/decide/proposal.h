@@ -16,6 +16,7 @@ inline constexpr size_t kTabletsMax = 6144;
 // The node that is on that server.
 std::optional<NodeId> NodeOn(const Nodes& nodes, ServerId server);
 Nodes Without(Nodes nodes, NodeId node);
+Nodes NotIn(const Nodes& others, Nodes nodes);
 // Puts `owner` first, adding it if need be.
 Nodes OwnedBy(NodeId owner, const Nodes& nodes);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/decide/placement.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/tests/rig.h"
 
@@ -39,6 +40,18 @@ class Balance : public Rig {
     return Peak([](const auto& server) { return server.slots_owned; });
   }
 
+  size_t MostPeers() {
+    std::map<ServerId, std::set<ServerId>> peers;
+    size_t most = 0;
+    for (const Tablet& tablet : map().tablets()) {
+      for (const NodeId a : tablet.members) {
+        for (const NodeId b : Without(tablet.members, a)) peers[a.server].insert(b.server);
+        most = std::max(most, peers[a.server].size());
+      }
+    }
+    return most;
+  }
+
   // Merges may go on, but no slot changes its members.
   void ExpectRest() {
     const ClusterMap before = map();
@@ -66,13 +79,7 @@ TEST_P(Layout, IsEvenWithFewPeersAndTheBalancerLeavesItAlone) {
   Form(GetParam());
   EXPECT_LT(PeakSlots(), 1.03);
   EXPECT_LT(PeakMemory(), 1.03);
-  std::map<ServerId, std::set<ServerId>> peers;
-  for (const Tablet& tablet : map().tablets()) {
-    for (const NodeId a : tablet.members) {
-      for (const NodeId b : tablet.members) peers[a.server].insert(b.server);
-    }
-  }
-  for (const auto& [id, of_one] : peers) EXPECT_LE(of_one.size(), 9);
+  EXPECT_LE(MostPeers(), 8);
   SwitchOn();
   const MapVersion version = map().version();
   Run(15s);
@@ -108,6 +115,50 @@ TEST_F(Balance, ShiftAfterShiftDoesNotGrowTheMapAndEachEndsAtRest) {
     ExpectRest();
     EXPECT_LE(map().tablets().size(), 2 * first_tablets);
   }
+}
+
+TEST_F(Balance, AHotRangeIsSpreadWithinTheBoundOnPeers) {
+  bytes_per_slot_ = 30'000;
+  Form(30);
+  SwitchOn();
+  for (const Slot hot : {1000, 9000, 5000, 14000}) {
+    requests_ = [=](Slot slot) { return slot >= hot && slot < hot + 400 ? 410 : 10; };
+    Run(30s);
+    EXPECT_LT(PeakRequests(), 1.2);
+    Run(30s);
+    EXPECT_LE(MostPeers(), kPeersMax);
+  }
+  Run(60s);
+  EXPECT_LT(PeakMemory(), 1.25);
+  ExpectRest();
+}
+
+TEST_F(Balance, ANewServerAmongManyTakesItsShareWithinTheBoundOnPeers) {
+  bytes_per_slot_ = 30'000;
+  Form(60);
+  SwitchOn();
+  AddServer("new");
+  Run(20s);
+  EXPECT_LE(MostPeers(), kPeersMax);
+  EXPECT_GT(StatusOf("new").memory_used, 0.8 * kCopies * kSlotCount * bytes_per_slot_ / 61);
+  ExpectRest();
+}
+
+TEST_F(Balance, DoesNotChaseABulkLoad) {
+  constexpr Slot kSlotsASecond = 128;
+  bytes_per_slot_ = 30'000;
+  loaded_ = {0, 0};
+  Form(12);
+  SwitchOn();
+  const MapVersion version = map().version();
+  for (Slot first = 0; first < kSlotCount; first += kSlotsASecond) {
+    loaded_.last = first + kSlotsASecond - 1;
+    requests_ = [&, first](Slot slot) { return slot >= first && slot <= loaded_.last ? 100 : 0; };
+    Run(1s);
+  }
+  requests_ = [](Slot) { return 0; };
+  Run(10s);
+  EXPECT_EQ(map().version(), version);
 }
 
 TEST_F(Balance, ADrainSpreadsWhatItsServerOwned) {

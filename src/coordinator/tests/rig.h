@@ -100,6 +100,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   uint64_t memory_budget_ = uint64_t{1} << 30;
 
   uint64_t bytes_per_slot_ = 1000;
+  // These hold a hundred records in that many bytes, and the others nothing.
+  SlotRange loaded_ = kAllSlots;
   std::function<uint32_t(Slot)> requests_ = [](Slot) { return 0; };
 
   std::map<ServerId, Server> servers_;

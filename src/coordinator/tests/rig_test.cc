@@ -156,7 +156,9 @@ void Rig::SendReports(Server& server) {
     if (!load_due || *node != tablet.Owner()) continue;
     LoadReport load{.period = kLoadInterval};
     for (const Slot slot : tablet.slots.Each()) {
-      load.slots.push_back({slot, requests_(slot), 0, 1, bytes_per_slot_, bytes_per_slot_});
+      const uint32_t records = loaded_.Contains(slot) ? 100 : 0;
+      const uint64_t bytes = records == 0 ? 0 : bytes_per_slot_;
+      load.slots.push_back({slot, requests_(slot), 0, records, bytes, bytes});
     }
     Deliver(server, node->shard, load);
   }
