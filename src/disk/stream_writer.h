@@ -6,6 +6,7 @@
 
 #include "disk/block_queue.h"
 #include "disk/log_format.h"
+#include "store/prefetch.h"
 #include "tablet/context.h"
 #include "wire/codec.h"
 
@@ -38,6 +39,8 @@ class StreamWriter {
     if (payload_.empty()) BeginBlock();
     Encode(item, payload_);
     if (payload_.size() >= limits_.block_bytes) Flush();
+    // A block is not in the cache, and what follows a store that misses is soon held up by it.
+    PrefetchLines(payload_.data() + payload_.size(), 2 * kLinesPerRecord);
   }
   // Lets the scribe remove what is before that, once all that was added so far is safe.
   void SetNeededFrom(StreamPosition position) { needed_from_ = position; }

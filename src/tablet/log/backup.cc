@@ -1,5 +1,6 @@
 #include "tablet/log/backup.h"
 
+#include <algorithm>
 #include <string>
 #include <utility>
 
@@ -20,9 +21,8 @@ void Backup::OnAppend(const Append& append) {
   }
   // Only news of a commit, with nothing left to acknowledge, goes unanswered.
   ack_due_ |= !append.entries.empty() || append.commit < append.previous || append.wants_ack;
-  CommitThrough(append.commit);
+  if (append.commit <= last()) commit_due_ = std::max(commit_due_, append.commit);
   Reserve(append.claim);
-  if (log().bytes() > kPendingBytesInDoubtMax) AskForCommit();
 }
 
 void Backup::AskForCommit() {
@@ -31,6 +31,9 @@ void Backup::AskForCommit() {
 }
 
 void Backup::Flush() {
+  CommitThrough(commit_due_);
+  Reserve(granted());
+  if (log().bytes() > kPendingBytesInDoubtMax) AskForCommit();
   if (!std::exchange(ack_due_, false)) return;
   context_.outbox.Send(members().front(), Ack{.tablet = ref(),
                                               .through = last(),
@@ -41,7 +44,6 @@ void Backup::Flush() {
 }
 
 void Backup::Tick(Instant /*now*/) {
-  Reserve(granted());
   // No later entry has come to carry the commit point.
   const bool quiet = std::exchange(last_at_tick_, last()) == last();
   if (quiet && !log().empty()) wants_commit_ = ack_due_ = true;

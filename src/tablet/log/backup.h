@@ -21,6 +21,9 @@ class Backup final : public Replica {
   void Tick(Instant now) override;
 
  private:
+  Version CommitDue() const override { return commit_due_; }
+
+  Version commit_due_{};
   bool ack_due_ = true;
   bool gap_ = false;
   bool wants_commit_ = false;

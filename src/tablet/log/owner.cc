@@ -84,15 +84,19 @@ void Owner::OnAck(NodeId from, const Ack& ack) {
     follower->sent = follower->acked;
     follower->rewound_at = now;
   }
-  Commit();
 }
 
-void Owner::Commit() {
+Version Owner::CommitDue() const {
   Version everywhere = last();
   for (const Follower& follower : followers_) {
     everywhere = std::min(everywhere, follower.acked);
     if (Planted("owner.commits_on_one_ack") && HasStarted()) break;
   }
+  return everywhere;
+}
+
+void Owner::Commit() {
+  const Version everywhere = CommitDue();
   if (everywhere <= commit()) return;
   const bool starting = !HasStarted();
   if (starting && !promises().InheritedHaveRunOut(context_.clock.Now())) {
@@ -119,6 +123,7 @@ void Owner::AnnounceStart() {
 }
 
 void Owner::Flush() {
+  Commit();
   Reserve(admission_.claim());
   OnGranted(0, granted());
   for (Follower& follower : followers_) {
@@ -166,7 +171,6 @@ void Owner::Tick(Instant now) {
       SendEntries(follower);
     }
   }
-  if (!HasStarted()) Commit();
 }
 
 }  // namespace gimbal

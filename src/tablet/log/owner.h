@@ -54,6 +54,7 @@ class Owner final : public Replica {
   bool IsUpToDate(const Follower& follower) const;
   void OnGranted(size_t member, const RoomClaim& granted);
   void SendEntries(Follower& follower);
+  Version CommitDue() const override;
   void Commit();
   void AnnounceStart();
 

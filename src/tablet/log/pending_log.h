@@ -1,11 +1,12 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstddef>
+#include <cstdint>
 #include <deque>
+#include <optional>
 
 #include "store/record.h"
+#include "tablet/log/pending_index.h"
 #include "wire/log_messages.h"
 
 namespace gimbal {
@@ -17,28 +18,18 @@ class PendingLog {
   void Push(Entry entry);
   Entry PopFront();
 
-  // The key's latest pending record, or null. It lasts until the log changes.
-  const Record* Find(Slot slot, const Key& key) const;
+  // The key's latest pending record. It lasts until the log changes.
+  std::optional<Record> Find(Slot slot, const Key& key) const;
 
   const std::deque<Entry>& entries() const { return entries_; }
   bool empty() const { return entries_.empty(); }
   size_t bytes() const { return bytes_; }
 
  private:
-  struct SlotKey {
-    Slot slot;
-    Key key;
-
-    bool operator==(const SlotKey&) const = default;
-    template <typename H>
-    friend H AbslHashValue(H state, const SlotKey& id) {
-      return H::combine(std::move(state), id.key.bytes);
-    }
-  };
-
   std::deque<Entry> entries_;
-  // Keys and records are views into `entries_`.
-  absl::flat_hash_map<SlotKey, Record> latest_;
+  // Of the first so many entries. Find() adds the rest, since most logs are never searched.
+  mutable PendingIndex index_;
+  mutable size_t indexed_ = 0;
   size_t bytes_ = 0;
 };
 

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <memory>
+#include <ranges>
 #include <utility>
 #include <vector>
 
 #include "base/check.h"
 #include "base/marks.h"
-#include "tablet/slots/prefetcher.h"
 
 namespace gimbal {
 namespace {
@@ -103,25 +103,25 @@ void Replica::CommitThrough(Version commit) {
   // Every member has every committed entry, so only a broken peer could name a later one.
   if (commit <= commit_ || commit > last_ || EpochOf(commit) != ref_.epoch) return;
   commit_ = commit;
-  while (const size_t count = PrefetchCommitted()) {
-    for (size_t i = 0; i < count; ++i) {
-      const Entry entry = log_.PopFront();
-      slots_[entry.slot].copy->Apply(entry, context_.events);
+  while (!log_.empty() && log_.entries().front().version <= commit) {
+    if (foreseen_ == 0) {
+      Prefetcher prefetcher(slots_, SlotStore::Purpose::kMerge);
+      Foresee(commit, prefetcher);
+      prefetcher.Fetch();
     }
+    --foreseen_;
+    const Entry entry = log_.PopFront();
+    slots_[entry.slot].copy->Apply(entry, context_.events);
   }
 }
 
-size_t Replica::PrefetchCommitted() const {
-  Prefetcher prefetcher(slots_, SlotStore::Purpose::kMerge);
-  size_t count = 0;
-  for (const Entry& entry : log_.entries()) {
-    if (entry.version > commit_ || prefetcher.IsFull()) break;
-    ++count;
+void Replica::Foresee(Version commit, Prefetcher& prefetcher) {
+  for (const Entry& entry : log_.entries() | std::views::drop(foreseen_)) {
+    if (entry.version > commit || prefetcher.IsFull()) break;
+    ++foreseen_;
     std::string_view run = entry.records;
     if (const auto first = TakeRecord(run)) prefetcher.Add(entry.slot, first->key);
   }
-  prefetcher.Fetch();
-  return count;
 }
 
 }  // namespace gimbal

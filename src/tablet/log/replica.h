@@ -7,6 +7,7 @@
 #include "tablet/context.h"
 #include "tablet/log/pending_log.h"
 #include "tablet/log/promises.h"
+#include "tablet/slots/prefetcher.h"
 #include "tablet/slots/slot_table.h"
 #include "wire/log_messages.h"
 
@@ -32,7 +33,9 @@ class Replica {
   // Of the newest entry of this epoch, or the epoch's start.
   Version last() const { return last_; }
 
-  // Sends what this turn has gathered.
+  // Notes the keys that Flush() is about to apply, or as many of them as fit.
+  void Foresee(Prefetcher& prefetcher) { Foresee(CommitDue(), prefetcher); }
+  // Applies what this turn has shown to be committed, and sends what it has gathered.
   virtual void Flush() = 0;
   // Repeats what may have been lost.
   virtual void Tick(Instant now) = 0;
@@ -47,6 +50,9 @@ class Replica {
   // Installs the chosen log in the slots, which must all be sealed.
   Replica(Context& context, SlotTable& slots, const Install& install);
 
+  // The commit point that the messages so far allow.
+  virtual Version CommitDue() const = 0;
+
   void Add(Entry entry);
   // Keeps memory set aside for the pending entries, and for as much of the claim as it can grant.
   void Reserve(const RoomClaim& claim);
@@ -56,8 +62,7 @@ class Replica {
 
  private:
   void Adopt(const LogTail& tail);
-  // For the first few entries that are committed and not applied yet. Returns how many.
-  size_t PrefetchCommitted() const;
+  void Foresee(Version commit, Prefetcher& prefetcher);
 
   SlotTable& slots_;
   TabletRef ref_;
@@ -68,6 +73,8 @@ class Replica {
   RoomClaim granted_;
   Version commit_{};
   Version last_;
+  // So many entries at the front of the log have been prefetched for.
+  size_t foreseen_ = 0;
 };
 
 }  // namespace gimbal

@@ -1,6 +1,7 @@
 #include "tablet/log/replicas.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/marks.h"
 
@@ -52,8 +53,15 @@ void Replicas::Touch(Replica& replica) {
   if (std::ranges::find(touched_, &replica) == touched_.end()) touched_.push_back(&replica);
 }
 
+// A tablet commits an entry or two in a turn, which is too few to wait for memory side by side.
 void Replicas::Flush() {
-  for (Replica* replica : touched_) replica->Flush();
+  for (auto next = touched_.begin(); next != touched_.end();) {
+    Prefetcher prefetcher(slots_, SlotStore::Purpose::kMerge);
+    const auto first = next;
+    while (next != touched_.end() && !prefetcher.IsFull()) (*next++)->Foresee(prefetcher);
+    prefetcher.Fetch();
+    std::for_each(first, next, std::mem_fn(&Replica::Flush));
+  }
   touched_.clear();
 }
 

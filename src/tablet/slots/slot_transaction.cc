@@ -25,7 +25,7 @@ void SlotTransaction::Begin(const Replica& replica, Slot slot, const Copy& copy,
 }
 
 void SlotTransaction::DiscardWrites() {
-  latest_write_.clear();
+  if (std::exchange(writes_indexed_, 0) > 0) latest_write_.clear();
   writes_.clear();
   written_bytes_ = 0;
   deleted_ = stored_ = false;
@@ -38,13 +38,14 @@ WallMs SlotTransaction::Now() const {
 
 std::optional<Record> SlotTransaction::Find(const Key& key, Version since) {
   if (wrote()) {
+    IndexWrites();
     const auto own = latest_write_.find(key);
     if (own != latest_write_.end()) return Decoded(writes_[own->second]);
   }
   if (view_ == View::kLatest) {
-    if (const Record* pending = replica_->log().Find(slot_, key)) {
+    if (std::optional<Record> pending = replica_->log().Find(slot_, key)) {
       depends_on_ = std::max(depends_on_, pending->version);
-      return *pending;
+      return pending;
     }
   }
   auto stored = copy_->records->Find(key);
@@ -126,7 +127,12 @@ void SlotTransaction::Write(const Record& record) {
   AppendRecord(record, encoded);
   written_bytes_ += encoded.size();
   writes_.push_back(std::move(encoded));
-  latest_write_[Decoded(writes_.back()).key] = writes_.size() - 1;
+}
+
+void SlotTransaction::IndexWrites() {
+  for (; writes_indexed_ < writes_.size(); ++writes_indexed_) {
+    latest_write_[Decoded(writes_[writes_indexed_]).key] = writes_indexed_;
+  }
 }
 
 Entry SlotTransaction::TakeEntry() {
@@ -135,6 +141,7 @@ Entry SlotTransaction::TakeEntry() {
     entry.records = std::move(writes_.front());
     return entry;
   }
+  IndexWrites();
   for (size_t i = 0; i < writes_.size(); ++i) {
     if (latest_write_.at(Decoded(writes_[i]).key) == i) entry.records += writes_[i];
   }

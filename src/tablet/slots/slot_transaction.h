@@ -66,6 +66,7 @@ class SlotTransaction final : public Transaction {
   // Those that only pending entries have, with hashes from `from` up to `end`.
   void AddPendingKeys(uint64_t from, uint64_t end, std::vector<Key>& keys) const;
   void Write(const Record& record);
+  void IndexWrites();
 
   const Clock& clock_;
   DeletionCounts& deletions_;
@@ -81,7 +82,9 @@ class SlotTransaction final : public Transaction {
   Version depends_on_{};
   // One encoded record each. Overwritten ones stay, since views of them may be in use.
   std::vector<std::string> writes_;
+  // Brought up to date only when needed, which for a plain SET is never.
   absl::flat_hash_map<Key, size_t, KeyHash> latest_write_;
+  size_t writes_indexed_ = 0;
   size_t written_bytes_ = 0;
   bool deleted_ = false;
   bool stored_ = false;
