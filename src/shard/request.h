@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <list>
 #include <string>
 #include <vector>
 
@@ -49,6 +50,8 @@ struct Request {
   State state = State::kHeld;
   // Nothing while held means that it should be run again, once earlier requests allow.
   Wait wait;
+  // While it awaits a commit: its place among those that await the same.
+  std::list<Request*>::iterator place;
   // It has an entry in the log, so it can no longer be refused.
   bool ordered = false;
   // It could not run when it arrived.
@@ -57,7 +60,7 @@ struct Request {
   std::vector<std::string> args;
   std::string reply;
   // Of the requests that came next and were answered at once.
-  std::string later_replies;
+  size_t later_bytes = 0;
   size_t later_count = 0;
   // As counted against the limits.
   size_t bytes = 0;

@@ -135,6 +135,7 @@ void Session::CountNextReply() {
   if (queue_.empty()) return;
   ++queued_requests_;
   ++queue_.back().later_count;
+  queue_.back().later_bytes += later_replies_.CountNew();
   Recount(queue_.back());
 }
 
@@ -184,7 +185,7 @@ void Session::NoteAnswered(const Request& request) {
 }
 
 void Session::Recount(Request& request) {
-  size_t bytes = request.reply.size() + request.later_replies.size();
+  size_t bytes = request.reply.size() + request.later_bytes;
   for (const std::string& arg : request.args) bytes += sizeof arg + arg.size();
   const auto change = static_cast<ptrdiff_t>(bytes - std::exchange(request.bytes, bytes));
   queued_bytes_ += change;
@@ -244,9 +245,8 @@ void Session::Resume() {
     } else if (!request.reply.empty()) {
       round_.error = request.reply;
     }
-    link_.Output() += request.later_replies;
+    later_replies_.MoveFront(std::exchange(request.later_bytes, 0), link_.Output());
     request.reply.clear();
-    request.later_replies.clear();
     Recount(request);
     queued_requests_ -= 1 + request.later_count;
     queue_.pop_front();

@@ -8,6 +8,7 @@
 #include "command/command.h"
 #include "shard/executor.h"
 #include "shard/lateness.h"
+#include "shard/later_replies.h"
 #include "shard/lookahead.h"
 #include "shard/meters.h"
 #include "shard/request.h"
@@ -98,7 +99,7 @@ class Session {
   void AdvanceProcedure();
   void RunStep(Slot slot);
   // Where the reply of a request that has just arrived should be written.
-  std::string& NextReply() { return queue_.empty() ? link_.Output() : queue_.back().later_replies; }
+  std::string& NextReply() { return queue_.empty() ? link_.Output() : later_replies_.Back(); }
   void CountNextReply();
   void QueueWaiting(const Call& call, Args args, const Executor::Result& result, std::string reply);
   void RunHeldRequests();
@@ -115,6 +116,7 @@ class Session {
   ClientState client_;
   // The requests that had to wait, from the oldest that is not in the output yet.
   std::list<Request> queue_;
+  LaterReplies later_replies_;
   // Its steps all count their time from then, so that it is answered as soon as any request is.
   Instant procedure_arrived_;
   Procedure::RoundOutcome round_;

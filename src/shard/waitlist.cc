@@ -31,9 +31,17 @@ void Waitlist::Leave(Request& request) {
 }
 
 void Waitlist::Await(Request& request, const Wait& wait) {
-  if (request.wait.what != Wait::For::kNothing) by_wait_.erase({request.wait, request.serial});
+  if (request.wait.what == Wait::For::kCommit) {
+    by_commit_.Remove(request);
+  } else if (request.wait.what != Wait::For::kNothing) {
+    by_wait_.erase({request.wait, request.serial});
+  }
   request.wait = wait;
-  if (wait.what != Wait::For::kNothing) by_wait_.emplace(std::pair(wait, request.serial), &request);
+  if (wait.what == Wait::For::kCommit) {
+    by_commit_.Add(request);
+  } else if (wait.what != Wait::For::kNothing) {
+    by_wait_.emplace(std::pair(wait, request.serial), &request);
+  }
 }
 
 bool Waitlist::IsFull() const { return by_age_.size() >= kRequestsMax || bytes_ >= kBytesMax; }
@@ -49,8 +57,7 @@ const std::vector<Request*>& Waitlist::Take(const Wait& first, const Wait& last)
 }
 
 void Waitlist::OnCommitted(Slot slot, Version version) {
-  const Wait wait{Wait::For::kCommit, slot, static_cast<uint64_t>(version)};
-  for (Request* request : Take(wait, wait)) request->session->Release(*request);
+  while (Request* request = by_commit_.First(slot, version)) request->session->Release(*request);
 }
 
 void Waitlist::OnKeyPulled(Slot slot, uint64_t key_hash) {
@@ -67,17 +74,10 @@ void Waitlist::OnChanged(SlotRange slots) {
 }
 
 std::vector<Slot> Waitlist::OnOutcome(const Outcome& outcome) {
-  const SlotRange slots = outcome.tablet.slots;
-  const Wait last{Wait::For::kCommit, slots.last, kAnyValue};
-  std::vector<Request*> waiting;
-  for (auto at = by_wait_.lower_bound({{Wait::For::kCommit, slots.first, 0}, 0});
-       at != by_wait_.end() && at->first.first <= last; ++at) {
-    waiting.push_back(at->second);
-  }
   std::vector<Version> inherited = outcome.inherited;
   std::ranges::sort(inherited);
   std::vector<Slot> older;
-  for (Request* request : waiting) {
+  for (Request* request : by_commit_.In(outcome.tablet.slots)) {
     const Version version{request->wait.value};
     // It speaks of the epochs from that of its commit point up to its own.
     const Epoch epoch = EpochOf(version);

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "shard/commit_waits.h"
 #include "shard/request.h"
 #include "wire/log_messages.h"
 
@@ -43,6 +44,8 @@ class Waitlist {
   // Those that wait for something from `first` to `last`. They stop waiting.
   const std::vector<Request*>& Take(const Wait& first, const Wait& last);
 
+  CommitWaits by_commit_;
+  // The others.
   absl::btree_map<std::pair<Wait, uint64_t>, Request*> by_wait_;
   absl::btree_map<std::pair<Instant, uint64_t>, Request*> by_age_;
   uint64_t arrivals_ = 0;
