@@ -1,16 +1,17 @@
-gimbal_layer(client gimbal_base gimbal_crypto)
+gimbal_layer(client gimbal_base gimbal_crypto gimbal_io)
 target_include_directories(gimbal_client PUBLIC ${CMAKE_CURRENT_SOURCE_DIR}/include)
 gimbal_fuzzer(reply gimbal_client)
 
-# What users install: the same code, with the two files that it needs from other layers, so that
+# What users install: the same code, with the few files that it needs from other layers, so that
 # they need none of Gimbal's dependencies but OpenSSL.
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/GimbalClient)
 
 set_target_properties(gimbal_client PROPERTIES POSITION_INDEPENDENT_CODE ON)
-add_library(client_package STATIC $<TARGET_OBJECTS:gimbal_client> ../base/slot.cc ../crypto/tls.cc)
-target_link_libraries(client_package PUBLIC ssl crypto)
+add_library(client_package STATIC $<TARGET_OBJECTS:gimbal_client> ../base/slot.cc ../crypto/tls.cc
+            ../io/address_lookup.cc ../io/resolver.cc)
+target_link_libraries(client_package PUBLIC ssl crypto pthread)
 set_target_properties(client_package PROPERTIES
                       OUTPUT_NAME gimbal-client EXPORT_NAME client POSITION_INDEPENDENT_CODE ON)
 target_include_directories(client_package PRIVATE .. INTERFACE

@@ -1,14 +1,36 @@
 #include "gimbal/client.h"
 
+#include <dlfcn.h>
 #include <gmock/gmock.h>
+#include <netdb.h>
 
 #include <array>
+#include <atomic>
 #include <thread>
 
 #include "client/fake_shard.h"
 #include "client/net/reactor.h"
 #include "client/routing/hedging.h"
 #include "client/routing/hot_keys.h"
+
+namespace {
+
+std::atomic<bool> dns_answers = false;
+std::atomic<int> look_ups_begun = 0;
+
+}  // namespace
+
+// Stands in for libc's: "slow.test" is the loopback address, once a test lets DNS answer.
+extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints,
+                           addrinfo** found) {
+  if (std::string_view(host) == "slow.test" && (hints->ai_flags & AI_NUMERICHOST) == 0) {
+    ++look_ups_begun;
+    for (int i = 0; i < 20'000 && !dns_answers; ++i) usleep(1000);
+    host = dns_answers ? "127.0.0.1" : "";
+  }
+  const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  return real(host, port, hints, found);
+}
 
 namespace gimbal::client {
 namespace {
@@ -100,6 +122,22 @@ TEST_F(ClientTest, ReadsFromCompleteBackupsWhileTheOwnerFillsAndThenReturnsToIt)
   SetMembers({0, 1, 2});
   int key = 0;
   RunUntil([&] { return Get(std::to_string(++key)) == "0"; });
+}
+
+TEST_F(ClientTest, ASlowLookUpOfANameHoldsUpOnlyTheRequestsForThatHost) {
+  SetStockOwner(0);
+  Connect({.policy = Policy::kStock, .timeout = 30s});
+  shards_[0].usual = fmt::format("-ASK 7629 slow.test:{}\r\n", shards_[1].port());
+  std::string redirected;
+  ASSERT_TRUE(client_->Get("k", [&](const Result& result) { redirected = result.value; }));
+  RunUntil([&] { return look_ups_begun > 0; });
+
+  shards_[0].usual = "$4\r\nnear\r\n";
+  EXPECT_EQ(Get("other"), "near");
+  EXPECT_EQ(redirected, "");
+  dns_answers = true;
+  RunUntil([&] { return !redirected.empty(); });
+  EXPECT_EQ(redirected, "1");
 }
 
 TEST_F(ClientTest, ARedirectedReadGoesToAnOldBackupAndAWriteToTheNewOwner) {

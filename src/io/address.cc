@@ -3,35 +3,9 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
-#include <netdb.h>
 #include <netinet/in.h>
 
-#include <cstring>
-
 namespace gimbal {
-namespace {
-
-absl::StatusOr<Address> LookUp(const Endpoint& endpoint, int flags) {
-  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  const int error =
-      getaddrinfo(endpoint.host.c_str(), std::to_string(endpoint.port).c_str(), &hints, &found);
-  if (error != 0) {
-    return absl::NotFoundError(
-        fmt::format("cannot resolve '{}': {}", endpoint.host, gai_strerror(error)));
-  }
-  // Listeners and dialers must agree on one of a name's addresses: IPv4 if there is one.
-  const addrinfo* chosen = found;
-  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
-  if (chosen == nullptr) chosen = found;
-
-  Address address{.size = chosen->ai_addrlen};
-  std::memcpy(&address.storage, chosen->ai_addr, chosen->ai_addrlen);
-  freeaddrinfo(found);
-  return address;
-}
-
-}  // namespace
 
 absl::StatusOr<Endpoint> Endpoint::Parse(std::string_view text) {
   const size_t colon = text.rfind(':');
@@ -62,18 +36,10 @@ std::string Endpoint::ToString() const {
   return fmt::format("{}:{}", host, port);
 }
 
-std::optional<Address> Address::FromNumeric(const Endpoint& endpoint) {
-  auto address = LookUp(endpoint, AI_NUMERICHOST);
-  return address.ok() ? std::optional(*address) : std::nullopt;
-}
-
-absl::StatusOr<Address> Address::Resolve(const Endpoint& endpoint) { return LookUp(endpoint, 0); }
-
-Address Address::WithPort(uint16_t port) const {
-  Address address = *this;
-  // The port lies at the same place in both families.
-  reinterpret_cast<sockaddr_in*>(&address.storage)->sin_port = htons(port);
-  return address;
+absl::StatusOr<Address> Address::Resolve(const Endpoint& endpoint) {
+  std::string why;
+  if (const std::optional<Address> address = LookUp(endpoint, why)) return *address;
+  return absl::NotFoundError(why);
 }
 
 bool Address::IsLoopback() const {

@@ -35,6 +35,8 @@ struct Address {
   static std::optional<Address> FromNumeric(const Endpoint& endpoint);
   // May block for as long as DNS takes; on an event loop use Resolver.
   static absl::StatusOr<Address> Resolve(const Endpoint& endpoint);
+  // The same, for code that must not link Abseil.
+  static std::optional<Address> LookUp(const Endpoint& endpoint, std::string& why);
 
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
   bool IsLoopback() const;

@@ -43,7 +43,9 @@ void Pipeline::Flush() {
   flush_due_ = false;
   if (!opened_) return;
   if (socket_ < 0) {
-    socket_ = remote_.Connect();
+    const std::optional<int> socket = remote_.Connect();
+    if (!socket) return;
+    socket_ = *socket;
     tls_ = remote_.StartTls();
     if (socket_ < 0 || !reactor_.Watch(socket_, *this)) return Fail();
   }

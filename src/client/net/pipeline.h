@@ -24,6 +24,7 @@ class Pipeline final : Reactor::Socket {
   void Send(Request& request, Instant now);
   // A command whose reply is of no interest.
   void SendAside(std::string_view encoded, Instant now);
+  void FlushSoon();
 
   size_t depth() const { return awaited_.size(); }
   // When the oldest unanswered command was sent; the end of time if there is none.
@@ -38,7 +39,6 @@ class Pipeline final : Reactor::Socket {
   void OnReady(uint32_t epoll_events) override;
   void Flush() override;
 
-  void FlushSoon();
   bool Write();
   bool Read(bool until_closed);
   bool Take(std::string_view input);

@@ -1,13 +1,11 @@
 #include "client/net/remote.h"
 
-#include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
 #include <cerrno>
-#include <memory>
 #include <random>
 #include <utility>
 
@@ -22,6 +20,9 @@ constexpr size_t kSpareConnectionsMax = 4;
 // A connect() takes tens of microseconds. Dozens in a row would hold up the caller's requests.
 constexpr Duration kOpeningInterval = 1ms;
 constexpr Duration kReconnectPause = 50ms;
+constexpr Duration kLookUpPoll = 1ms;
+// A host that has restarted may have a new address, but the old one beats waiting for slow DNS.
+constexpr Duration kLookUpPatience = 50ms;
 // A host that vanished sends no reset; the kernel gives its connections up after this long.
 constexpr int kUnacknowledgedMsMax = 10'000;
 constexpr int kKeepAliveSeconds = 10;
@@ -32,15 +33,16 @@ void SetOption(int socket, int level, int option, int value) {
   setsockopt(socket, level, option, &value, sizeof value);
 }
 
-int ConnectTo(const addrinfo& address) {
-  const int descriptor = socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+int ConnectTo(const Address& address) {
+  const int descriptor =
+      socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (descriptor < 0) return -1;
   SetOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
   SetOption(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedMsMax);
   SetOption(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveSeconds);
   SetOption(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveSeconds);
   SetOption(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
-  if (connect(descriptor, address.ai_addr, address.ai_addrlen) == 0 || errno == EINPROGRESS) {
+  if (connect(descriptor, address.get(), address.size) == 0 || errno == EINPROGRESS) {
     return descriptor;
   }
   close(descriptor);
@@ -49,11 +51,14 @@ int ConnectTo(const addrinfo& address) {
 
 }  // namespace
 
-Remote::Remote(Reactor& reactor, const RemoteSettings& settings, std::string_view host,
-               uint16_t port)
-    : reactor_(reactor), settings_(settings), host_(host), port_(port), opening_(reactor, [this] {
-        OpenNext();
-      }) {
+Remote::Remote(Reactor& reactor, const RemoteSettings& settings, Resolver& resolver,
+               Endpoint endpoint)
+    : reactor_(reactor),
+      settings_(settings),
+      resolver_(resolver),
+      endpoint_(std::move(endpoint)),
+      look_up_alarm_(reactor, [this] { FlushAllSoon(); }),
+      opening_(reactor, [this] { OpenNext(); }) {
   const size_t wanted = std::max<size_t>(settings.connections, 1);
   const size_t for_writes = settings.writes_apart ? (wanted + 3) / 4 : 0;
   const size_t for_reads = std::max<size_t>(wanted - for_writes, 1);
@@ -109,16 +114,22 @@ Pipeline& Remote::Lane::PickLeastStuck() {
   return pipelines[current];
 }
 
-int Remote::Connect() const {
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (getaddrinfo(host_.c_str(), std::to_string(port_).c_str(), &hints, &found) != 0) return -1;
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
-  // A name with both kinds of address, such as "localhost", is more often served on IPv4.
-  for (const addrinfo* address = found; address != nullptr; address = address->ai_next) {
-    if (address->ai_family == AF_INET) return ConnectTo(*address);
+std::optional<int> Remote::Connect() {
+  const bool known = resolver_.Find(endpoint_).has_value();
+  const std::optional<Duration> waited = resolver_.LookingUpFor(endpoint_);
+  if (waited && (!known || *waited < kLookUpPatience)) {
+    look_up_alarm_.SetNoLaterThan(Reactor::Now() + kLookUpPoll);
+    return std::nullopt;
   }
-  return ConnectTo(*found);
+  // Again, since the look-up may have ended in between.
+  const std::optional<Address> address = resolver_.Find(endpoint_);
+  return address ? ConnectTo(*address) : -1;
+}
+
+void Remote::FlushAllSoon() {
+  for (Lane& lane : lanes_) {
+    for (Pipeline& pipeline : lane.pipelines) pipeline.FlushSoon();
+  }
 }
 
 void Remote::NoteHeard() {
@@ -139,7 +150,9 @@ Remote* Remotes::Find(std::optional<HostAndPort> address) {
   if (!address || address->host.empty()) return nullptr;
   const auto [host, port] = *address;
   Remote*& remote = by_address_[{port, std::string(host)}];
-  if (remote == nullptr) remote = &all_.emplace_back(reactor_, settings_, host, port);
+  if (remote == nullptr) {
+    remote = &all_.emplace_back(reactor_, settings_, resolver_, Endpoint{std::string(host), port});
+  }
   return remote;
 }
 

@@ -4,12 +4,14 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "client/cluster_replies.h"
 #include "client/net/pipeline.h"
+#include "io/resolver.h"
 
 namespace gimbal::client {
 
@@ -24,7 +26,7 @@ struct RemoteSettings {
 // What a client knows of one shard: its address, the connections to it, and whether it answers.
 class Remote {
  public:
-  Remote(Reactor& reactor, const RemoteSettings& settings, std::string_view host, uint16_t port);
+  Remote(Reactor& reactor, const RemoteSettings& settings, Resolver& resolver, Endpoint endpoint);
 
   // Requests of one batch share a connection; others take an idle one if there is any. Returns
   // false if the remote has just failed or is far behind.
@@ -38,12 +40,13 @@ class Remote {
   // connection, which then takes the new reads.
   void Probe(Instant now);
 
-  // For its pipelines. Connect() returns a socket that is connecting, or -1.
-  int Connect() const;
+  // For its pipelines. Connect() returns a socket that is connecting, or -1; or nothing while
+  // the host's name is being looked up, and then has them flushed again.
+  std::optional<int> Connect();
   const std::vector<std::string>& greeting() const { return settings_.greeting; }
   void NoteHeard();
   void NoteBroken(std::string tls_error);
-  std::unique_ptr<TlsSession> StartTls() const { return settings_.tls.Dial(host_); }
+  std::unique_ptr<TlsSession> StartTls() const { return settings_.tls.Dial(endpoint_.host); }
   // Of the connection that broke last.
   const std::string& tls_error() const { return tls_error_; }
 
@@ -57,11 +60,13 @@ class Remote {
   };
 
   void OpenNext();
+  void FlushAllSoon();
 
   Reactor& reactor_;
   const RemoteSettings& settings_;
-  std::string host_;
-  uint16_t port_;
+  Resolver& resolver_;
+  Endpoint endpoint_;
+  Reactor::Alarm look_up_alarm_;
   Reactor::Alarm opening_;
   size_t opened_ = 0;
   std::array<Lane, 2> lanes_;          // The second is for writes, if they go apart.
@@ -86,6 +91,7 @@ class Remotes {
  private:
   Reactor& reactor_;
   RemoteSettings settings_;
+  Resolver resolver_;
   std::deque<Remote> all_;
   std::map<std::pair<uint16_t, std::string>, Remote*> by_address_;
   size_t turn_;  // Starts at random, so that clients do not all ask the same shard for the map.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <spdlog/spdlog.h>
+
 #include <absl/status/statusor.h>
 
 #include <atomic>
@@ -53,7 +55,7 @@ class Server {
 
   DataDir data_dir_;
   MemoryPool pool_;
-  Resolver resolver_;
+  Resolver resolver_{[](const std::string& why) { spdlog::warn("{}", why); }};
   BulkRelay relay_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
   // From then on the HTTP threads may look at `shards_`.
