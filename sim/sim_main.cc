@@ -29,6 +29,7 @@ std::vector<Case> SelectCases(const Options& options) {
       {"swarm-with-disks", [](World& world) { return RunSwarm(world, {.disks = true}); }});
   all.push_back(
       {"swarm-compound", [](World& world) { return RunSwarm(world, {.compound = true}); }});
+  all.push_back({"swarm-since", [](World& world) { return RunSwarm(world, {.since = true}); }});
   all.push_back({"swarm-of-restarts", RunRestartSwarm});
   std::ranges::move(AimedCrashes(), std::back_inserter(all));
   all.push_back({"large", RunLargeCluster, 600});

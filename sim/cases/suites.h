@@ -11,6 +11,8 @@ struct SwarmOptions {
   bool disks = false;
   // Hashes, MULTI, WATCH and SCAN, instead of single commands on strings.
   bool compound = false;
+  // Every ONCE has a SINCE.
+  bool since = false;
 };
 
 // A run whose cluster, load, moves and faults are all drawn from its seed.

@@ -238,6 +238,7 @@ Tally RunSwarm(World& world, SwarmOptions options) {
   world.network.weather = DrawWeather(world.random);
   TrafficOptions traffic = DrawTraffic(world.random);
   traffic.workload.compound = options.compound;
+  traffic.since = options.since;
   Swarm swarm(world, traffic, options.disks);
   if (options.compound) swarm.AddScans();
   return swarm.Run();

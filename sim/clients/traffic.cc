@@ -45,6 +45,7 @@ void Traffic::Issue(User& user) {
   if (hushed_ && !reading_back_) return;
   std::optional<check::Request> next = workload_.Next(world_.now());
   if (!next) return;
+  if (options_.since && next->op.once != 0) AddSince(user, *next);
   const auto request = std::make_shared<check::Request>(std::move(*next));
   const Address to = Route(user, *request);
   const auto replies = std::make_shared<std::string>();
@@ -62,6 +63,17 @@ void Traffic::Issue(User& user) {
       return Finish(user, workload_.OnNotSent(*request, to.AsEndpoint(), world_.now()));
     }
   }
+}
+
+// Half have the newest map that any server could give, which leaves the least room for error.
+void Traffic::AddSince(const User& user, check::Request& request) {
+  const auto [since, is_first] = since_of_once_.try_emplace(request.op.once);
+  if (is_first) {
+    const ClusterMap& map = world_.random.Chance(0.5) ? cluster_.map() : *user.map;
+    since->second = map.FindTablet(request.op.slot)->Reached();
+  }
+  Command& write = request.commands.back();
+  write.insert(write.end(), {"SINCE", std::to_string(static_cast<uint64_t>(since->second))});
 }
 
 void Traffic::OnError(User& user, Slot slot, Address from, std::string_view error) {

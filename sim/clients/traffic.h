@@ -15,6 +15,8 @@ struct TrafficOptions {
   // The mean time between requests, outside bursts.
   Duration gap = 20ms;
   check::WorkloadOptions workload;
+  // ONCE is followed by SINCE, from the map that the client had at the first attempt.
+  bool since = false;
 };
 
 // Clients that run the checker's workload, open loop, and the history of what they saw.
@@ -49,6 +51,7 @@ class Traffic {
 
   void Tick();
   void Issue(User& user);
+  void AddSince(const User& user, check::Request& request);
   void OnError(User& user, Slot slot, Address from, std::string_view error);
   Address Route(const User& user, const check::Request& request);
   void Finish(User& user, const check::Operation& op);
@@ -61,6 +64,7 @@ class Traffic {
   // Every map that a user has had.
   std::vector<std::shared_ptr<const ClusterMap>> old_maps_;
   std::vector<check::Operation> history_;
+  std::map<uint64_t, Version> since_of_once_;
   size_t in_flight_ = 0;
   bool hushed_ = false;
   bool reading_back_ = false;

@@ -68,18 +68,36 @@ void OnceRecordsMoveWithTheSlot(Story& s) {
   s.Saw("key_pull.sent");
 }
 
+std::string WriteWithSince(const Tablet& tablet) {
+  return fmt::format("SETV k v ONCE 7 1 SINCE {}", static_cast<uint64_t>(tablet.Reached()));
+}
+
 void ANewWriteNeedsNoPullAndItsRepeatStillDoes(Story& s) {
   const auto bulk = s.Lose<SlotPull>();
   const ServerNumber first_owner = NumberOf(s.tablet().Owner());
   s.MoveTo(s.Outsider());
-  const std::string write =
-      fmt::format("SETV k v ONCE 7 1 SINCE {}", static_cast<uint64_t>(StartOf(s.tablet().epoch)));
+  const std::string write = WriteWithSince(s.tablet());
   auto keys = s.Lose<KeyPull>();
   const std::string applied = s.Do(write);
   s.See(write, applied);
   Expect(applied.starts_with(':'), "the write waited for a pull");
   keys.Lift();
   s.MoveTo(first_owner);
+  s.See(write, applied);
+}
+
+// The client has seen the proposal, and the old owner still takes its first attempt.
+void AWriteBesideAProposalIsNotRepeated(Story& s) {
+  const auto bulk = s.Lose<SlotPull>();
+  const Tablet old = s.tablet();
+  auto seals = s.Lose<Seal>();
+  s.OrderMove({.slots = old.slots, .to = NameOf(s.Outsider())});
+  s.Await("the proposal", [&] { return s.tablet().epoch > old.epoch; });
+  const std::string write = WriteWithSince(s.tablet());
+  const std::string applied = s.Await(s.BeginAt(old.Owner(), write));
+  Expect(applied.starts_with(':'), "the old owner did not take the write");
+  seals.Lift();
+  s.AwaitEpochAfter(old.epoch);
   s.See(write, applied);
 }
 
@@ -219,6 +237,7 @@ std::vector<Script> FillingStories() {
           {"late-priority-pull-revives-nothing", LatePriorityPullRevivesNothing},
           {"once-records-move-with-the-slot", OnceRecordsMoveWithTheSlot},
           {"a-new-write-needs-no-pull", ANewWriteNeedsNoPullAndItsRepeatStillDoes},
+          {"a-write-beside-a-proposal-is-not-repeated", AWriteBesideAProposalIsNotRepeated},
           {"donors-keep-their-copies", DonorsKeepTheirCopiesUntilTheLineageEnds},
           {"lineage-outlives-source-and-target", LineageOutlivesSourceAndTarget},
           {"chained-moves-follow-every-link", ChainedMovesFollowEveryLink},

@@ -15,6 +15,7 @@
 
 #include "base/fields.h"
 #include "base/ids.h"
+#include "base/marks.h"
 #include "base/slot.h"
 
 namespace gimbal {
@@ -99,6 +100,10 @@ struct Tablet {
   bool Valid() const { return members.size() >= kCopies; }
   NodeId Owner() const { return members.front(); }
   bool IsSettled() const { return settled == epoch; }
+  // Every write from now on gets a higher version. Until a proposal starts, older epochs may write.
+  Version Reached() const {
+    return started || Planted("once.since_trusts_a_proposal") ? StartOf(epoch) : Version{};
+  }
   bool IsUnderRepair() const { return move == MoveId{} && !donors.empty(); }
 };
 

@@ -64,7 +64,9 @@ void RunOnce(const WriteOptions& options, Transaction& transaction, Reply& reply
   if (!id) return write();
   const Key key{{reinterpret_cast<const char*>(id->data()), sizeof(OnceId)}, KeySpace::kOnce};
   // A version that is yet to come is from some other cluster, and says nothing.
-  const Version since = options.since < transaction.WriteVersion() ? options.since : Version{};
+  Version since = options.since < transaction.WriteVersion() ? options.since : Version{};
+  if (since != Version{} && Planted("once.since_spares_every_pull"))
+    since = transaction.WriteVersion();
   if (const auto outcome = transaction.GetSince(key, since)) return reply.Raw(outcome->value);
   const Reply outcome = reply.Nested();
   write();

@@ -187,7 +187,7 @@ void WriteGimbalMap(const NodeView& node, Reply& reply) {
       WriteAddress(member, reply);
       reply.Integer(Includes(tablet.filling, member.id) ? 1 : 0);
     }
-    reply.Integer(tablet.started ? static_cast<int64_t>(StartOf(tablet.epoch)) : 0);
+    reply.Integer(static_cast<int64_t>(tablet.Reached()));
   }
 }
 
