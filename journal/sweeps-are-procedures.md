@@ -19,3 +19,16 @@ broke the promise of an answer within 2 s: 1,167,978 keys took 2.29 s.
 
 Every step of a procedure now times out by the arrival of its command, so a round that is held late cannot stretch the answer either.
 The cost is that a flush of more than about 700,000 keys on one shard, which used to succeed slowly, must be repeated.
+
+## A scan of every primary, during a move
+
+A stock client scans one primary after another, each from cursor 0. If a slot goes from B to A after A is finished and before B is begun, both
+answer truthfully and the slot is missed. We looked for a cure on the servers' side, and built none.
+
+| option | why not |
+|---|---|
+| put the map's version in the cursor, and fail a scan whose node has lost a slot | it sees only moves during one node's scan, not the one above; and it turns a scan that was right into an error |
+| the old owner goes on listing a slot that it lost lately | it has freed its copy, so it must ask the new owner; no time is long enough for every scan, and the next scan lists the slot twice |
+| hold moves back while anybody scans | a server cannot know when a client has finished with the others, and a failover cannot wait |
+
+Only the client knows which slots it has covered. `gimbal backup` keeps that count, and so misses nothing.
