@@ -123,9 +123,9 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
 Executor::Result Executor::PullMissedKeys(Slot slot) {
   const auto& missed = transaction_.missed();
   if (!waitlist_.IsFull()) {
-    for (const auto& key : missed) tablets_.key_puller().Want(slot, {key.bytes, key.space});
+    for (const MissedKey& key : missed) tablets_.key_puller().Want(slot, key);
   }
-  return {{Wait::For::kKey, slot, HashOf({missed.back().bytes, missed.back().space})}};
+  return {{Wait::For::kKey, slot, missed.back().hash()}};
 }
 
 // A write needs no promise: it commits only in the epoch's order, with every member's consent.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <span>
 
 #include "base/marks.h"
 #include "tablet/slots/prefetcher.h"
@@ -33,15 +34,13 @@ KeyPuller::KeyPuller(Context& context, SlotTable& slots, Fills& fills, int shard
       batches_per_round_trip_(std::max(kBatchesPerRoundTrip / shards, 1)),
       patience_(kPatienceMin) {}
 
-void KeyPuller::Want(Slot slot, const Key& key) {
-  const uint64_t hash = HashOf(key);
-  if (!wanted_.emplace(slot, hash).second && !Planted("key_pull.asks_for_each_request")) {
+void KeyPuller::Want(Slot slot, const MissedKey& key) {
+  if (!wanted_.emplace(slot, key.hash()).second && !Planted("key_pull.asks_for_each_request")) {
     Mark("key_pull.shared");
     return;
   }
   const SlotState& state = slots_[slot];
-  queued_.push_back(
-      {state.replica->ref(), slot, key.space, std::string(key.bytes), hash, state.copy->since});
+  queued_.push_back({state.replica->ref(), slot, key, state.copy->since});
 }
 
 Fill* KeyPuller::StillNeeds(const Wanted& wanted) {
@@ -51,8 +50,13 @@ Fill* KeyPuller::StillNeeds(const Wanted& wanted) {
 }
 
 void KeyPuller::Finish(const Wanted& wanted) {
-  wanted_.erase({wanted.slot, wanted.hash});
-  context_.events.OnKeyPulled(wanted.slot, wanted.hash);
+  wanted_.erase({wanted.slot, wanted.missed.hash()});
+  context_.events.OnKeyPulled(wanted.slot, wanted.missed.hash());
+}
+
+void KeyPuller::Retire(Batches::iterator batch) {
+  batch->keys.clear();
+  retired_.splice(retired_.begin(), batches_, batch);
 }
 
 Instant KeyPuller::NextDeadline() const {
@@ -67,17 +71,38 @@ void KeyPuller::Advance() {
   while (NextDeadline() <= now) SendBatch(now);
 }
 
-// The oldest key chooses the donor, and every other key that the donor suits goes along.
 void KeyPuller::SendBatch(Instant now) {
-  Batch batch{.sent_at = now};
-  for (Wanted& wanted : std::exchange(queued_, {})) {
+  if (retired_.empty()) retired_.emplace_back();
+  Batch& batch = retired_.front();
+  batch.keys.swap(queued_);
+  ChooseDonorAndKeys(batch);
+  if (batch.keys.empty()) return;
+
+  auto& pull = std::get<KeyPull>(pull_);
+  pull.id = batch.id = ++batches_sent_;
+  pull.asks.clear();
+  for (const Wanted& wanted : batch.keys) {
+    const Key key = wanted.missed.key();
+    pull.asks.push_back({wanted.slot, key.space, key.bytes, wanted.since});
+  }
+  Mark("key_pull.sent");
+  context_.outbox.Send(batch.donor, pull_);
+  donors_.OnAsked(batch.donor);
+  last_sent_at_ = batch.sent_at = now;
+  batches_.splice(batches_.end(), retired_, retired_.begin());
+}
+
+// The oldest key chooses the donor, and every other key that the donor suits goes along.
+void KeyPuller::ChooseDonorAndKeys(Batch& batch) {
+  size_t taken = 0;
+  for (Wanted& wanted : batch.keys) {
     Fill* fill = StillNeeds(wanted);
     if (fill == nullptr) {
       Finish(wanted);
       continue;
     }
-    const Tablet* lineage = fills_.Lineage(*fill);
-    if (batch.keys.empty()) {
+    if (taken == 0) {
+      const Tablet* lineage = fills_.Lineage(*fill);
       const auto donor = lineage == nullptr ? std::nullopt : donors_.Pick(*lineage, wanted.refused);
       if (!donor) {
         unanswerable_.push_back(std::move(wanted));
@@ -85,60 +110,53 @@ void KeyPuller::SendBatch(Instant now) {
       }
       batch.donor = *donor;
       ++fill->counts.priority_pulls;
-    } else if (batch.keys.size() == kKeysPerBatchMax || lineage == nullptr ||
-               Includes(wanted.refused, batch.donor) ||
-               (wanted.tablet != batch.keys.front().tablet &&
-                !donors_.IsGood(*lineage, batch.donor))) {
+    } else if (taken == kKeysPerBatchMax || !Suits(batch, wanted, *fill)) {
       queued_.push_back(std::move(wanted));
       continue;
     }
     ++fill->counts.priority_keys;
     ++fill->misses[wanted.slot - wanted.tablet.slots.first];
     fill->missed_since_sorted = true;
-    batch.keys.push_back(std::move(wanted));
+    if (Wanted& place = batch.keys[taken++]; &place != &wanted) place = std::move(wanted);
   }
-  if (batch.keys.empty()) return;
+  batch.keys.erase(batch.keys.begin() + static_cast<ptrdiff_t>(taken), batch.keys.end());
+}
 
-  Message message{KeyPull{.id = ++batches_sent_}};
-  for (const Wanted& wanted : batch.keys) {
-    std::get<KeyPull>(message).asks.push_back(
-        {wanted.slot, wanted.space, wanted.key, wanted.since});
-  }
-  Mark("key_pull.sent");
-  context_.outbox.Send(batch.donor, message);
-  donors_.OnAsked(batch.donor);
-  last_sent_at_ = now;
-  batches_.emplace(batches_sent_, std::move(batch));
+bool KeyPuller::Suits(const Batch& batch, const Wanted& wanted, const Fill& fill) const {
+  if (Includes(wanted.refused, batch.donor)) return false;
+  if (wanted.tablet == batch.keys.front().tablet) return true;
+  const Tablet* lineage = fills_.Lineage(fill);
+  return lineage != nullptr && donors_.IsGood(*lineage, batch.donor);
 }
 
 void KeyPuller::OnReply(NodeId from, const KeyReply& reply) {
-  const auto found = batches_.find(reply.id);
-  if (found == batches_.end() || found->second.donor != from) return;
-  Batch batch = std::move(batches_.extract(found).mapped());
+  const auto batch = std::ranges::find(batches_, reply.id, &Batch::id);
+  if (batch == batches_.end() || batch->donor != from) return;
   donors_.OnAnswered(from);
+  NoteRoundTrip(context_.clock.Now() - batch->sent_at);
 
-  // Follows the link rather than the hiccups: down quickly, up slowly.
-  const Duration sample = context_.clock.Now() - batch.sent_at;
+  const size_t answered = std::min(reply.answers.size(), batch->keys.size());
+  Prefetcher prefetcher(slots_, SlotStore::Purpose::kMerge);
+  for (size_t fetched = 0, settled = 0; settled < answered;) {
+    for (; fetched < answered && !prefetcher.IsFull(); ++fetched) {
+      prefetcher.Add(batch->keys[fetched].slot, batch->keys[fetched].missed.key());
+    }
+    prefetcher.Fetch();
+    for (; settled < fetched; ++settled) Settle(batch->keys[settled], from, reply.answers[settled]);
+  }
+  std::ranges::move(std::span(batch->keys).subspan(answered), std::back_inserter(queued_));
+  Retire(batch);
+}
+
+// Follows the link rather than the hiccups: down quickly, up slowly.
+void KeyPuller::NoteRoundTrip(Duration sample) {
   round_trip_ = round_trip_ == Duration{} ? std::min<Duration>(sample, 1ms)
                 : sample < round_trip_    ? (round_trip_ + sample) / 2
                                           : round_trip_ + round_trip_ / 32;
   patience_ = std::clamp(4 * sample, kPatienceMin, kPatienceMax);
-
-  Prefetcher prefetcher(slots_, SlotStore::Purpose::kMerge);
-  for (const Wanted& wanted : batch.keys) {
-    if (!prefetcher.IsFull()) prefetcher.Add(wanted.slot, {wanted.key, wanted.space});
-  }
-  prefetcher.Fetch();
-  for (size_t i = 0; i < batch.keys.size(); ++i) {
-    if (i < reply.answers.size()) {
-      Settle(std::move(batch.keys[i]), from, reply.answers[i]);
-    } else {
-      queued_.push_back(std::move(batch.keys[i]));
-    }
-  }
 }
 
-void KeyPuller::Settle(Wanted wanted, NodeId donor, const KeyAnswer& answer) {
+void KeyPuller::Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer) {
   if (StillNeeds(wanted) == nullptr) {
     Mark("key_pull.reply_came_too_late");
     return Finish(wanted);
@@ -147,7 +165,7 @@ void KeyPuller::Settle(Wanted wanted, NodeId donor, const KeyAnswer& answer) {
     return unanswerable_.push_back(std::move(wanted));
   }
   SlotStore& records = *slots_[wanted.slot].copy->records;
-  const Key key{wanted.key, wanted.space};
+  const Key key = wanted.missed.key();
   std::string_view bytes = answer.record;
   if (const auto record = TakeRecord(bytes); record && record->key == key) {
     records.Merge(*record);
@@ -171,14 +189,16 @@ void KeyPuller::Settle(Wanted wanted, NodeId donor, const KeyAnswer& answer) {
 void KeyPuller::Tick(Instant now) {
   for (const Wanted& wanted : std::exchange(unanswerable_, {})) Finish(wanted);
   const Duration patience = patience_;
-  while (!batches_.empty() && now - batches_.begin()->second.sent_at >= patience) {
-    Batch batch = std::move(batches_.extract(batches_.begin()).mapped());
-    donors_.OnTimedOut(batch.donor);
+  while (!batches_.empty() && now - batches_.front().sent_at >= patience) {
+    donors_.OnTimedOut(batches_.front().donor);
     patience_ = std::min(patience * 2, kPatienceMax);
     // Those whose requests are still waiting will be wanted again.
-    for (const Wanted& wanted : batch.keys) Finish(wanted);
+    for (const Wanted& wanted : batches_.front().keys) Finish(wanted);
+    Retire(batches_.begin());
   }
-  if (batches_.empty() && !fills_.AnyIncomplete()) donors_.Forget();
+  if (!batches_.empty() || fills_.AnyIncomplete()) return;
+  donors_.Forget();
+  retired_.clear();
 }
 
 }  // namespace gimbal

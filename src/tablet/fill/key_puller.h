@@ -3,13 +3,13 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
-#include <map>
-#include <string>
+#include <list>
 #include <utility>
 #include <vector>
 
 #include "tablet/fill/donor_choice.h"
 #include "tablet/fill/fill.h"
+#include "tablet/slots/missed_key.h"
 
 namespace gimbal {
 
@@ -22,7 +22,7 @@ class KeyPuller {
 
   // The slot must have a replica. TabletEvents::OnKeyPulled() follows; a key that turns out to be
   // absent is stored as a tombstone.
-  void Want(Slot slot, const Key& key);
+  void Want(Slot slot, const MissedKey& key);
 
   void OnReply(NodeId from, const KeyReply& reply);
 
@@ -35,24 +35,29 @@ class KeyPuller {
   struct Wanted {
     TabletRef tablet;
     Slot slot = 0;
-    KeySpace space = KeySpace::kUser;
-    std::string key;
-    uint64_t hash = 0;
+    MissedKey missed;
     // Starts as the copy's, and falls with each donor that has seen no write to the key.
     Version since{};
     Nodes refused;
   };
   struct Batch {
+    uint64_t id = 0;
     NodeId donor;
     Instant sent_at;
     std::vector<Wanted> keys;
   };
+  using Batches = std::list<Batch>;
 
   // Null once the replica is gone or the slot is complete: a reply would then revive deletions.
   Fill* StillNeeds(const Wanted& wanted);
   void SendBatch(Instant now);
-  void Settle(Wanted wanted, NodeId donor, const KeyAnswer& answer);
+  // Of the batch's keys, leaves those that should go now to the donor that it chooses.
+  void ChooseDonorAndKeys(Batch& batch);
+  bool Suits(const Batch& batch, const Wanted& wanted, const Fill& fill) const;
+  void NoteRoundTrip(Duration sample);
+  void Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer);
   void Finish(const Wanted& wanted);
+  void Retire(Batches::iterator batch);
 
   Context& context_;
   SlotTable& slots_;
@@ -64,7 +69,11 @@ class KeyPuller {
   std::vector<Wanted> queued_;
   // No donor can be asked just now; given up at the next tick, and wanted again if still needed.
   std::vector<Wanted> unanswerable_;
-  std::map<uint64_t, Batch> batches_;
+  // In flight, oldest first.
+  Batches batches_;
+  // These two are kept for their memory.
+  Batches retired_;
+  Message pull_{KeyPull{}};
   uint64_t batches_sent_ = 0;
   Instant last_sent_at_;
   Duration round_trip_{};

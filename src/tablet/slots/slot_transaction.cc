@@ -51,9 +51,7 @@ std::optional<Record> SlotTransaction::Find(const Key& key, Version since) {
   auto stored = copy_->records->Find(key);
   const bool guess = key.space == KeySpace::kOnce ? Planted("read.does_not_pull_once_records")
                                                   : Planted("read.takes_missing_for_absent");
-  if (!stored && copy_->since > since && !guess) {
-    missed_.push_back({std::string(key.bytes), key.space});
-  }
+  if (!stored && copy_->since > since && !guess) missed_.emplace_back(key);
   return stored;
 }
 

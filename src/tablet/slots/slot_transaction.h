@@ -8,6 +8,7 @@
 
 #include "tablet/log/replica.h"
 #include "tablet/slots/deletion_counts.h"
+#include "tablet/slots/missed_key.h"
 #include "tablet/transaction.h"
 
 namespace gimbal {
@@ -40,10 +41,6 @@ class SlotTransaction final : public Transaction {
   WallMs Now() const override;
 
   // Keys that have not arrived. If there are any, the run means nothing.
-  struct MissedKey {
-    std::string bytes;
-    KeySpace space;
-  };
   const std::vector<MissedKey>& missed() const { return missed_; }
   // Nor does it if it scanned a slot that is still filling.
   bool missed_slot() const { return missed_slot_; }
