@@ -1,12 +1,12 @@
 #pragma once
 
 #include <cstdint>
-#include <list>
 #include <string>
-#include <vector>
+#include <utility>
 
 #include "base/time.h"
 #include "command/command.h"
+#include "shard/held_args.h"
 
 namespace gimbal {
 
@@ -28,7 +28,12 @@ struct Wait {
   Slot slot = 0;
   uint64_t value = 0;
 
-  auto operator<=>(const Wait&) const = default;
+  bool operator==(const Wait&) const = default;
+
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const Wait& wait) {
+    return Hash::combine(std::move(hash), wait.value, wait.slot);
+  }
 };
 
 // How a request is to be run, as settled when it arrived.
@@ -50,14 +55,18 @@ struct Request {
   State state = State::kHeld;
   // Nothing while held means that it should be run again, once earlier requests allow.
   Wait wait;
-  // While it awaits a commit: its place among those that await the same.
-  std::list<Request*>::iterator place;
+  // Its places in the waitlist.
+  struct Ring {
+    Request* next = nullptr;
+    Request* previous = nullptr;
+  } same_wait;
+  size_t index = 0;
   // It has an entry in the log, so it can no longer be refused.
   bool ordered = false;
   // It could not run when it arrived.
   bool was_held = false;
   // While held.
-  std::vector<std::string> args;
+  HeldArgs args;
   std::string reply;
   // Of the requests that came next and were answered at once.
   size_t later_bytes = 0;

@@ -146,7 +146,7 @@ void Session::QueueWaiting(const Call& call, Args args, const Executor::Result& 
   request.call = call;
   request.reply = std::move(reply);
   request.was_held = result.wait.what != Wait::For::kCommit;
-  if (request.was_held) request.args.assign(args.begin(), args.end());
+  if (request.was_held) request.args.Assign(args);
   ++held_;
   ++queued_requests_;
   services_.waitlist.Enter(request, call.route.procedure != nullptr
@@ -165,7 +165,7 @@ void Session::Advance(Request& request, const Executor::Result& result) {
 void Session::SetState(Request& request, State state) {
   --(request.state == State::kHeld ? held_ : awaiting_commit_);
   request.state = state;
-  request.args = {};
+  request.args.Clear();
   if (state == State::kAwaitingCommit) {
     ++awaiting_commit_;
   } else {
@@ -185,8 +185,7 @@ void Session::NoteAnswered(const Request& request) {
 }
 
 void Session::Recount(Request& request) {
-  size_t bytes = request.reply.size() + request.later_bytes;
-  for (const std::string& arg : request.args) bytes += sizeof arg + arg.size();
+  const size_t bytes = request.args.MemoryBytes() + request.reply.size() + request.later_bytes;
   const auto change = static_cast<ptrdiff_t>(bytes - std::exchange(request.bytes, bytes));
   queued_bytes_ += change;
   services_.waitlist.AddBytes(change);
@@ -271,9 +270,8 @@ void Session::RunAgain(Request& request) {
   if (queued_bytes_ + link_.Output().size() > kBufferedBytesHardMax) {
     return GiveUp(request, "too many replies are unread");
   }
-  const std::vector<std::string_view> args(request.args.begin(), request.args.end());
-  const auto result =
-      services_.executor.Run(request.call, args, awaiting_commit_ > 0, request.reply);
+  const auto result = services_.executor.Run(request.call, request.args.args(),
+                                             awaiting_commit_ > 0, request.reply);
   if (result.wait.what == Wait::For::kNothing) SetState(request, State::kAnswered);
   Advance(request, result);
 }

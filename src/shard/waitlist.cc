@@ -1,7 +1,7 @@
 #include "shard/waitlist.h"
 
 #include <algorithm>
-#include <limits>
+#include <utility>
 
 #include "base/marks.h"
 #include "shard/session.h"
@@ -15,62 +15,50 @@ namespace {
 constexpr size_t kRequestsMax = 65536;
 constexpr size_t kBytesMax = size_t{64} * 1024 * 1024;
 
-constexpr uint64_t kAnyValue = std::numeric_limits<uint64_t>::max();
+// While requests are timing out, those of this long do so together.
+constexpr Duration kSearchInterval = 2ms;
 
 }  // namespace
 
 void Waitlist::Enter(Request& request, Instant arrived) {
   request.serial = ++arrivals_;
   request.deadline = arrived + kHoldMax;
-  by_age_.emplace_hint(by_age_.end(), std::pair(request.deadline, request.serial), &request);
+  request.index = waiting_.size();
+  waiting_.push_back({request.deadline, &request});
+  next_search_ = std::min(next_search_, request.deadline);
 }
 
 void Waitlist::Leave(Request& request) {
   Await(request, {});
-  by_age_.erase({request.deadline, request.serial});
+  waiting_.back().request->index = request.index;
+  waiting_[request.index] = waiting_.back();
+  waiting_.pop_back();
 }
 
 void Waitlist::Await(Request& request, const Wait& wait) {
-  if (request.wait.what == Wait::For::kCommit) {
-    by_commit_.Remove(request);
-  } else if (request.wait.what != Wait::For::kNothing) {
-    by_wait_.erase({request.wait, request.serial});
-  }
+  if (request.wait.what != Wait::For::kNothing) TableFor(request.wait).Remove(request);
   request.wait = wait;
-  if (wait.what == Wait::For::kCommit) {
-    by_commit_.Add(request);
-  } else if (wait.what != Wait::For::kNothing) {
-    by_wait_.emplace(std::pair(wait, request.serial), &request);
-  }
+  if (wait.what != Wait::For::kNothing) TableFor(wait).Add(request);
 }
 
-bool Waitlist::IsFull() const { return by_age_.size() >= kRequestsMax || bytes_ >= kBytesMax; }
+bool Waitlist::IsFull() const { return waiting_.size() >= kRequestsMax || bytes_ >= kBytesMax; }
 
-const std::vector<Request*>& Waitlist::Take(const Wait& first, const Wait& last) {
-  taken_.clear();
-  auto at = by_wait_.lower_bound({first, 0});
-  for (; at != by_wait_.end() && at->first.first <= last; at = by_wait_.erase(at)) {
-    at->second->wait = {};
-    taken_.push_back(at->second);
-  }
-  return taken_;
+void Waitlist::Wake(Request& request) {
+  Await(request, {});
+  request.session->Wake();
 }
 
 void Waitlist::OnCommitted(Slot slot, Version version) {
-  while (Request* request = by_commit_.First(slot, version)) request->session->Release(*request);
+  const Wait wait{Wait::For::kCommit, slot, static_cast<uint64_t>(version)};
+  while (Request* request = by_commit_.First(wait)) request->session->Release(*request);
 }
 
 void Waitlist::OnKeyPulled(Slot slot, uint64_t key_hash) {
-  const Wait wait{Wait::For::kKey, slot, key_hash};
-  for (Request* request : Take(wait, wait)) request->session->Wake();
+  while (Request* request = by_hindrance_.First({Wait::For::kKey, slot, key_hash})) Wake(*request);
 }
 
 void Waitlist::OnChanged(SlotRange slots) {
-  for (const auto what : {Wait::For::kChange, Wait::For::kKey}) {
-    for (Request* request : Take({what, slots.first, 0}, {what, slots.last, kAnyValue})) {
-      request->session->Wake();
-    }
-  }
+  for (Request* request : by_hindrance_.In(slots)) Wake(*request);
 }
 
 std::vector<Slot> Waitlist::OnOutcome(const Outcome& outcome) {
@@ -97,10 +85,21 @@ std::vector<Slot> Waitlist::OnOutcome(const Outcome& outcome) {
 }
 
 void Waitlist::Expire(Instant now) {
-  while (!by_age_.empty() && by_age_.begin()->second->deadline <= now) {
+  if (now < next_search_) return;
+  std::vector<Request*> overdue;
+  Instant earliest = Instant::max();
+  for (const auto [deadline, request] : waiting_) {
+    if (deadline <= now) {
+      overdue.push_back(request);
+    } else {
+      earliest = std::min(earliest, deadline);
+    }
+  }
+  next_search_ = std::max(earliest, now + kSearchInterval);
+  std::ranges::sort(overdue, {}, &Request::serial);
+  for (Request* request : overdue) {
     Mark("request.timed_out");
-    Request& request = *by_age_.begin()->second;
-    request.session->TimeOut(request);
+    request->session->TimeOut(*request);
   }
 }
 

@@ -1,19 +1,16 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <cstddef>
 #include <cstdint>
-#include <utility>
 #include <vector>
 
-#include "shard/commit_waits.h"
 #include "shard/request.h"
+#include "shard/wait_table.h"
 #include "wire/log_messages.h"
 
 namespace gimbal {
 
-// A shard's unanswered requests, by what they wait for and by age. Requests are held rather than
+// A shard's unanswered requests, by what they wait for. Requests are held rather than
 // refused, because several stock clients pass TRYAGAIN straight to the application.
 class Waitlist {
  public:
@@ -25,7 +22,7 @@ class Waitlist {
   // Too many are waiting to take one more.
   bool IsFull() const;
   void AddBytes(ptrdiff_t bytes) { bytes_ += bytes; }
-  size_t size() const { return by_age_.size(); }
+  size_t size() const { return waiting_.size(); }
 
   void OnCommitted(Slot slot, Version version);
   void OnKeyPulled(Slot slot, uint64_t key_hash);
@@ -41,17 +38,24 @@ class Waitlist {
   void Forget(Session& session);
 
  private:
-  // Those that wait for something from `first` to `last`. They stop waiting.
-  const std::vector<Request*>& Take(const Wait& first, const Wait& last);
+  WaitTable& TableFor(const Wait& wait) {
+    return wait.what == Wait::For::kCommit ? by_commit_ : by_hindrance_;
+  }
+  void Wake(Request& request);
 
-  CommitWaits by_commit_;
-  // The others.
-  absl::btree_map<std::pair<Wait, uint64_t>, Request*> by_wait_;
-  absl::btree_map<std::pair<Instant, uint64_t>, Request*> by_age_;
+  WaitTable by_commit_;
+  // Of those that have not run.
+  WaitTable by_hindrance_;
+  // In no order: hardly any times out, so it is cheaper to search for those that do.
+  struct Waiting {
+    Instant deadline;
+    Request* request = nullptr;
+  };
+  std::vector<Waiting> waiting_;
+  Instant next_search_ = Instant::max();
   uint64_t arrivals_ = 0;
   size_t bytes_ = 0;
   std::vector<Session*> woken_;
-  std::vector<Request*> taken_;
 };
 
 }  // namespace gimbal

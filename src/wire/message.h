@@ -47,7 +47,8 @@ class Outbox {
  public:
   virtual ~Outbox() = default;
   virtual void Send(NodeId to, const Message& message) = 0;
-  // Whether something is about to go to that node, so that another message would cost no packet.
+  // Whether something urgent is about to go to that node, so that another message would cost no
+  // packet.
   virtual bool IsSendingTo(NodeId /*to*/) const { return false; }
 };
 

@@ -9,10 +9,11 @@
 namespace gimbal {
 
 // Picks whom to pull from: of a tablet's lineage and other members, the one that is likeliest to
-// answer and least busy with this puller's requests.
+// answer, cheapest to ask, and least busy with this puller's requests.
 class DonorChoice {
  public:
-  explicit DonorChoice(Context& context) : context_(context) {}
+  // The requests go by `lane`.
+  DonorChoice(Context& context, Lane lane) : context_(context), lane_(lane) {}
 
   // Nothing if every live candidate has refused.
   std::optional<NodeId> Pick(const Tablet& tablet, const Nodes& refused) const;
@@ -33,6 +34,7 @@ class DonorChoice {
   };
 
   Context& context_;
+  Lane lane_;
   std::map<NodeId, Experience> experience_;
   uint64_t asked_ = 0;
 };
