@@ -149,6 +149,31 @@ void ChainedMovesFollowEveryLink(Story& s) {
   s.See("GET deleted", Story::kNil);
 }
 
+void ASweepSeesWhatItsDonorGainsMeanwhile(Story& s) {
+  constexpr int kKeys = 100;
+  for (int key = 0; key < kKeys; ++key) s.See(fmt::format("SET old-{} 1", key), "+OK");
+  auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  for (int key = 0; key < kKeys; ++key) {
+    s.See(fmt::format("SET new-{} {}", key, std::string(2000, 'x')), "+OK");
+  }
+  // The next owner can pull only from the backups, which are filling too, and slowly.
+  const Nodes backups(s.tablet().members.begin() + 1, s.tablet().members.end());
+  const ServerNumber target = s.Outsider();
+  int steps = 0;
+  auto others = s.Lose<SlotPull>([&](const Envelope& envelope) {
+    if (NumberOf(envelope.from) != target || !Includes(backups, envelope.to)) return true;
+    steps += envelope.As<SlotPull>()->asks.front().slot == Story::kSlot ? 1 : 0;
+    return false;
+  });
+  s.Move({.slots = Story::kSlots, .to = NameOf(target), .rate_max = 20'000});
+  bulk.Lift();
+  Expect(s.RunUntil([&] { return steps >= 10; }, 30s), "the sweep did not go on");
+  others.Lift();
+  s.AwaitSettled();
+  for (int key = 0; key < kKeys; ++key) s.See(fmt::format("GET old-{}", key), "1");
+}
+
 void ThereAndBackRevivesNothing(Story& s) {
   s.See("SET deleted old", "+OK");
   s.See("SET replaced old", "+OK");
@@ -241,6 +266,7 @@ std::vector<Script> FillingStories() {
           {"donors-keep-their-copies", DonorsKeepTheirCopiesUntilTheLineageEnds},
           {"lineage-outlives-source-and-target", LineageOutlivesSourceAndTarget},
           {"chained-moves-follow-every-link", ChainedMovesFollowEveryLink},
+          {"a-sweep-sees-what-its-donor-gains-meanwhile", ASweepSeesWhatItsDonorGainsMeanwhile},
           {"there-and-back-revives-nothing", ThereAndBackRevivesNothing},
           {"a-capped-move-outruns-its-writers", ACappedMoveOutrunsItsWriters},
           {"an-owner-that-reaches-no-donor-is-replaced", AnOwnerThatReachesNoDonorIsReplaced},

@@ -54,7 +54,7 @@ bool Stream::ReadEncrypted(Consumer consume, std::span<char> scratch) {
 }
 
 void Stream::Keep(std::string_view input) {
-  std::ranges::copy(input, MakeRoom(input.size()).begin());
+  input.copy(MakeRoom(input.size()).data(), input.size());
   kept_end_ += input.size();
 }
 
@@ -93,10 +93,10 @@ std::span<char> Stream::MakeRoom(size_t bytes) {
     if (kept.size() + bytes > kept_capacity_) {
       kept_capacity_ = 2 * kept.size() + bytes;
       auto larger = std::make_unique_for_overwrite<char[]>(kept_capacity_);
-      std::ranges::copy(kept, larger.get());
+      kept.copy(larger.get(), kept.size());
       kept_ = std::move(larger);
     } else {
-      std::ranges::copy(kept, kept_.get());
+      std::char_traits<char>::move(kept_.get(), kept.data(), kept.size());
     }
     kept_begin_ = 0;
     kept_end_ = kept.size();

@@ -64,6 +64,9 @@ class Shard : private TabletEvents, private NodeView {
   // Null without one.
   ShardDisk* disk() { return disk_.get(); }
 
+  // To borrow blocks from, for bulk data on its way in.
+  Store& store() { return store_; }
+
   // Whoever runs the turns times them and the slices.
   Meters& meters() { return meters_; }
   Vitals TakeVitals() const;

@@ -14,6 +14,13 @@
 
 namespace gimbal {
 
+inline uint32_t IndexHashOf(uint64_t key_hash) { return static_cast<uint32_t>(key_hash >> 32); }
+inline uint32_t IndexHashOf(const Key& key) { return IndexHashOf(HashOf(key)); }
+
+inline bool IsUsers(const Record& record) {
+  return record.key.space == KeySpace::kUser && !record.IsTombstone();
+}
+
 class EncodedRecord {
  public:
   static constexpr size_t kHeaderBytes = 13;

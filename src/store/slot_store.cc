@@ -1,6 +1,5 @@
 #include "store/slot_store.h"
 
-#include <array>
 #include <limits>
 
 #include "store/store.h"
@@ -16,13 +15,6 @@ constexpr size_t kLinesToFind = 3;
 
 constexpr size_t kTombstoneShareMax = 4;
 constexpr size_t kTombstoneBytesFree = 1024;
-
-uint32_t IndexHashOf(uint64_t key_hash) { return static_cast<uint32_t>(key_hash >> 32); }
-uint32_t IndexHashOf(const Key& key) { return IndexHashOf(HashOf(key)); }
-
-bool IsUsers(const Record& record) {
-  return record.key.space == KeySpace::kUser && !record.IsTombstone();
-}
 
 bool CanOverwrite(const Record& old, const Record& record) {
   return old.version < record.version && !old.IsTombstone() && !record.IsTombstone() &&
@@ -98,36 +90,6 @@ bool SlotStore::Apply(std::string_view run) {
   return run.empty();
 }
 
-bool SlotStore::MergeBulk(std::string_view run) {
-  while (!run.empty()) {
-    const SlotLog::Locations stored = log_.AppendSome(run);
-    if (stored.empty()) return false;
-    std::array<uint32_t, SlotLog::kSegmentRecordsMax> hashes;  // NOLINT(*-member-init)
-    for (size_t i = 0; i < stored.size(); ++i) {
-      hashes[i] = IndexHashOf(log_.Read(stored[i]).key);
-      index_.Prefetch(hashes[i]);
-    }
-    for (size_t i = 0; i < stored.size(); ++i) IndexOrKill(stored[i], hashes[i]);
-    store_->writes_ += stored.size();
-  }
-  return true;
-}
-
-void SlotStore::IndexOrKill(Location at, uint32_t hash) {
-  const Record record = log_.Read(at);
-  if (record.IsTombstone() && !log_.KeepsTombstones()) {
-    Merge(record, hash, {}, Lookup(record.key, hash));
-    return log_.Kill(at);
-  }
-  const auto same_key = [&](Location other) { return log_.Read(other).key == record.key; };
-  if (IndexEntry* entry = index_.FindOrInsert(hash, at, same_key)) {
-    if (!Replaces(record, entry->Where())) return log_.Kill(at);
-    Retire(entry->Where());
-    entry->MoveTo(at);
-  }
-  Count(record, +1);
-}
-
 bool SlotStore::Replaces(const Record& record, Location old_at) const {
   const Record old = log_.Read(old_at);
   return old.version < record.version || log_.IsVoid(old, old_at);
@@ -152,20 +114,10 @@ bool SlotStore::AreTombstonesABurden() const {
   return log_.TombstoneBytes() > (account_.Pool().Room() == 0 ? 0 : tolerated);
 }
 
-void SlotStore::Expect(size_t records) { index_.Expect(records); }
-
-bool SlotStore::Export(LogCursor& cursor, size_t bytes_max, VersionRange versions,
-                       std::string& out) const {
-  auto position = static_cast<uint64_t>(cursor);
-  const bool done = log_.Export(position, bytes_max, versions, out);
-  cursor = LogCursor{position};
-  return done;
-}
-
 std::optional<uint32_t> SlotStore::Scan(uint32_t hash_from, size_t count,
                                         absl::FunctionRef<void(const Record&)> visit) const {
-  return index_.Scan(hash_from, count, [&](Location at) {
-    if (const Record record = log_.Read(at); IsUsers(record)) visit(record);
+  return index_.Scan(hash_from, count, [&](const IndexEntry& entry) {
+    if (const Record record = log_.Read(entry.Where()); IsUsers(record)) visit(record);
   });
 }
 
@@ -175,7 +127,8 @@ void SlotStore::VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> 
 
 uint64_t SlotStore::Digest() const {
   uint64_t digest = 0;
-  index_.Scan(0, std::numeric_limits<size_t>::max(), [&](Location at) {
+  index_.Scan(0, std::numeric_limits<size_t>::max(), [&](const IndexEntry& entry) {
+    const Location at = entry.Where();
     const Record record = log_.Read(at);
     if (IsUsers(record)) digest += HashOf({{log_.BytesAt(at), EncodedSize(record)}});
   });

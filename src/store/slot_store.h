@@ -18,7 +18,7 @@ namespace gimbal {
 
 class Store;
 
-// A place in one SlotStore's log. Zero is the beginning.
+// A place in a sweep of one SlotStore. Zero is the beginning of its log.
 enum class LogCursor : uint64_t {};
 
 // The records of one slot: a log of segments, and an index over them. Made by Store, and touched
@@ -44,11 +44,15 @@ class SlotStore {
   // tombstone removes the key, and itself stays only while tombstones are kept. Copies the bytes.
   void Merge(const Record& record);
 
-  // Both are Merge() for each record of a run, and stop and return false if it is malformed.
-  // For the log's entries. It writes over an older record of the same size, which leaves nothing to
-  // clean; a sweep that has passed there misses the write, so its reader must follow the log too.
+  // Merge() for each record of a log entry; stops and returns false if the run is malformed.
+  // It writes over an older record of the same size, which leaves nothing to clean; a sweep that
+  // has passed there misses the write, so its reader must follow the log too.
   bool Apply(std::string_view run);
-  // For a long run of records that are mostly new. The others are stored too, as garbage.
+
+  // Merge() for a long run of records that are mostly new. The others are stored too, as garbage.
+  // It takes the blocks that the run has been lent, which must have been filled.
+  void MergeBulk(BulkRun& run);
+  // Does nothing, and returns false, if the run is malformed.
   bool MergeBulk(std::string_view run);
 
   // Apply() for a store that is being loaded, of a valid run. The index grows in large steps, until
@@ -66,6 +70,7 @@ class SlotStore {
   bool AreTombstonesABurden() const;
 
   // A hint that about this many records are coming, so that the index need not grow in steps.
+  // A large index takes several calls to get ready.
   void Expect(size_t records);
 
   // Appends to `out` the current records (kept tombstones too) that lie at or after `cursor` and
@@ -74,6 +79,10 @@ class SlotStore {
   // the end, so a sweep that ends has seen every record that is current at that moment.
   // Any cursor value is safe to pass.
   bool Export(LogCursor& cursor, size_t bytes_max, VersionRange versions, std::string& out) const;
+
+  // A cursor for a sweep in the order of the index, which is far cheaper to merge. It sees every
+  // record that is current from its start to its end, but may miss any that comes meanwhile.
+  LogCursor StartOfSweepByHash() const;
 
   // Visits about `count` live records of users in the order of the top 32 bits of HashOf(), from
   // `hash_from`. Returns where to go on, or nothing at the end. Every copy of a slot has the same
@@ -104,8 +113,9 @@ class SlotStore {
   SlotStore(Store& store, Account account);
 
   IndexEntry* Lookup(const Key& key, uint32_t hash) const;
-  // Decides the fate of a record that is in the log and not in the index.
-  void IndexOrKill(Location at, uint32_t hash);
+  bool ExportByHash(uint64_t& position, size_t bytes_max, VersionRange versions,
+                    std::string& out) const;
+  void TakeAsSegment(BulkRun::Piece& piece, std::span<const BulkRun::Entry> entries);
   bool Replaces(const Record& record, Location old_at) const;
   // `entry` is the key's, if it has one.
   void Merge(const Record& record, uint32_t hash, SlotLog::Outlook outlook, IndexEntry* entry);

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <set>
 
 #include "store/store_testing.h"
 
@@ -27,7 +28,7 @@ Record Decode(std::string_view bytes) { return TakeRecord(bytes).value(); }
 class ModelledSlot {
  public:
   ModelledSlot(Store& store, std::mt19937_64& random, uint64_t keys)
-      : slot_(store.Create()), random_(random), keys_(keys) {}
+      : store_(store), slot_(store.Create()), random_(random), keys_(keys) {}
 
   void Step(bool shrinking) {
     const uint64_t dice = random_() % 1000;
@@ -100,6 +101,7 @@ class ModelledSlot {
     const auto old = model_.find(NameOf(record.key));
     if (old != model_.end() && Decode(old->second).version >= record.version) return;
     model_[NameOf(record.key)] = bytes;
+    changed_.insert(NameOf(record.key));
     if (record.IsTombstone() && !keeps_tombstones_) model_.erase(NameOf(record.key));
   }
 
@@ -112,7 +114,13 @@ class ModelledSlot {
     }
     // Only a sweep that has not begun can bear records being written over.
     if (cursor_ == LogCursor{} && run.size() % 2 == 0) return slot_->Restore(run);
-    EXPECT_TRUE(slot_->MergeBulk(run));
+    BulkRun surveyed;
+    ASSERT_TRUE(surveyed.Survey(run));
+    const bool lent = random_() % 2 == 0 && store_.Lend(surveyed);
+    store_.Work();
+    surveyed.FillBlocks();
+    slot_->MergeBulk(surveyed);
+    if (lent) store_.EndLoan(surveyed);
   }
 
   void ToggleTombstones() {
@@ -133,10 +141,13 @@ class ModelledSlot {
     ASSERT_TRUE(run.empty());
     if (!done) return;
     for (const auto& [name, bytes] : model_) {
+      if (by_hash_ && changed_.contains(name)) continue;
       ASSERT_TRUE(Decode(bytes).version <= newer_than_ || exported_[name] == bytes);
     }
     exported_.clear();
-    cursor_ = {};
+    changed_.clear();
+    by_hash_ = random_() % 2 == 0;
+    cursor_ = by_hash_ ? slot_->StartOfSweepByHash() : LogCursor{};
     newer_than_ = Version{++sweeps_ % 2 == 0 ? 0 : random_() % clock_};
   }
 
@@ -177,6 +188,7 @@ class ModelledSlot {
     for (const auto& [name, bytes] : model_) ASSERT_FALSE(Decode(bytes).ExpiredAt(now));
   }
 
+  Store& store_;
   std::unique_ptr<SlotStore> slot_;
   std::mt19937_64& random_;
   uint64_t keys_;
@@ -185,7 +197,9 @@ class ModelledSlot {
   bool keeps_tombstones_ = false;
   LogCursor cursor_{};
   Version newer_than_{};
+  bool by_hash_ = false;
   Contents exported_;
+  std::set<Name> changed_;  // Since the sweep began.
   int sweeps_ = 0;
 };
 
@@ -253,15 +267,36 @@ TEST_F(SlotStoreTest, RestoresOverARecordOfTheSameSizeAndStillFindsItByVersionAn
   EXPECT_EQ(exported, Encode(newer));
 }
 
-TEST_F(SlotStoreTest, StopsAtTheMalformedPartOfARun) {
+TEST_F(SlotStoreTest, TakesNoMalformedRecord) {
   const std::string good = Encode({.key = {"a"}, .value = "1", .version = Version{1}});
   const std::string cut = Encode({.key = {"b"}, .value = "2", .version = Version{2}});
-  for (const auto merge : {&SlotStore::MergeBulk, &SlotStore::Apply}) {
-    EXPECT_FALSE((*slot.*merge)(good + cut.substr(0, cut.size() - 1)));
-    EXPECT_FALSE((*slot.*merge)(std::string(40, '\xFF')));
+  for (const std::string& run : {good + cut.substr(0, cut.size() - 1), std::string(40, '\xFF')}) {
+    EXPECT_FALSE(slot->MergeBulk(run));
+    EXPECT_FALSE(slot->Apply(run));
     EXPECT_TRUE(slot->Find({"a"}));
   }
   EXPECT_EQ(slot->RecordCount(), 1U);
+}
+
+TEST_F(SlotStoreTest, MovesNoBlockWhileItIsLent) {
+  const std::string value(20 * kKiB, 'v');
+  for (uint64_t i = 1; i <= 200; ++i) {
+    slot->Merge({.key = {fmt::to_string(i)}, .value = value, .version = Version{i}});
+  }
+  const std::string record = Encode({.key = {"k"}, .value = value, .version = Version{1}});
+  BulkRun run;
+  BulkRun another;
+  ASSERT_TRUE(run.Survey(record) && another.Survey(record) && store.Lend(run));
+  const char* lent_at = run.pieces()[0].block.Data();
+  store.Discard(std::move(slot));
+  Settle(store);
+  EXPECT_EQ(run.pieces()[0].block.Data(), lent_at);
+
+  // Or a stream of loans would keep the holes for ever.
+  EXPECT_FALSE(store.Lend(another));
+  store.EndLoan(run);
+  Settle(store);
+  EXPECT_EQ(pool.Used(), 0U);
 }
 
 TEST_F(SlotStoreTest, ExportsWholeRecordsFromAnyCursor) {
@@ -277,14 +312,35 @@ TEST_F(SlotStoreTest, ExportsWholeRecordsFromAnyCursor) {
   }
 }
 
-TEST_F(SlotStoreTest, KeepsKeysApartThatShareTheirIndexHash) {
-  std::map<uint64_t, std::string> by_hash;
-  std::string key;
+std::pair<std::string, std::string> KeysOfOneIndexHash() {
+  std::map<uint32_t, std::string> by_hash;
   for (uint64_t i = 0;; ++i) {
-    key = fmt::to_string(i);
-    if (!by_hash.emplace(HashOf({key}) >> 32, key).second) break;
+    const std::string key = fmt::to_string(i);
+    const auto [twin, is_new] = by_hash.emplace(IndexHashOf(Key{key}), key);
+    if (!is_new) return {key, twin->second};
   }
-  const std::string& twin = by_hash[HashOf({key}) >> 32];
+}
+
+TEST_F(SlotStoreTest, SweepsByHashInBoundedPartsThoughKeysShareOne) {
+  const auto [key, twin] = KeysOfOneIndexHash();
+  const std::string value(100 * kKiB, 'v');
+  slot->Merge({.key = {key}, .value = value, .version = Version{1}});
+  slot->Merge({.key = {twin}, .value = value, .version = Version{2}});
+  const std::unique_ptr<SlotStore> copy = store.Create();
+  LogCursor cursor = slot->StartOfSweepByHash();
+  bool done = false;
+  for (int part = 0; part < 10 && !done; ++part) {
+    std::string out;
+    done = slot->Export(cursor, kKiB, {}, out);
+    EXPECT_LT(out.size(), 2 * value.size());
+    copy->MergeBulk(out);
+  }
+  EXPECT_TRUE(done);
+  EXPECT_EQ(copy->Digest(), slot->Digest());
+}
+
+TEST_F(SlotStoreTest, KeepsKeysApartThatShareTheirIndexHash) {
+  const auto [key, twin] = KeysOfOneIndexHash();
   slot->Merge({.key = {key}, .value = "one", .version = Version{1}});
   slot->Merge({.key = {twin}, .value = "other", .version = Version{2}});
   int visited = 0;

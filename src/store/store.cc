@@ -14,6 +14,7 @@ constexpr double kHoleShareMax = 1.0 / 48;
 // As the pool fills, a shard tolerates waste only in proportion to the room that is left. So
 // cleaning is as lazy as it can afford to be, and falls to the shards that have the waste.
 constexpr double kCrowdedRoomShare = 1.0 / 16;
+constexpr double kLendingRoomShare = 2 * kCrowdedRoomShare;
 constexpr double kWastePerRoom = 3;
 constexpr double kUrgentWastePerRoom = 8;
 constexpr double kWasteShareMin = 1.0 / 256;
@@ -67,6 +68,25 @@ size_t Store::DiscardedBytesLeft() const {
   return discarded_usage_.held_bytes + Excess(arena_.HoleBytes(), kHoleShareMax);
 }
 
+bool Store::Lend(BulkRun& run) {
+  const auto room = static_cast<double>(pool_.RoomForCopies());
+  if (room < kLendingRoomShare * static_cast<double>(pool_.Budget())) return false;
+  if (Excess(arena_.HoleBytes(), kHoleShareMax) > 0) return false;
+  for (BulkRun::Piece& piece : run.pieces()) {
+    const size_t bytes = piece.bytes.size();
+    if (piece.IsWorthASegment()) piece.block = arena_.Allocate(bytes, bytes);
+  }
+  ++loans_;
+  return true;
+}
+
+void Store::EndLoan(BulkRun& run) {
+  for (BulkRun::Piece& piece : run.pieces()) {
+    if (piece.block) arena_.Free(piece.block);
+  }
+  --loans_;
+}
+
 bool Store::HasWork() const { return NextChore() != Chore::kNone; }
 
 bool Store::HasUrgentWork() const {
@@ -104,7 +124,7 @@ void Store::Work() {
 // are worth it, since cleaning only makes more holes.
 Store::Chore Store::NextChore() const {
   if (!discarded_.empty()) return Chore::kFree;
-  const size_t holes = arena_.CanCompact() ? arena_.HoleBytes() : 0;
+  const size_t holes = CanCompact() ? arena_.HoleBytes() : 0;
   if (Excess(holes, kHoleShareMax) > 0) return Chore::kCompact;
   if (IsCrowded(kWastePerRoom)) {
     const size_t in_logs = usage_.dead_bytes + usage_.loose_bytes;

@@ -26,6 +26,12 @@ class Store {
   // Until they have left MemoryPool::Used().
   size_t DiscardedBytesLeft() const;
 
+  // Gives the run a block for each segment, for another thread to fill. Nothing can be compacted
+  // until every loan has ended, so it refuses when that is due, and when memory is short.
+  bool Lend(BulkRun& run);
+  // Frees the blocks that no slot has taken.
+  void EndLoan(BulkRun& run);
+
   // Both cheap. Urgent work should run even when the shard is never idle, or writes will soon be
   // refused although there is dead space.
   bool HasWork() const;
@@ -52,6 +58,7 @@ class Store {
   void Forget(SlotStore& slot);
 
   Chore NextChore() const;
+  bool CanCompact() const { return loans_ == 0 && arena_.CanCompact(); }
   // Whether this shard wastes more than the pool can afford.
   bool IsCrowded(double waste_per_room) const;
   // How far `bytes` exceed the given share of the arena.
@@ -67,6 +74,7 @@ class Store {
   Footprint usage_;
   std::vector<SlotStore*> slots_;
   size_t cleaning_hand_ = 0;
+  size_t loans_ = 0;
   size_t writes_ = 0;  // Since WorkUrgently().
   Footprint discarded_usage_;
   std::deque<std::unique_ptr<SlotStore>> discarded_;

@@ -15,7 +15,7 @@ namespace {
 
 using Backing = MemoryPool::Backing;
 constexpr size_t kLargeBudget = 8192 * kMiB;
-constexpr size_t kChunkBytes = 64 * kKiB;
+constexpr size_t kChunkBytes = 32 * kKiB;
 
 double SecondsNow() { return Seconds(std::chrono::steady_clock::now().time_since_epoch()); }
 
@@ -124,19 +124,28 @@ void Move(benchmark::State& state) {
   source.Load(10'000'000);
   Settle(source.store);
   Timings exports;
+  Timings surveys;
   Timings merges;
   Timings slices;
   const long faults_before = FaultsOfThisThread();
   const double copy_start = SecondsNow();
   for (auto _ : state) {
     std::string chunk;
+    BulkRun run;
     for (size_t i = 0; i < source.slots.size(); i += 3) {
-      target.slots[i]->Expect(source.slots[i]->RecordCount());
-      LogCursor cursor{};
+      LogCursor cursor = state.range(1) != 0 ? source.slots[i]->StartOfSweepByHash() : LogCursor{};
       for (bool done = false; !done; chunk.clear()) {
         exports.Time([&] { done = source.slots[i]->Export(cursor, kChunkBytes, {}, chunk); });
         while (!target_pool.Warm(0)) std::this_thread::sleep_for(50us);
-        merges.Time([&] { target.slots[i]->MergeBulk(chunk); });
+        surveys.Time([&] { run.Survey(chunk); });
+        bool lent = false;
+        merges.Time([&] { lent = target.store.Lend(run); });
+        surveys.Time([&] { run.FillBlocks(); });
+        merges.Time([&] {
+          target.slots[i]->Expect(source.slots[i]->RecordCount());
+          target.slots[i]->MergeBulk(run);
+          if (lent) target.store.EndLoan(run);
+        });
       }
     }
   }
@@ -145,6 +154,7 @@ void Move(benchmark::State& state) {
   state.counters["copy_GB/s"] = gigabytes / (SecondsNow() - copy_start);
   state.counters["faults"] = static_cast<double>(FaultsOfThisThread() - faults_before);
   state.counters["export_M/s"] = Ratio(records, 1e6) / exports.TotalSeconds();
+  state.counters["survey_and_copy_M/s"] = Ratio(records, 1e6) / surveys.TotalSeconds();
   state.counters["merge_M/s"] = Ratio(records, 1e6) / merges.TotalSeconds();
   merges.Report(state, "merge");
 
@@ -160,7 +170,10 @@ void Move(benchmark::State& state) {
   state.counters["freed_bytes_per_record"] = Ratio(resident - ResidentBytes(), records);
   slices.Report(state, "free_slice");
 }
-BENCHMARK(Move)->ArgName("slots")->Arg(16384)->Arg(60)->Iterations(1);
+BENCHMARK(Move)
+    ->ArgNames({"slots", "by_hash"})
+    ->ArgsProduct({{16384, 1500, 60, 12}, {0, 1}})
+    ->Iterations(1);
 
 }  // namespace
 }  // namespace gimbal

@@ -100,6 +100,9 @@ struct SlotPart {
   // The donor's commit point. Writes up to it may have replaced records that the sweep owed.
   Version commit{};
   GIMBAL_FIELDS(status, next, version, record_count, records, slot, from, commit)
+
+  // Not sent: `records`, if the receiver has had them surveyed on the way.
+  BulkRun* surveyed = nullptr;
 };
 
 struct SlotChunk {

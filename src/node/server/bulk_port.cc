@@ -20,7 +20,7 @@ constexpr Duration kStepInterval = 1s;
 
 BulkPort::BulkPort(EventLoop& loop, BulkRelay& relay, uint16_t shard)
     : relay_(relay), dock_(relay.DockOf(shard)) {
-  loop.Watch(dock_.inbound.bell(), *this, {.read = true});
+  dock_.inbound.WakeUp(loop);
   if (relay.has_own_thread()) return;
   // It stays ready until the relay is stepped, which waits for the shard to be idle.
   loop.Watch(relay.fd(), relay_watcher_, {.read = true}, Priority::kBackground);
@@ -50,25 +50,28 @@ void BulkPort::Send(NodeId to, const Endpoint& port, const Message& message) {
 
 void BulkPort::Dispatch() { dock_.outbound.Send(std::exchange(filling_, nullptr)); }
 
-bool BulkPort::HasWork(Instant now) { return HasMessage() || now >= relay_watcher_.step_due; }
+bool BulkPort::HasWork(Instant now) { return HasDelivery() || now >= relay_watcher_.step_due; }
 
-void BulkPort::Work(Mesh::Node& node, Instant now) {
-  if (HasMessage()) return DeliverOne(node);
+void BulkPort::Work(Mesh::Node& node, Store& store, Instant now) {
+  if (HasDelivery()) return TakeDelivery(node, store);
   relay_watcher_.step_due = relay_.Step() ? now : now + kStepInterval;
 }
 
-bool BulkPort::HasMessage() {
-  if (emptying_ != nullptr) return true;
-  emptying_ = dock_.inbound.Receive();
-  if (emptying_ != nullptr) unread_ = emptying_->messages;
-  return emptying_ != nullptr;
+bool BulkPort::HasDelivery() {
+  if (arrived_ == nullptr) arrived_ = dock_.inbound.Receive();
+  return arrived_ != nullptr;
 }
 
-void BulkPort::DeliverOne(Mesh::Node& node) {
-  std::string_view bytes;
-  const auto message = Decode(unread_, bytes) ? DecodeMessage(bytes) : std::nullopt;
-  if (message) node.OnMessage(emptying_->peer, *message);
-  if (!message || unread_.empty()) dock_.inbound.Return(std::exchange(emptying_, nullptr));
+void BulkPort::TakeDelivery(Mesh::Node& node, Store& store) {
+  Delivery* delivery = std::exchange(arrived_, nullptr);
+  // Even if the store lends it nothing, or it would overtake those before it.
+  if (relay_.has_own_thread() && delivery->AwaitsBlocks()) {
+    delivery->Borrow(store);
+    return dock_.to_fill.Send(delivery);
+  }
+  for (const Message& message : delivery->messages()) node.OnMessage(delivery->from(), message);
+  delivery->Settle(store);
+  dock_.inbound.Return(delivery);
 }
 
 }  // namespace gimbal

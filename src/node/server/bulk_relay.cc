@@ -16,7 +16,10 @@ BulkRelay::BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity sec
     : resolver_(resolver),
       docks_(server.shards),
       mesh_(loop_, {server.id}, std::move(listener), *this, std::move(security), Lane::kBulk) {
-  for (Dock& dock : docks_) loop_.Watch(dock.outbound.bell(), *this, {.read = true});
+  for (Dock& dock : docks_) {
+    dock.outbound.WakeUp(loop_);
+    dock.to_fill.WakeUp(loop_);
+  }
   if (own_thread) thread_ = std::thread(&BulkRelay::Run, this);
 }
 
@@ -44,6 +47,7 @@ bool BulkRelay::Turn(Instant deadline) {
   loop_.Poll(deadline);
   mesh_.DeliverOwn();
   mesh_.Tidy();
+  FillDeliveries();
   const bool sent = SendParcels();
   mesh_.Flush();
   return sent || mesh_.HasOwn() || loop_.Behind();
@@ -63,19 +67,23 @@ bool BulkRelay::SendParcels() {
   return any;
 }
 
-void BulkRelay::OnReady(Readiness /*ready*/) {
-  for (Dock& dock : docks_) dock.outbound.Hush();
+void BulkRelay::FillDeliveries() {
+  for (Dock& dock : docks_) {
+    while (Delivery* delivery = dock.to_fill.Receive()) {
+      delivery->FillBlocks();
+      dock.inbound.Send(delivery);
+    }
+  }
 }
 
 void BulkRelay::OnMessage(NodeId from, const Message& message) {
   const auto* relayed = std::get_if<Relayed>(&message);
   if (relayed == nullptr || relayed->to_shard >= docks_.size()) return;
-  Conveyor<Parcel>& inbound = docks_[relayed->to_shard].inbound;
-  Parcel* parcel = inbound.Borrow();
-  if (parcel == nullptr) return;
-  parcel->peer = {from.server, relayed->from_shard};
-  parcel->messages = relayed->messages;
-  inbound.Send(parcel);
+  Conveyor<Delivery>& inbound = docks_[relayed->to_shard].inbound;
+  Delivery* delivery = inbound.Borrow();
+  if (delivery == nullptr) return;
+  delivery->Unpack({from.server, relayed->from_shard}, relayed->messages);
+  inbound.Send(delivery);
 }
 
 // Only sending dials.

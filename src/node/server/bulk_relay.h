@@ -9,28 +9,31 @@
 #include "io/conveyor.h"
 #include "io/peer/mesh.h"
 #include "io/resolver.h"
+#include "node/server/delivery.h"
 
 namespace gimbal {
 
-// Bulk messages between one shard and one peer, each encoded as a string.
+// Bulk messages from one shard to one peer, each encoded as a string.
 struct Parcel {
   NodeId peer;
-  Endpoint peer_port;  // Only on the way out.
+  Endpoint peer_port;
   std::string messages;
 };
 
-// Does a server's bulk I/O. System calls and checksums are about half of what bulk data costs, so
+// Does a server's bulk I/O. System calls, checksums and copies are most of what bulk data costs, so
 // with a core to spare they get a thread of their own. Without one, such a thread would either
 // starve or hold a shard up for a whole time slice, and the shards take turns to call Step() as
 // background work. See journal/slices-or-threads.md.
-class BulkRelay final : private Mesh::Node, private Watcher {
+class BulkRelay final : private Mesh::Node {
  public:
   // Several pacers' largest windows. Beyond that parcels are dropped, and pulled again.
   static constexpr size_t kParcelsMax = 256;
 
   struct Dock {
     Conveyor<Parcel> outbound{kParcelsMax};
-    Conveyor<Parcel> inbound{kParcelsMax};
+    Conveyor<Delivery> inbound{kParcelsMax};
+    // They come from `inbound`, and go back there.
+    Chute<Delivery> to_fill{kParcelsMax};
   };
 
   BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity security, Resolver& resolver,
@@ -50,8 +53,8 @@ class BulkRelay final : private Mesh::Node, private Watcher {
   bool Turn(Instant deadline);
   // Returns whether there was anything to send.
   bool SendParcels();
+  void FillDeliveries();
 
-  void OnReady(Readiness ready) override;
   void OnMessage(NodeId from, const Message& message) override;
   std::optional<Address> Locate(NodeId peer) override;
 

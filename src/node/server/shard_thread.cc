@@ -132,7 +132,7 @@ bool ShardThread::WorkInBackground(Instant began, bool idle) {
 void ShardThread::WorkOneSlice(Instant now) {
   const bool bulk_goes = bulk_.HasWork(now) && (bulk_goes_next_ || !shard_.HasWork());
   bulk_goes_next_ = !bulk_goes;
-  bulk_goes ? bulk_.Work(*this, now) : shard_.Work();
+  bulk_goes ? bulk_.Work(*this, shard_.store(), now) : shard_.Work();
 }
 
 // Peers go before clients, since a write still has their round trip ahead of it.

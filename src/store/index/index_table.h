@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -83,19 +84,39 @@ class IndexTable {
   // and reading that back waits for the record that was just stored.
   void Insert(Entries from, uint32_t hash, Location location) {
     const bool free = !from.empty() && from.front().IsEmpty();
-    std::construct_at(free ? from.data() : MakeGapBefore(from.data()), hash, location);
-    ++size_;
+    Put(free ? from.data() : MakeGapBefore(from.data()), hash, location);
   }
+
+  // Inserts with no search, if it is plain that no entry has this hash and where it belongs: at its
+  // home, or just after the latest insertion. That is nearly always so when they come in order.
+  bool TryToAppend(uint32_t hash, Location location) {
+    const size_t home = HomeOf(hash);
+    const size_t at = std::max<size_t>(home, after_latest_);
+    if (at == 0 || at >= capacity_ || !Data()[at].IsEmpty()) return false;
+    // Without a branch between them, which could not be predicted.
+    if (static_cast<int>(at != home) + static_cast<int>(Data()[at - 1].Hash() >= hash) == 2) {
+      return false;
+    }
+    Put(Data() + at, hash, location);
+    return true;
+  }
+
   void Erase(IndexEntry* entry);
 
  private:
   IndexEntry* Data() const { return reinterpret_cast<IndexEntry*>(block_.Data()); }
+  void Put(IndexEntry* at, uint32_t hash, Location location) {
+    after_latest_ = static_cast<uint32_t>(at + 1 - Data());
+    ++size_;
+    std::construct_at(at, hash, location);
+  }
   IndexEntry* MakeGapBefore(IndexEntry* at);
   size_t HomeOf(uint32_t hash) const { return uint64_t{hash << depth_} * capacity_ >> 32; }
 
   Block block_;
   uint32_t capacity_ = 0;
   uint32_t size_ = 0;
+  uint32_t after_latest_ = 0;  // Only a hint.
   uint8_t depth_ = 0;
 };
 

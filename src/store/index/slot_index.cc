@@ -6,9 +6,9 @@
 namespace gimbal {
 namespace {
 
-// Making more at once would be a stall, and so would splitting tables with much in them.
-constexpr size_t kTablesMadeAheadMax = 256;
-constexpr size_t kEntriesSplitAheadMax = 2048;
+// For one call of Expect(), in entries moved.
+constexpr size_t kSplittingCostMax = 8192;
+constexpr size_t kCostOfATable = 32;
 constexpr size_t kEntriesExpectedMin = 16;
 
 // The table that table `number` was split from.
@@ -19,9 +19,11 @@ size_t ParentOf(size_t number) { return number - std::bit_floor(number); }
 void SlotIndex::Expect(size_t entries) {
   // Each gets its full size later, when its first few entries have come.
   expected_ = 0;
-  const size_t tables =
-      std::min((entries + kTableEntriesMax - 1) / kTableEntriesMax, kTablesMadeAheadMax);
-  while (size_ <= kEntriesSplitAheadMax && tables > 1 && tables_.Size() < tables) AddTable();
+  for (size_t cost = 0; cost < kSplittingCostMax; cost += kCostOfATable) {
+    if (std::max<size_t>(tables_.Size(), 1) * kTableEntriesMax >= entries) break;
+    if (tables_.Size() > 0) cost += tables_[ParentOf(tables_.Size())].All().size();
+    AddTable();
+  }
   expected_ = entries;
 }
 
@@ -54,7 +56,7 @@ void SlotIndex::Trim() {
 }
 
 std::optional<uint32_t> SlotIndex::Scan(uint32_t from, size_t count,
-                                        absl::FunctionRef<void(Location)> visit) const {
+                                        absl::FunctionRef<void(const IndexEntry&)> visit) const {
   constexpr uint64_t kHashes = uint64_t{1} << 32;
   size_t visited = 0;
   uint32_t last_hash = from;
@@ -64,7 +66,7 @@ std::optional<uint32_t> SlotIndex::Scan(uint32_t from, size_t count,
       if (entry.IsEmpty()) continue;
       if (visited++ >= count && entry.Hash() != last_hash) return entry.Hash();
       last_hash = entry.Hash();
-      visit(entry.Where());
+      visit(entry);
     }
     next = (next | ((kHashes >> table.Depth()) - 1)) + 1;
   }

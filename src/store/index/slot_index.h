@@ -20,6 +20,8 @@ class SlotIndex {
  public:
   explicit SlotIndex(Account& account) : account_(account) {}
 
+  size_t Size() const { return size_; }
+
   // The first entry with this hash whose location `matches`, or null. It lasts until the next
   // Insert() or Erase().
   template <typename Matches>
@@ -39,6 +41,16 @@ class SlotIndex {
     return nullptr;
   }
 
+  // The same, and quicker if successive hashes mostly rise.
+  template <typename Matches>
+  IndexEntry* FindOrAppend(uint32_t hash, Location location, Matches matches) {
+    if (!TableWithRoomFor(hash).TryToAppend(hash, location)) {
+      return FindOrInsert(hash, location, matches);
+    }
+    ++size_;
+    return nullptr;
+  }
+
   // First the table's descriptor, and later its entries.
   void PrefetchTable(uint32_t hash) const {
     if (tables_.Size() > 1) PrefetchObject(tables_[TableOf(hash)]);
@@ -52,7 +64,8 @@ class SlotIndex {
   }
   void Erase(IndexEntry* entry);
 
-  // Makes the tables for so many while they are empty, and so cheap to split.
+  // Makes the tables for so many while they are nearly empty, and so cheap to split; a slice's
+  // worth each call.
   void Expect(size_t entries);
   // If it has outgrown what was expected, and memory is plentiful.
   void ExpectToDouble();
@@ -62,7 +75,7 @@ class SlotIndex {
   // Visits about `count` entries in the order of their hashes, and never only some of those with
   // one hash. Returns the next hash, if there is one.
   std::optional<uint32_t> Scan(uint32_t from, size_t count,
-                               absl::FunctionRef<void(Location)> visit) const;
+                               absl::FunctionRef<void(const IndexEntry&)> visit) const;
 
   // Frees one table, after which the index is good for nothing else. False if none is left.
   bool FreeSome();

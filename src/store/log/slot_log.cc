@@ -15,7 +15,6 @@ constexpr double kHeadScale = 384;
 constexpr size_t kFrugalRoomShare = 16;
 constexpr size_t kFrugalHeadShare = 32;
 
-constexpr size_t kTinySegmentBytes = 2048;
 constexpr uint16_t kTinySegmentWaste = 24;  // Its header and padding.
 
 // A look at a segment that is passed over costs at most one cache miss.
@@ -24,48 +23,51 @@ constexpr size_t kSegmentsSeenMax = 64;
 }  // namespace
 
 Location SlotLog::Append(const Record& record, Outlook outlook) {
-  const size_t bytes = EncodedRecord::SizeOf(record);
+  const auto bytes = static_cast<uint32_t>(EncodedRecord::SizeOf(record));
   if (bytes > head_room_) OpenHead(bytes, outlook);
-  char* out = segments_[head_].block.Data() + segments_[head_].size;
-  if (outlook.bytes > kPrefetchBytes) PrefetchLines(out + kPrefetchBytes, kLinesPerRecord);
-  EncodedRecord::Write(record, out);
-  return Enter(record, static_cast<uint32_t>(bytes));
-}
-
-// Copying first, and finding the records afterwards, turns a chain of cache misses into a stream.
-SlotLog::Locations SlotLog::AppendSome(std::string_view& run) {
-  Locations stored;
-  if (!EncodedRecord::Starts(run)) return stored;
-  const size_t first_bytes = EncodedRecord(run.data()).Size();
-  if (first_bytes > head_room_) OpenHead(first_bytes, {.bytes = run.size()});
-  const Segment& head = segments_[head_];
-  char* out = head.block.Data() + head.size;
-  std::string_view copied(out, run.copy(out, head_room_));
-  while (head_ != kNoSegment && EncodedRecord::Starts(copied)) {
-    const EncodedRecord record(copied.data());
-    copied.remove_prefix(record.Size());
-    run.remove_prefix(record.Size());
-    stored.push_back(Enter(record.Decode(), static_cast<uint32_t>(record.Size())));
-  }
-  return stored;
-}
-
-inline Location SlotLog::Enter(const Record& record, uint32_t bytes) {
   Segment& head = segments_[head_];
   const Location at{head_, head.size};
+  char* out = head.block.Data() + head.size;
+  if (outlook.bytes > kPrefetchBytes) PrefetchLines(out + kPrefetchBytes, kLinesPerRecord);
+  EncodedRecord::Write(record, out);
   head.size += bytes;
   Cover(head, record);
   head_room_ -= bytes;
   end_ += bytes;
   account_.Add(&Footprint::log_bytes, bytes);
   account_.Subtract(&Footprint::loose_bytes, bytes);
-  if (record.IsTombstone()) {
-    head.tombstone_bytes += bytes;
-    tombstone_bytes_ += bytes;
-    if (!KeepsTombstones()) account_.Add(&Footprint::dead_bytes, bytes);
-  }
+  if (record.IsTombstone()) CountTombstones(head, bytes);
   if (++head.records == kSegmentRecordsMax) SealHead();
   return at;
+}
+
+uint32_t SlotLog::AppendSegment(BulkRun::Piece& piece) {
+  SealHead();
+  const auto bytes = static_cast<uint32_t>(piece.bytes.size());
+  const uint32_t number = TakeSegmentNumber();
+  Segment& segment = segments_[number];
+  segment = {.position = end_,
+             .newest = piece.newest,
+             .size = bytes,
+             .records = static_cast<uint16_t>(piece.records)};
+  if (piece.block) {
+    segment.block = account_.Adopt(std::move(piece.block));
+  } else {
+    segment.block = account_.Allocate(bytes, bytes);
+    piece.bytes.copy(segment.block.Data(), bytes);
+  }
+  by_position_.emplace_hint(by_position_.end(), end_, number);
+  end_ += bytes;
+  account_.Add(&Footprint::log_bytes, bytes);
+  CountTombstones(segment, piece.tombstone_bytes);
+  CoverExpiry(segment, piece.earliest_expiry);
+  return number;
+}
+
+void SlotLog::CountTombstones(Segment& segment, uint32_t bytes) {
+  segment.tombstone_bytes += bytes;
+  tombstone_bytes_ += bytes;
+  if (!KeepsTombstones()) account_.Add(&Footprint::dead_bytes, bytes);
 }
 
 void SlotLog::Overwrite(Location at, const Record& record) {
@@ -76,11 +78,14 @@ void SlotLog::Overwrite(Location at, const Record& record) {
 
 void SlotLog::Cover(Segment& segment, const Record& record) {
   segment.newest = std::max(segment.newest, record.version);
-  if (record.expires_at == 0 || record.IsTombstone()) return;
-  segment.earliest_expiry = std::min(segment.earliest_expiry, record.expires_at);
-  earliest_expiry_ = std::min(earliest_expiry_, record.expires_at);
+  if (record.expires_at != 0 && !record.IsTombstone()) CoverExpiry(segment, record.expires_at);
+}
+
+void SlotLog::CoverExpiry(Segment& segment, WallMs expires_at) {
+  segment.earliest_expiry = std::min(segment.earliest_expiry, expires_at);
+  earliest_expiry_ = std::min(earliest_expiry_, expires_at);
   if (segment.position < expiry_hand_) {
-    earliest_expiry_in_round_ = std::min(earliest_expiry_in_round_, record.expires_at);
+    earliest_expiry_in_round_ = std::min(earliest_expiry_in_round_, expires_at);
   }
 }
 

@@ -10,6 +10,7 @@
 #include <limits>
 #include <string>
 
+#include "store/log/bulk_run.h"
 #include "store/log/location.h"
 #include "store/memory/account.h"
 #include "store/memory/paged_vector.h"
@@ -37,6 +38,8 @@ class SlotLog {
   // work. A larger record has a segment to itself.
   static constexpr size_t kSegmentBytesMax = size_t{1} << Location::kOffsetBits;
   static constexpr size_t kSegmentRecordsMax = 128;
+  // A smaller one is not worth its descriptor, and the cleaner joins it to others.
+  static constexpr size_t kTinySegmentBytes = 2048;
 
   // What the caller is about to append, this record included; it sizes a new head.
   struct Outlook {
@@ -66,9 +69,8 @@ class SlotLog {
   }
 
   Location Append(const Record& record, Outlook outlook);
-  // Takes as many records off the front of `run` as go in one segment; none if it is malformed.
-  using Locations = absl::InlinedVector<Location, kSegmentRecordsMax>;
-  Locations AppendSome(std::string_view& run);
+  // Returns the number of the segment. It takes the piece's block, or else copies its bytes.
+  uint32_t AppendSegment(BulkRun::Piece& piece);
 
   // Neither record may be a tombstone, and they must be of one size.
   void Overwrite(Location at, const Record& record);
@@ -133,10 +135,10 @@ class SlotLog {
     uint16_t loose_bytes = 0;
   };
 
-  // Accounts for a record that has just been written at the end of the head.
-  Location Enter(const Record& record, uint32_t bytes);
-  // Keeps the bounds on versions and expiry times true of a record just written there.
+  void CountTombstones(Segment& segment, uint32_t bytes);
+  // Keep the bounds on versions and expiry times true of what has just been written there.
   void Cover(Segment& segment, const Record& record);
+  void CoverExpiry(Segment& segment, WallMs expires_at);
   void OpenHead(size_t record_bytes, Outlook outlook);
   size_t HeadBytesFor(size_t record_bytes, Outlook outlook) const;
   uint32_t TakeSegmentNumber();

@@ -40,7 +40,10 @@ class Account {
   }
 
   Block Allocate(size_t least_bytes, size_t wanted_bytes) {
-    Block block = arena_.Allocate(least_bytes, wanted_bytes);
+    return Adopt(arena_.Allocate(least_bytes, wanted_bytes));
+  }
+  // A block of the same arena that is in no account.
+  Block Adopt(Block block) {
     Add(&Footprint::held_bytes, block.Footprint());
     return block;
   }

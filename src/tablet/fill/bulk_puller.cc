@@ -170,8 +170,12 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     room_lacked_ = part.records.size();
     return false;
   }
-  if (!task.donor) copy.records->Expect(part.record_count);
-  if (!copy.records->MergeBulk(part.records)) return false;
+  copy.records->Expect(part.record_count);
+  if (part.surveyed != nullptr) {
+    copy.records->MergeBulk(*part.surveyed);
+  } else if (!copy.records->MergeBulk(part.records)) {
+    return false;
+  }
   const bool ended = part.status == SlotPart::Status::kEnd;
   if (ended && HasCaughtUp(task.slot, part.commit)) {
     fills_.Extend(fill, task.slot,

@@ -114,6 +114,9 @@ SlotPart Donor::NextPart(SlotAsk& ask, size_t bytes) {
   if (ask.cursor.copy != copy->id ||
       (ask.cursor.after != after && !Planted("donor.sweep_outlives_its_horizon"))) {
     ask.cursor = {.copy = copy->id, .after = after};
+    // Only the log's order shows what a copy gains while it fills, and skips what has not changed.
+    const bool any_order = copy->IsComplete() || Planted("donor.sweeps_by_hash_while_filling");
+    if (any_order && after == Version{}) ask.cursor.position = copy->records->StartOfSweepByHash();
   }
   // The filler has later writes from the log. Sent again, they could keep a capped sweep from ever
   // reaching the end.

@@ -1,0 +1,51 @@
+#include "store/log/bulk_run.h"
+
+#include <algorithm>
+
+#include "store/log/slot_log.h"
+
+namespace gimbal {
+
+bool BulkRun::Piece::IsWorthASegment() const { return bytes.size() >= SlotLog::kTinySegmentBytes; }
+
+bool BulkRun::Survey(std::string_view run) {
+  pieces_.clear();
+  entries_.clear();
+  while (EncodedRecord::Starts(run)) {
+    run.remove_prefix(pieces_.emplace_back(CutPiece(run)).bytes.size());
+  }
+  if (!run.empty()) pieces_.clear();
+  return run.empty();
+}
+
+BulkRun::Piece BulkRun::CutPiece(std::string_view run) {
+  Piece piece{.first_entry = static_cast<uint32_t>(entries_.size())};
+  uint32_t size = 0;
+  while (piece.records < SlotLog::kSegmentRecordsMax && EncodedRecord::Starts(run.substr(size))) {
+    const EncodedRecord encoded(run.data() + size);
+    if (size > 0 && size + encoded.Size() > SlotLog::kSegmentBytesMax) break;
+    const Record record = encoded.Decode();
+    entries_.push_back({IndexHashOf(record.key), size});
+    size += encoded.Size();
+    ++piece.records;
+    piece.newest = std::max(piece.newest, record.version);
+    if (record.IsTombstone()) {
+      piece.tombstone_bytes += encoded.Size();
+    } else if (record.expires_at != 0) {
+      piece.earliest_expiry = std::min(piece.earliest_expiry, record.expires_at);
+    }
+    if (!IsUsers(record)) continue;
+    ++piece.user_records;
+    piece.key_value_bytes += record.key.bytes.size() + record.value.size();
+  }
+  piece.bytes = run.substr(0, size);
+  return piece;
+}
+
+void BulkRun::FillBlocks() {
+  for (const Piece& piece : pieces_) {
+    if (piece.block) piece.bytes.copy(piece.block.Data(), piece.bytes.size());
+  }
+}
+
+}  // namespace gimbal

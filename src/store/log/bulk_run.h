@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "store/memory/block.h"
+#include "store/record.h"
+
+namespace gimbal {
+
+// A run of records, checked, hashed and cut into segments, so that a slot can take it in without
+// reading it. None of that touches a store, so it need not cost a shard's time.
+// See journal/merging-without-reading.md.
+class BulkRun {
+ public:
+  struct Entry {
+    uint32_t hash;
+    uint32_t offset;
+  };
+
+  // What will be one segment.
+  struct Piece {
+    std::string_view bytes;
+    // Null until Store::Lend(), and again once a slot has taken it.
+    Block block;
+    Version newest{};
+    WallMs earliest_expiry = std::numeric_limits<WallMs>::max();
+    uint32_t first_entry = 0;
+    uint32_t records = 0;
+    uint32_t tombstone_bytes = 0;
+    // Of users' keys, without tombstones.
+    uint32_t user_records = 0;
+    uint32_t key_value_bytes = 0;
+
+    // If not, its records had better join the head of the log.
+    bool IsWorthASegment() const;
+  };
+
+  // Keeps views of `run`. Returns false, and holds nothing, if it is malformed.
+  bool Survey(std::string_view run);
+
+  // Copies the pieces to the blocks that they have been lent. For any thread.
+  void FillBlocks();
+
+  std::span<Piece> pieces() { return pieces_; }
+  std::span<const Entry> EntriesOf(const Piece& piece) const {
+    return std::span(entries_).subspan(piece.first_entry, piece.records);
+  }
+
+ private:
+  Piece CutPiece(std::string_view run);
+
+  std::vector<Piece> pieces_;
+  std::vector<Entry> entries_;
+};
+
+}  // namespace gimbal
