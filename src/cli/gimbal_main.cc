@@ -5,9 +5,12 @@
 #include "cli/subcommand.h"
 
 // jemalloc's settings. Left alone it gives pages back only in a thread that allocates: a shard pays
-// for that, and an idle one keeps what a burst left over.
+// for that, and an idle one keeps what a burst left over. And of buffers of a few kilobytes a
+// thread caches only 20, fewer than a busy shard takes and frees in a turn.
 // NOLINTNEXTLINE(*-non-const-global-variables, readability-identifier-naming)
-const char* malloc_conf = "background_thread:true,max_background_threads:1,dirty_decay_ms:1000";
+const char* malloc_conf =
+    "background_thread:true,max_background_threads:1,dirty_decay_ms:1000,"
+    "tcache_nslots_small_min:100";
 
 namespace gimbal {
 namespace {
