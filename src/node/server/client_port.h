@@ -10,6 +10,7 @@
 #include "crypto/tls.h"
 #include "io/acceptor.h"
 #include "io/stream.h"
+#include "node/server/crowding.h"
 #include "shard/shard.h"
 
 namespace gimbal {
@@ -56,7 +57,7 @@ class ClientPort {
   std::vector<Connection*> flushing_;
   std::vector<Connection*> resumable_;
   Instant send_by_ = Instant::max();
-  Instant behind_at_ = Instant::min();
+  Crowding crowding_;
   // Those that have yet to finish TLS or to give a password, oldest first.
   std::list<Connection*> strangers_;
   size_t buffered_bytes_ = 0;
