@@ -17,8 +17,9 @@ constexpr size_t kLoneRequestBytesMax = 256;
 constexpr size_t kGatheredMax = 16;
 
 // A send costs as much as several requests, and a pipeline with writes in it would take one for
-// each commit. So a shard that is saturated holds replies back, briefly, for the rest.
+// each commit. So a shard that has lately been behind holds replies back, briefly, for the rest.
 // So does one that must pull some of a pipeline's keys, since it can least afford a second send.
+constexpr Duration kLately = 1ms;
 constexpr Duration kHoldBackMax = 2ms;
 constexpr size_t kHeldBackBytesMax = size_t{16} * 1024;
 
@@ -100,7 +101,7 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   // Until when the replies that are ready should wait for more, if at all.
   std::optional<Instant> HoldBack(Instant now) {
     const bool for_commits =
-        session_->AwaitsOnlyCommits() && (send_by_ || port_.crowding_.IsLasting());
+        session_->AwaitsOnlyCommits() && (send_by_ || now < port_.behind_at_ + kLately);
     // Only once, or a steady stream of requests would always be waiting for its next miss.
     const bool for_keys = session_->AwaitsAKey() && !resumed_;
     const bool worthwhile = (for_commits || for_keys) && !stream_.Output().empty() &&
@@ -251,7 +252,7 @@ void ClientPort::Flush() {
     strangers_.front()->TurnAway();
   }
   const Instant now = loop_.Now();
-  crowding_.NoteTurn(woken_.size(), loop_.Behind());
+  if (loop_.Behind()) behind_at_ = now;
   // Replies that have waited for a peer have been through this queue once, and make the tail.
   flushing_.swap(held_back_);
   held_back_.clear();

@@ -10,7 +10,6 @@
 #include "crypto/tls.h"
 #include "io/acceptor.h"
 #include "io/stream.h"
-#include "node/server/crowding.h"
 #include "shard/shard.h"
 
 namespace gimbal {
@@ -57,7 +56,7 @@ class ClientPort {
   std::vector<Connection*> flushing_;
   std::vector<Connection*> resumable_;
   Instant send_by_ = Instant::max();
-  Crowding crowding_;
+  Instant behind_at_ = Instant::min();
   // Those that have yet to finish TLS or to give a password, oldest first.
   std::list<Connection*> strangers_;
   size_t buffered_bytes_ = 0;
