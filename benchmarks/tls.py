@@ -24,7 +24,6 @@ WARMUP = 0.7
 
 def define(parser):
     saturation.define_load(parser)
-    parser.add_argument("--rounds", type=int, default=5, help="of each measurement")
 
 
 def cores_busy(cluster, after, seconds):
