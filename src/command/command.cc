@@ -78,10 +78,10 @@ Route Check(Args args, Rights rights, Reply& reply) {
     ReplyForbidden(*command, rights, reply);
     return {};
   }
-  Route route{.command = command, .writes = command->access == Access::kWrite};
+  std::optional<Slot> slot;
   if (command->keys.first != 0) {
-    route.slot = SlotOfKeys(command->keys, args, reply);
-    if (!route.slot) return {};
+    slot = SlotOfKeys(command->keys, args, reply);
+    if (!slot) return {};
   }
   for (const std::string_view argument : args) {
     if (argument.size() > kValueBytesMax) {
@@ -89,8 +89,9 @@ Route Check(Args args, Rights rights, Reply& reply) {
       return {};
     }
   }
-  if (command->on_slot == nullptr) route.slot.reset();
-  return route;
+  const bool writes = command->access == Access::kWrite;
+  if (!slot || command->on_slot == nullptr) return {.command = command, .writes = writes};
+  return {.command = command, .slot = *slot, .writes = writes};
 }
 
 }  // namespace
@@ -103,11 +104,11 @@ Commands::Commands(NodeView& node, Users users)
 Commands::~Commands() = default;
 
 Route Commands::Resolve(Args& args, ClientState& client, Reply& reply) {
-  const Route route = Check(args, client.rights, reply);
+  Route route = Check(args, client.rights, reply);
   if (route.command == nullptr) {
     client.multi.refused |= client.multi.open;
   } else if (client.multi.open || route.command->in_multi == InMulti::kExecutes) {
-    return ResolveForTransaction(route, args, client, reply);
+    route = ResolveForTransaction(route, args, client, reply);
   }
   return route;
 }

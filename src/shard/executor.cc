@@ -53,14 +53,15 @@ Executor::Result Executor::Run(const Call& call, Args args, bool follows_pending
   Reply reply(out, call.protocol);
   const bool serves =
       replica != nullptr && (replica->IsOwner() || (call.backups_may_read && !call.route.writes));
-  const Result result =
-      serves ? RunAtMember(call, args, follows_pending, out) : Redirect(call, reply);
+  Result result = serves ? RunAtMember(call, args, follows_pending, out) : Redirect(call, reply);
   if (result.wait.what == Wait::For::kNothing || result.ordered) return result;
 
   if (HasNotRun(result.wait) || waitlist_.IsFull()) out.resize(begin);
-  if (!waitlist_.IsFull()) return result;
-  ReplyTryAgain(reply, "too many requests are waiting");
-  return {};
+  if (waitlist_.IsFull()) {
+    ReplyTryAgain(reply, "too many requests are waiting");
+    result = {};
+  }
+  return result;
 }
 
 SlotRange Executor::TabletAround(Slot slot) const {

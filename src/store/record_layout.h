@@ -68,12 +68,13 @@ class EncodedRecord {
 
   Record Decode() const {
     const char* key = bytes_ + KeyOffset(Expires());
-    Record record{.key = {{key, KeySize()}, static_cast<KeySpace>(head_ >> kSpaceShift & 1)},
-                  .value = {key + KeySize(), ValueSize()},
-                  .version = Version{head_ & ((uint64_t{1} << kTypeShift) - 1)},
-                  .type = Type()};
-    if (Expires()) std::memcpy(&record.expires_at, bytes_ + kHeaderBytes, sizeof(WallMs));
-    return record;
+    WallMs expires_at = 0;
+    if (Expires()) std::memcpy(&expires_at, bytes_ + kHeaderBytes, sizeof expires_at);
+    return {.key = {{key, KeySize()}, static_cast<KeySpace>(head_ >> kSpaceShift & 1)},
+            .value = {key + KeySize(), ValueSize()},
+            .version = Version{head_ & ((uint64_t{1} << kTypeShift) - 1)},
+            .type = Type(),
+            .expires_at = expires_at};
   }
 
  private:

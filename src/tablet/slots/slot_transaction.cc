@@ -43,11 +43,15 @@ std::optional<Record> SlotTransaction::Find(const Key& key, Version since) {
     if (own != latest_write_.end()) return Decoded(writes_[own->second]);
   }
   if (view_ == View::kLatest) {
-    if (std::optional<Record> pending = replica_->log().Find(slot_, key)) {
+    if (const std::optional<Record> pending = replica_->log().Find(slot_, key)) {
       depends_on_ = std::max(depends_on_, pending->version);
       return pending;
     }
   }
+  return FindStored(key, since);
+}
+
+std::optional<Record> SlotTransaction::FindStored(const Key& key, Version since) {
   auto stored = copy_->records->Find(key);
   const bool guess = key.space == KeySpace::kOnce ? Planted("read.does_not_pull_once_records")
                                                   : Planted("read.takes_missing_for_absent");
@@ -57,11 +61,13 @@ std::optional<Record> SlotTransaction::Find(const Key& key, Version since) {
 
 std::optional<Record> SlotTransaction::GetSince(const Key& key, Version since) {
   auto record = Find(key, since);
-  if (!record || record->IsTombstone()) return std::nullopt;
-  if (record->expires_at == 0 || !record->ExpiredAt(Now())) return record;
-  // Nobody relies on an old ONCE record's absence, so each member forgets those by itself.
-  if (key.space == KeySpace::kUser && !Planted("read.trusts_the_wall_clock")) Delete(key);
-  return std::nullopt;
+  if (record && record->IsTombstone()) record.reset();
+  if (record && record->expires_at != 0 && record->ExpiredAt(Now())) {
+    // Nobody relies on an old ONCE record's absence, so each member forgets those by itself.
+    if (key.space == KeySpace::kUser && !Planted("read.trusts_the_wall_clock")) Delete(key);
+    record.reset();
+  }
+  return record;
 }
 
 uint64_t SlotTransaction::StampOf(const Key& key) {

@@ -60,6 +60,7 @@ class SlotTransaction final : public Transaction {
   };
 
   std::optional<Record> Find(const Key& key, Version since);
+  std::optional<Record> FindStored(const Key& key, Version since);
   // Those that only pending entries have, with hashes from `from` up to `end`.
   void AddPendingKeys(uint64_t from, uint64_t end, std::vector<Key>& keys) const;
   void Write(const Record& record);
