@@ -66,8 +66,7 @@ now copied into the log whole and indexed where it lies (d68f027). On the quiet 
 We had been about to move the copy to the relay's thread, which would have gained a fifth at best. Making a slot's tables ahead and searching once for each
 record (0e34535) took the microbenchmark from 8.5 to 10.5 M records a second in large slots, and left small ones at about 10.
 
-**Not built.** Donors could sweep in the order of the index, which would make every insertion an append, and the spare core could build whole slots. Either
-changes what a sweep promises about a donor that is itself filling.
+Both of the next steps were taken later: see [merging without reading](merging-without-reading.md).
 
 ## Why the source does not go on answering
 
