@@ -15,12 +15,6 @@ namespace {
 // Of slices in one turn, when several are overdue.
 constexpr Duration kBackgroundTimeMax = 50us;
 
-bool IsPartOfAPull(const Message& message) {
-  return LaneOf(message) == Lane::kBulk || std::holds_alternative<KeyPull>(message) ||
-         std::holds_alternative<KeyReply>(message) || std::holds_alternative<Probe>(message) ||
-         std::holds_alternative<Echo>(message);
-}
-
 }  // namespace
 
 ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay)
@@ -103,8 +97,13 @@ void ShardThread::Turn() {
   SendAll();
   const Instant sent_at = clock_.Now();
   shard_.meters().NoteTurn(sent_at - loop_.woke_at());
-  if (!idle) share_.NoteRequests(sent_at - std::max(loop_.woke_at(), turn_ended_at_));
-  if (WorkInBackground(sent_at, idle)) SendAll();
+  idle ? share_.NoteIdle()
+       : share_.NoteRequests(sent_at - std::max(loop_.woke_at(), turn_ended_at_));
+  if (WorkInBackground(sent_at, idle)) {
+    SendAll();
+  } else if (idle && polls) {
+    Vigil::Pause();
+  }
   mesh_.Tidy();
   if (shard_.map().version() != map_version_) FollowMap();
   if (map_version_ == 0) map_log_.NoteNoMap(loop_.Now());
@@ -143,7 +142,7 @@ void ShardThread::SendAll() {
 }
 
 void ShardThread::OnMessage(NodeId from, const Message& message) {
-  if (IsPartOfAPull(message)) vigil_.NotePull();
+  vigil_.OnMessage(from, message);
   shard_.OnMessage(from, message);
 }
 
@@ -159,6 +158,7 @@ void ShardThread::FollowMap() {
   map_version_ = map.version();
   for (const auto& [id, server] : map.servers()) resolver_.Prefetch({server.host, server.port});
   map_log_.Update(map);
+  vigil_.OnMap(map);
 }
 
 std::optional<Address> ShardThread::Locate(NodeId peer) {

@@ -10,8 +10,6 @@ namespace {
 
 // Long enough for the coordinator to declare a dead donor down.
 constexpr Duration kShunTime = 1500ms;
-// A backup with this many requests unanswered may have stopped, and yet is still sent entries.
-constexpr int kSharingMax = 2;
 
 }  // namespace
 
@@ -28,11 +26,8 @@ std::optional<NodeId> DonorChoice::Pick(const Tablet& tablet, const Nodes& refus
   const auto cost = [&](NodeId node) {
     const auto found = experience_.find(node);
     const Experience known = found == experience_.end() ? Experience{} : found->second;
-    // The busier the shard, the likelier it is to have entries for a backup in the same turn.
-    const bool shares_a_packet = lane_ == Lane::kUrgent && known.in_flight < kSharingMax &&
-                                 context_.outbox.IsSendingTo(node);
-    return std::tuple(std::max(known.shunned_until, now), !IsGood(tablet, node), !shares_a_packet,
-                      known.in_flight, known.last_asked);
+    return std::tuple(std::max(known.shunned_until, now), !IsGood(tablet, node), known.in_flight,
+                      known.last_asked);
   };
   std::optional<NodeId> best;
   const auto consider = [&](NodeId node) {

@@ -9,11 +9,10 @@
 namespace gimbal {
 
 // Picks whom to pull from: of a tablet's lineage and other members, the one that is likeliest to
-// answer, cheapest to ask, and least busy with this puller's requests.
+// answer and least busy with this puller's requests.
 class DonorChoice {
  public:
-  // The requests go by `lane`.
-  DonorChoice(Context& context, Lane lane) : context_(context), lane_(lane) {}
+  explicit DonorChoice(Context& context) : context_(context) {}
 
   // Nothing if every live candidate has refused.
   std::optional<NodeId> Pick(const Tablet& tablet, const Nodes& refused) const;
@@ -34,7 +33,6 @@ class DonorChoice {
   };
 
   Context& context_;
-  Lane lane_;
   std::map<NodeId, Experience> experience_;
   uint64_t asked_ = 0;
 };
