@@ -47,9 +47,6 @@ class Outbox {
  public:
   virtual ~Outbox() = default;
   virtual void Send(NodeId to, const Message& message) = 0;
-  // Whether something urgent is about to go to that node, so that another message would cost no
-  // packet.
-  virtual bool IsSendingTo(NodeId /*to*/) const { return false; }
 };
 
 }  // namespace gimbal

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "base/check.h"
 
 namespace gimbal {
@@ -34,10 +32,6 @@ void Mesh::Send(NodeId to, const Message& message) {
   } else if (PeerLink* link = LinkTo(to)) {
     link->Send(message);
   }
-}
-
-bool Mesh::IsSendingTo(NodeId to) const {
-  return std::ranges::find(unflushed_, to, &PeerLink::peer) != unflushed_.end();
 }
 
 PeerLink* Mesh::LinkTo(NodeId peer) {

@@ -39,7 +39,6 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   void Adopt(Stream stream);
 
   void Send(NodeId to, const Message& message) override;
-  bool IsSendingTo(NodeId to) const override;
 
   // Delivers what the node sent to itself.
   void DeliverOwn();

@@ -63,7 +63,6 @@ class ShardThread final : private Mesh::Node, private Outbox {
   void FollowMap();
 
   void Send(NodeId to, const Message& message) override;
-  bool IsSendingTo(NodeId to) const override { return mesh_.IsSendingTo(to); }
   void OnMessage(NodeId from, const Message& message) override;
   std::optional<Address> Locate(NodeId peer) override;
 

@@ -16,11 +16,7 @@ namespace gimbal {
 class BulkPuller {
  public:
   BulkPuller(Context& context, SlotTable& slots, Fills& fills)
-      : context_(context),
-        slots_(slots),
-        fills_(fills),
-        donors_(context, Lane::kBulk),
-        pacer_(context.clock) {}
+      : context_(context), slots_(slots), fills_(fills), donors_(context), pacer_(context.clock) {}
 
   void OnChunk(NodeId from, const SlotChunk& chunk);
   void OnEcho(const Echo& echo);

@@ -30,7 +30,7 @@ KeyPuller::KeyPuller(Context& context, SlotTable& slots, Fills& fills, int shard
     : context_(context),
       slots_(slots),
       fills_(fills),
-      donors_(context, Lane::kUrgent),
+      donors_(context),
       batches_per_round_trip_(std::max(kBatchesPerRoundTrip / shards, 1)),
       patience_(kPatienceMin) {}
 
