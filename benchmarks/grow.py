@@ -19,7 +19,7 @@ def define(parser):
     parser.add_argument("--keys", type=int, default=5_000_000, help="how many")
     parser.add_argument("--rate", type=int, default=100_000, help="keys a second")
     parser.add_argument("--rounds", type=int, default=3, help="of growing and draining")
-    parser.add_argument("--steady", type=float, default=3, help="seconds before each")
+    parser.add_argument("--steady", type=float, default=5, help="seconds before each")
 
 
 def measure(args, cluster, generator, name, commands, least_share):

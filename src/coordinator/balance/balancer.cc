@@ -14,10 +14,6 @@ constexpr Duration kUnevenFor = 3s;
 // Faults come in groups, and a move across a cut that nobody has noticed yet stalls its slots. So
 // even an operator's rebalance that is under way waits this long after a repair.
 constexpr Duration kCalmFor = 3s;
-// Of all records, in one round. A load that takes over half an hour is slow enough to follow.
-constexpr double kBulkLoadFrom = 1.0 / 4000;
-// Of a server's budget. One that is fuller cannot wait for a load to end.
-constexpr double kNearlyFull = 0.75;
 
 }  // namespace
 
@@ -65,7 +61,6 @@ void Balancer::PlanLevels(Plan& plan) {
            !plan.census().Of(entry.first).peers.empty();
   });
   const Instant now = context_.clock.Now();
-  if (HasBulkLoadAdvanced(plan)) memory_ = {};
   memory_.Observe(MemoryLevels(plan), now);
   if ((asked_ || !memory_.pulled.empty()) && !draining) {
     PlanMemory(plan, [&](NodeId id) { return asked_ || memory_.pulled.contains(id); });
@@ -74,15 +69,6 @@ void Balancer::PlanLevels(Plan& plan) {
   if (asked_ || !ownership_.pulled.empty()) {
     PlanOwnership(plan, [&](NodeId id) { return asked_ || ownership_.pulled.contains(id); });
   }
-}
-
-bool Balancer::HasBulkLoadAdvanced(const Plan& plan) {
-  const uint64_t before = std::exchange(records_loaded_, context_.load.records_loaded());
-  const auto records = static_cast<double>(context_.load.Of(kAllSlots).records);
-  return static_cast<double>(records_loaded_ - before) > kBulkLoadFrom * records &&
-         std::ranges::none_of(plan.willing(), [&](const ServerInfo* server) {
-           return plan.census().Fullness(server->id) > kNearlyFull;
-         });
 }
 
 absl::StatusOr<std::vector<PlannedMove>> Balancer::Rebalance(bool dry_run) {

@@ -40,8 +40,6 @@ class Balancer {
   };
 
   void PlanLevels(Plan& plan);
-  // Since the last call. How full each server ends up is not known until the load has ended.
-  bool HasBulkLoadAdvanced(const Plan& plan);
 
   bool MustYieldToRepair() const;
   bool IsMoving() const;
@@ -52,7 +50,6 @@ class Balancer {
   const Moves& moves_;
   Instant next_round_;
   Instant calm_at_ = Instant::min();
-  uint64_t records_loaded_ = 0;
   Trigger memory_;
   Trigger ownership_;
   // An operator has asked for a rebalance, which is not yet finished.

@@ -65,7 +65,7 @@ std::vector<Stray> FindStrays(Plan& plan) {
       }
       const auto copies = static_cast<double>(NotIn(tablet.members, neighbour->members).size());
       strays.push_back({copies * plan.census().Weight(tablet.slots),
-                        context.load.Of(tablet.slots).lasting_requests, &stock, neighbour});
+                        context.load.Of(tablet.slots).recurring_requests, &stock, neighbour});
     }
   }
   std::ranges::stable_sort(strays, {}, [](const Stray& stray) {

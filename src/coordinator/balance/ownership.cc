@@ -36,7 +36,7 @@ double BusiestShard(const Plan& plan) {
 }
 
 double AmountOf(const Context& context, bool busy, SlotRange slots) {
-  return busy ? context.load.Of(slots).lasting_requests : static_cast<double>(slots.Size());
+  return busy ? context.load.Of(slots).recurring_requests : static_cast<double>(slots.Size());
 }
 
 Levels LevelsOf(const Plan& plan, bool busy) {

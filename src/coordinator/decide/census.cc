@@ -8,21 +8,33 @@ namespace {
 // Data that is not there yet is expected to be even, and to bring the cluster up to this much. So
 // a few megabytes under one hash tag do not make a new cluster look uneven.
 constexpr double kBytesExpected = 32 * 1024 * 1024;
+// Or to go on arriving for this long. So neither does a bulk load that has reached only some slots.
+constexpr double kGrowthExpectedSeconds = 1800;
+// Of its budget. With one server as full as this, only the data that is there counts.
+constexpr double kNearlyFull = 0.75;
 constexpr double kWeightOfASlotMin = 16;
 // The rest of the budget is for the cleaner, and for writes during the move.
 constexpr double kFillMax = 0.9;
 // Here a server stops pulling: see MemoryPool::RoomForCopies().
 constexpr double kFillAdmitted = 255.0 / 256;
 
-double WeightOfASlot(const Load& load) {
-  const double to_come = kBytesExpected - static_cast<double>(load.Of(kAllSlots).memory_bytes);
+bool AnyNearlyFull(const Context& context) {
+  return std::ranges::any_of(context.Willing(), [&](const ServerInfo* server) {
+    const Reports::Server* heard = context.reports.Find(server->id);
+    return heard != nullptr && heard->memory_used > kNearlyFull * server->memory_budget;
+  });
+}
+
+double WeightOfASlot(const Context& context) {
+  const Usage all = context.load.Of(kAllSlots);
+  const double to_come = std::max(kBytesExpected - static_cast<double>(all.memory_bytes),
+                                  AnyNearlyFull(context) ? 0 : all.growth * kGrowthExpectedSeconds);
   return std::max(kWeightOfASlotMin, to_come / kSlotCount);
 }
 
 }  // namespace
 
-Census::Census(const Context& context)
-    : context_(context), slot_weight_(WeightOfASlot(context.load)) {
+Census::Census(const Context& context) : context_(context), slot_weight_(WeightOfASlot(context)) {
   for (const auto& [id, server] : context.map().servers()) shares_[id].shards.resize(server.shards);
   for (const Tablet& tablet : context.map().tablets()) Add(tablet);
 }
@@ -72,8 +84,8 @@ void Census::Count(const Tablet& tablet, int sign) {
   Share& owner = shares_.at(members.front().server);
   Share::Shard& shard = owner.shards[members.front().shard];
   const double slots = sign * static_cast<double>(tablet.slots.Size());
-  owner.requests += sign * usage.lasting_requests;
-  shard.requests += sign * usage.lasting_requests;
+  owner.requests += sign * usage.recurring_requests;
+  shard.requests += sign * usage.recurring_requests;
   owner.slots_owned += slots;
   shard.slots_owned += slots;
 }

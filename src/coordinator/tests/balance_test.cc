@@ -144,21 +144,36 @@ TEST_F(Balance, ANewServerAmongManyTakesItsShareWithinTheBoundOnPeers) {
   ExpectRest();
 }
 
-TEST_F(Balance, DoesNotChaseABulkLoad) {
-  constexpr Slot kSlotsASecond = 128;
-  bytes_per_slot_ = 30'000;
-  loaded_ = {0, 0};
+// Going through the slots in order, so many times.
+class BulkLoad : public Balance, public WithParamInterface<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(Passes, BulkLoad, Values(1, 4, 20));
+
+TEST_P(BulkLoad, IsNotChased) {
+  constexpr uint32_t kSeconds = 64;
+  uint32_t visits = 0;
+  records_ = [&](Slot slot) {
+    return (visits + kSlotCount - 1 - slot) / kSlotCount * kRecordsPerSlot / GetParam();
+  };
+  bytes_per_slot_ = 100'000;
   Form(12);
   SwitchOn();
   const MapVersion version = map().version();
-  for (Slot first = 0; first < kSlotCount; first += kSlotsASecond) {
-    loaded_.last = first + kSlotsASecond - 1;
-    requests_ = [&, first](Slot slot) { return slot >= first && slot <= loaded_.last ? 100 : 0; };
+  for (uint32_t second = 0; second < kSeconds; ++second) {
+    visits += kSlotCount * GetParam() / kSeconds;
     Run(1s);
   }
-  requests_ = [](Slot) { return 0; };
   Run(10s);
   EXPECT_EQ(map().version(), version);
+}
+
+TEST_F(Balance, ANewServerTakesItsShareWhileTheDataGrows) {
+  uint32_t records = 0;
+  records_ = [&](Slot) { return records; };
+  Form(4);
+  SwitchOn();
+  AddServer("new");
+  for (; records < kRecordsPerSlot; records += kRecordsPerSlot / 20) Run(1s);
+  EXPECT_LT(PeakMemory(), 1.1);
 }
 
 TEST_F(Balance, ADrainSpreadsWhatItsServerOwned) {

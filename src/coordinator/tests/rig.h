@@ -100,8 +100,9 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   uint64_t memory_budget_ = uint64_t{1} << 30;
 
   uint64_t bytes_per_slot_ = 1000;
-  // These hold a hundred records in that many bytes, and the others nothing.
-  SlotRange loaded_ = kAllSlots;
+  // A slot has all its bytes once it has kRecordsPerSlot records. Adding one takes a write.
+  static constexpr uint32_t kRecordsPerSlot = 1000;
+  std::function<uint32_t(Slot)> records_ = [](Slot) { return kRecordsPerSlot; };
   std::function<uint32_t(Slot)> requests_ = [](Slot) { return 0; };
 
   std::map<ServerId, Server> servers_;
@@ -123,6 +124,7 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   void Describe(const Server& server, const Tablet& tablet, NodeId node, Report& report);
   bool Reaches(const Server& from, ServerId to, Duration within);
 
+  std::vector<uint32_t> records_reported_ = std::vector(kSlotCount, kRecordsPerSlot);
   Instant now_{1h};
   std::set<std::pair<ServerId, ServerId>> cuts_;
 };

@@ -156,9 +156,11 @@ void Rig::SendReports(Server& server) {
     if (!load_due || *node != tablet.Owner()) continue;
     LoadReport load{.period = kLoadInterval};
     for (const Slot slot : tablet.slots.Each()) {
-      const uint32_t records = loaded_.Contains(slot) ? 100 : 0;
-      const uint64_t bytes = records == 0 ? 0 : bytes_per_slot_;
-      load.slots.push_back({slot, requests_(slot), 0, records, bytes, bytes});
+      const uint32_t records = records_(slot);
+      const uint32_t writes =
+          records - std::min(records, std::exchange(records_reported_[slot], records));
+      const uint64_t bytes = bytes_per_slot_ * records / kRecordsPerSlot;
+      load.slots.push_back({slot, requests_(slot), writes, records, bytes, bytes});
     }
     Deliver(server, node->shard, load);
   }

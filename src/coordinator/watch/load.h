@@ -17,8 +17,11 @@ struct Usage {
   uint64_t key_value_bytes = 0;
   // What a new copy would need: without the garbage, which comes and goes.
   uint64_t memory_bytes = 0;
-  // Requests a second, without bursts that were over before a move could have helped.
-  double lasting_requests = 0;
+  // Requests a second, less the writes that add a record. Those are mostly a bulk load's, which has
+  // gone on to other slots before a move could help.
+  double recurring_requests = 0;
+  // By how much `memory_bytes` rose each second, between the last two reports.
+  double growth = 0;
 };
 
 // Each slot's size and smoothed request rate, as its owners have reported them.
@@ -28,21 +31,15 @@ class Load {
   void Take(NodeId from, const LoadReport& report, const ClusterMap& map);
 
   Usage Of(SlotRange slots) const;
-  // Of the records that came in leaps, as they do when a load goes through the slots in turn.
-  uint64_t records_loaded() const { return records_loaded_; }
 
  private:
-  struct SlotRecord {
+  struct Reported {
     Usage usage;
-    std::optional<NodeId> reporter;
-    int surging_reports = 0;
+    std::optional<NodeId> by;
   };
 
-  static void TakeTraffic(const SlotLoad& load, double seconds, double weight, SlotRecord& slot);
-
   // Empty until the first report.
-  std::vector<SlotRecord> slots_;
-  uint64_t records_loaded_ = 0;
+  std::vector<Reported> slots_;
 };
 
 }  // namespace gimbal::coordination
