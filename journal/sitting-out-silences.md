@@ -48,6 +48,10 @@ number of repairs at once: the same proposal restores service and begins the cop
 that has been silent together with two others, and it keeps it when they come back, since connections recover one by one. Only servers that are up count
 towards 16. In `swarm` seeds 1 to 3,000, with the stories and aimed cases, the outages' 99th percentile is 0.77 s and the longest 1.29 s.
 
+That left a second cause, which 12,000 more seeds showed: three had outages of 1.5 s or more, and in seed 13394 one cut link was not acted on for 1.96 s. Each time a
+storm had just ended. Congestion lingers for 2 s, so that the last link to come back is not blamed, and a fresh cut within that time got its 5 s too.
+Among up to 16 servers only the links that were silent during the congestion now do. Among more it is as it was.
+
 We gave something up. One or two servers that are alone in being silent for 0.7 to 1.3 s are now replaced, and [get their seats back](../docs/coordinator.md) if they return in time.
 Nothing tells them from crashed ones, and the promise comes first. Among 1,000 servers a silence took a machine with 40 of them, which is company; and links
 among many keep their 0.7 s, since no crash is found by its links. **The runs with 60 and 1,000 servers were not repeated** with this rule.

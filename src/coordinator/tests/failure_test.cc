@@ -300,6 +300,16 @@ TEST_F(Failure, CongestionIsNotRepairedButLinksThatStaySilentAre) {
   ExpectNoChangeFor(20s);
 }
 
+TEST_F(Failure, ACutThatComesJustAfterCongestionIsNotSatOutAmongFewServers) {
+  Form(8);
+  Congest();
+  ExpectNoChangeFor(1s);
+  MendCuts();
+  ExpectNoChangeFor(200ms);
+  for (const char* peer : {"s1", "s2", "s3", "s4", "s5", "s6", "s8"}) Cut("s7", peer);
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s7"}); }, 800ms));
+}
+
 TEST_F(Failure, WhileServerAfterServerComesBackOnlyOneThatHasEndedIsReplaced) {
   Form(30);
   const auto name = [](int number) { return "s" + std::to_string(number); };

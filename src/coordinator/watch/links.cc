@@ -60,7 +60,9 @@ void Links::Review(const ClusterMap& map) {
   const std::set<ServerId> awaited = silent.empty() ? std::set<ServerId>() : AwaitedByRepairs(map);
   const auto limit_of = [&](const Link& link) {
     if (was_broken.contains(link)) return kBrokenAfter;
-    if (IsCongested()) return std::max(kBrokenInCongestionAfter, patience_.Grace());
+    // Among few servers, a silence that begins after the congestion is a fault of its own.
+    if (patience_.AreMany() ? IsCongested() : silent_in_company_.contains(link))
+      return std::max(kBrokenInCongestionAfter, patience_.Grace());
     // A repair has had its grace, and a second would take it past 2 s.
     if (awaited.contains(link.first) || awaited.contains(link.second)) return kBrokenAfter;
     return kBrokenAfter + patience_.LinkGrace();
@@ -114,7 +116,10 @@ void Links::NoteCongestion(const std::map<Link, Duration>& silent) {
       ends.insert({link.first, link.second});
     }
   }
+  std::erase_if(silent_in_company_,
+                [&](const Link& link) { return !silent.contains(link) || !IsCongested(); });
   if (ends.size() <= 2 * kUnrelatedLinksMax) return;
+  for (const auto& [link, silence] : silent) silent_in_company_.insert(link);
   congested_until_ = clock_.Now() + kCongestionLingers;
 }
 

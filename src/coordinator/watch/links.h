@@ -56,6 +56,8 @@ class Links {
   std::set<Link> broken_;
   std::map<ServerId, Instant> broken_at_;
   Instant congested_until_;
+  // Those whose present silence has had more company than two faults could explain.
+  std::set<Link> silent_in_company_;
 };
 
 }  // namespace gimbal::coordination
