@@ -31,7 +31,9 @@ replies that were ready, so it is done only within 1 ms of the loop's having bee
 
 The clock read for each read's promise was a suspect too. All clock reads together are 1.4%, so the rule stays as simple as it was.
 
-## Where it stands
+## Where it stood
+
+[A second round](where-a-key-goes.md) followed.
 
 `./dev bench saturation --threads 1 --seconds 1.5`, old (0e0b1f2) and new (731a0b1) in turn, on that machine. Runs this short end
 before the cleaner has much to do; in a longer profile on a busy machine it took 16%.
