@@ -157,8 +157,10 @@ void Rig::SendReports(Server& server) {
     LoadReport load{.period = kLoadInterval};
     for (const Slot slot : tablet.slots.Each()) {
       const uint32_t records = records_(slot);
-      const uint32_t writes =
+      const uint32_t added =
           records - std::min(records, std::exchange(records_reported_[slot], records));
+      // A few are retried.
+      const uint32_t writes = slot % 64 == 0 ? 2 * added : added;
       const uint64_t bytes = bytes_per_slot_ * records / kRecordsPerSlot;
       load.slots.push_back({slot, requests_(slot), writes, records, bytes, bytes});
     }

@@ -14,16 +14,6 @@ constexpr double kSmoothingSeconds = 2;
 constexpr double kEndedBelow = 16;
 constexpr uint64_t kRecordOverhead = 48;
 
-void TakeTraffic(const SlotLoad& load, double inserts, double seconds, double weight,
-                 Usage& usage) {
-  const auto smooth = [&](double& rate, double count) {
-    rate += weight * (count / seconds - rate);
-  };
-  smooth(usage.traffic.reads, load.reads);
-  smooth(usage.traffic.writes, load.writes);
-  smooth(usage.recurring_requests, load.reads + std::max(0.0, load.writes - inserts));
-}
-
 void TakeSize(const SlotLoad& load, Usage& usage) {
   usage.records = load.records;
   usage.key_value_bytes = load.key_value_bytes;
@@ -49,7 +39,8 @@ void Load::Take(NodeId from, const LoadReport& report, const ClusterMap& map) {
 
   const Tablet* tablet = nullptr;
   for (const SlotLoad& load : report.slots) {
-    auto& [usage, reported_by] = slots_[load.slot];
+    Reported& slot = slots_[load.slot];
+    Usage& usage = slot.usage;
     const Usage before = usage;
     if (tablet == nullptr || !tablet->slots.Contains(load.slot)) tablet = map.FindTablet(load.slot);
     const bool falls_short = tablet != nullptr && Includes(tablet->filling, from) &&
@@ -57,23 +48,39 @@ void Load::Take(NodeId from, const LoadReport& report, const ClusterMap& map) {
     if (!falls_short) TakeSize(load, usage);
 
     // A new owner has counted for only a part of the period.
-    if (std::exchange(reported_by, from) != from) continue;
+    if (std::exchange(slot.by, from) != from) continue;
     usage.growth =
         (static_cast<double>(usage.memory_bytes) - static_cast<double>(before.memory_bytes)) /
         seconds;
-    const uint64_t inserts = usage.records - std::min(usage.records, before.records);
-    TakeTraffic(load, static_cast<double>(inserts), seconds, weight, usage);
+    TakeTraffic(load, usage.records - std::min(usage.records, before.records), seconds, weight,
+                slot);
   }
+}
+
+void Load::TakeTraffic(const SlotLoad& load, uint64_t added, double seconds, double weight,
+                       Reported& slot) {
+  const auto smooth = [&](double& rate, double count) {
+    const double change = weight * (count / seconds - rate);
+    rate += change;
+    return change;
+  };
+  smooth(slot.usage.traffic.reads, load.reads);
+  smooth(slot.usage.traffic.writes, load.writes);
+  const auto inserts = static_cast<double>(std::min<uint64_t>(added, load.writes));
+  all_writes_.inserts += smooth(slot.writes.inserts, inserts);
+  all_writes_.overwrites += smooth(slot.writes.overwrites, load.writes - inserts);
 }
 
 Usage Load::Of(SlotRange slots) const {
   Usage sum;
   if (slots_.empty()) return sum;
+  // Some of a load's writes look like overwrites: they were retried, or had yet to commit.
+  const bool is_loading = all_writes_.inserts > all_writes_.overwrites;
   for (const Slot slot : slots.Each()) {
-    const Usage& usage = slots_[slot].usage;
+    const auto& [usage, writes, by] = slots_[slot];
     sum.traffic.reads += usage.traffic.reads;
     sum.traffic.writes += usage.traffic.writes;
-    sum.recurring_requests += usage.recurring_requests;
+    sum.recurring_requests += usage.traffic.reads + (is_loading ? 0 : writes.overwrites);
     sum.growth += usage.growth;
     sum.records += usage.records;
     sum.key_value_bytes += usage.key_value_bytes;

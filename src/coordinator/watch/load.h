@@ -33,13 +33,23 @@ class Load {
   Usage Of(SlotRange slots) const;
 
  private:
+  // A second.
+  struct Writes {
+    double inserts = 0;
+    double overwrites = 0;
+  };
   struct Reported {
     Usage usage;
+    Writes writes;
     std::optional<NodeId> by;
   };
 
+  void TakeTraffic(const SlotLoad& load, uint64_t added, double seconds, double weight,
+                   Reported& slot);
+
   // Empty until the first report.
   std::vector<Reported> slots_;
+  Writes all_writes_;
 };
 
 }  // namespace gimbal::coordination
