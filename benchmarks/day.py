@@ -26,7 +26,7 @@ def define(parser):
     parser.set_defaults(background_cpus=1)
     add = parser.add_argument
     add("--keys", type=int, default=2_000_000, help="over all slots; each region has a tenth more")
-    add("--rate", type=int, default=200_000, help="keys a second")
+    add("--rate", type=int, default=600_000, help="keys a second")
     add("--shifts", type=int, default=10, choices=range(1, len(REGIONS) + 1), help="how many")
     add("--shift-seconds", type=int, default=60, help="the length of each")
     add("--ramp", type=int, default=10, help="seconds at a shift's start in which one region rises and the last falls")

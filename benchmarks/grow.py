@@ -17,7 +17,7 @@ SLOT_COPIES = 3 * 16384
 def define(parser):
     parser.set_defaults(servers=10, threads=1, background_cpus=1)
     parser.add_argument("--keys", type=int, default=5_000_000, help="how many")
-    parser.add_argument("--rate", type=int, default=100_000, help="keys a second")
+    parser.add_argument("--rate", type=int, default=200_000, help="keys a second")
     parser.add_argument("--rounds", type=int, default=3, help="of growing and draining")
     parser.add_argument("--steady", type=float, default=5, help="seconds before each")
 
