@@ -3,8 +3,8 @@
 ## The problem
 
 After [the first round](the-request-path.md), 40-key batches ran at 1.8 times Redis Cluster, against a goal of 3. We expected the rest to be
-replication's messages, and had ideas for fewer of them. A profile at saturation said otherwise: sends to peers were already about one in a hundred
-keys, and two thirds of the time was in user space. The one key in nine that is a write took about half of all the time.
+replication's messages, and had ideas for fewer of them. A profile at saturation said otherwise: there were 0.18 packets for each key, where the floor has
+0.15, and two thirds of the time was in user space. The one key in nine that is a write took about half of all the time.
 
 The machine was a different one from the first round's: 32 virtual Intel Xeon cores, otherwise idle. Three one-thread servers, 2 M keys, disks on, 96 batches in
 flight. **Identical runs differ by up to a quarter**, because a closed loop runs at three times the pace of whichever CPU is slowest just then. So variants
@@ -26,14 +26,14 @@ took turns, and anything under 5% was judged by its share of a profile. Figures 
 | and unpipelined at 150,000 | 267, 247, 188, 113 | 185, 206, 164, 159 |
 
 **One missing instruction.** Functions that do almost nothing had 2 to 3% each, nearly all of it on one plain load into a vector register. We read that as stores
-that missed the cache, and prefetched for them, to no effect. What they had in common was being the first SSE instruction after a `memcpy`. ISA-L 2.30's CRC
+that missed the cache, and prefetched the disk's block for them, which changed nothing then, and is worth 0.4% now. What they had in common was being the first SSE instruction after a `memcpy`. ISA-L 2.30's CRC
 returns without `vzeroupper`, and in that state this processor stalls at each change between SSE and AVX code. So one checksum slowed everything after it, and
 itself showed as 1%. We have not measured whether AMD's processors care.
 
 **Commits came one or two at a time.** They were prefetched in groups, but a group was one tablet's, and a shard has twelve. An `Ack` or an `Append` now only
 notes the commit point, and the end of the turn applies all tablets' entries together. To the protocol that is the same as the message arriving a moment later.
 
-**The pending records' hash map** cost 8% of the profile, on three members, though a backup almost never searches it. Our first replacement, a chained table, still missed the cache
+**The pending records' hash map** made pushing and popping them 9% of the profile, on three members, though a backup almost never searches it. Our first replacement, a chained table, still missed the cache
 on every insertion: it had grown in a burst, and under this load little stays cached for long. It now shrinks with the log, and is filled only when a read asks.
 
 **A struct that is built field by field and then copied** is read back in 16-byte pieces, and each such read waits for all earlier stores. `Record`, `Route` and the
@@ -44,7 +44,7 @@ executor's result were each copied so, once or more for every request.
 | | without | with | |
 |---|---|---|---|
 | Link-time optimisation, without SLP vectors | 1,885, 1,787, 1,798, 1,882, 1,907 | 1,823, 1,922, 1,751, 1,755, 1,887 | it had seemed worth 6% before the checksum's fix |
-| The heap on huge pages | 1,954, 1,979, 1,646, 1,528 | 2,050, 1,967, 1,596, 1,732 | prefetching's share did not fall |
+| The heap on huge pages | 1,954, 1,979, 1,646, 1,528 | 2,050, 1,967, 1,596, 1,732 | prefetching's share hardly fell |
 | Records prefetched into the second cache | 11.8% of the profile | 11.4% | |
 | Each record prefetched two requests ahead, while others run | requests 32.2% | 32.4% | the wait only moved |
 | Turns of 600 µs, not 200 | 1,541, 1,573, 1,697 | 1,279, 1,531, 1,276 | fewer packets, but the shards waited for each other |
@@ -65,5 +65,6 @@ Unpipelined, four fifths is the kernel's, and the floor itself is only twice Red
 **The generator is not the limit**: it drives the floor 2.5 times as fast in batches, and 1.3 times unpipelined. Four times as many requests in flight
 changed neither system by more than the noise.
 
-**A restart** after overwrites was profiled and left alone. Here it loads 2.6 to 3.1 M records for each second of CPU, as the old build did (2.9), on a machine with other work. One
-run, the first, gave 1.0, nearly all of it in the kernel; we take that for memory that the host had yet to supply. A fifth is prefetching and a sixth the checksum, and both wait for memory.
+**A restart** after overwrites was profiled and left alone. One folder of 3 M records and 1.4 GB, loaded again and again on the idle machine, gave 3.09, 3.30, 3.30 and 2.94 M records for each
+second of CPU, and 7338aef gave 2.31, 3.23 and 2.24. Their user times are alike (0.78 to 0.87 s), so the difference is the kernel's, and probably luck with memory that the host had
+yet to supply: one earlier load by the old build gave 1.0, and one of fresh records by the new 1.1. A fifth of a load is prefetching and a sixth the checksum.
