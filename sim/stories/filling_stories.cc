@@ -44,6 +44,8 @@ void LatePriorityPullRevivesNothing(Story& s) {
   s.See("SET k old", "+OK");
   auto bulk = s.Hold<SlotPull>(20ms);
   s.MoveTo(s.Outsider());
+  // Only the second pull of a key is stored.
+  s.See("GET k", "old");
   // Late, and yet before the puller gives up on it.
   const auto replies = s.Hold<KeyReply>(40ms);
   s.Begin("GET k");
@@ -54,6 +56,17 @@ void LatePriorityPullRevivesNothing(Story& s) {
   s.RunFor(60ms);
   s.Saw("key_pull.reply_came_too_late");
   s.See("GET k", Story::kNil);
+}
+
+void AKeyThatIsReadAgainIsKept(Story& s) {
+  s.See("SET k old", "+OK");
+  const auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider());
+  s.See("GET k", "old");
+  s.Saw("key_pull.glimpsed");
+  s.See("GET k", "old");
+  const auto pulls = s.Lose<KeyPull>();
+  s.See("GET k", "old");
 }
 
 void OnceRecordsMoveWithTheSlot(Story& s) {
@@ -260,6 +273,7 @@ std::vector<Script> FillingStories() {
           {"not-here-yet-is-not-absent", NotHereYetIsNotAbsent},
           {"deletion-outlives-the-bulk-pull", DeletionOutlivesTheBulkPull},
           {"late-priority-pull-revives-nothing", LatePriorityPullRevivesNothing},
+          {"a-key-that-is-read-again-is-kept", AKeyThatIsReadAgainIsKept},
           {"once-records-move-with-the-slot", OnceRecordsMoveWithTheSlot},
           {"a-new-write-needs-no-pull", ANewWriteNeedsNoPullAndItsRepeatStillDoes},
           {"a-write-beside-a-proposal-is-not-repeated", AWriteBesideAProposalIsNotRepeated},

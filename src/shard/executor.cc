@@ -100,7 +100,7 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
     Execute(call, args, View::kLatest, out);
   }
   if (transaction_.missed_slot()) return Hold(slot);
-  if (!transaction_.missed().empty()) return PullMissedKeys(slot);
+  if (!transaction_.missed().empty()) return PullMissedKeys(call.route);
   ++(transaction_.wrote() ? state.writes : state.reads);
   if (!transaction_.wrote()) return FinishRead(replica, slot);
 
@@ -121,10 +121,14 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
   return {};
 }
 
-Executor::Result Executor::PullMissedKeys(Slot slot) {
+Executor::Result Executor::PullMissedKeys(const Route& route) {
+  const Slot slot = *route.slot;
   const auto& missed = transaction_.missed();
+  // Several keys may come in different turns, and a write may yet have to wait for room.
+  const auto use =
+      missed.size() == 1 && !route.writes ? KeyPuller::Use::kOnce : KeyPuller::Use::kLasting;
   if (!waitlist_.IsFull()) {
-    for (const MissedKey& key : missed) tablets_.key_puller().Want(slot, key);
+    for (const MissedKey& key : missed) tablets_.key_puller().Want(slot, key, use);
   }
   return {{Wait::For::kKey, slot, missed.back().hash()}};
 }

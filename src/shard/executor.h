@@ -20,7 +20,7 @@ class Executor {
       : context_(context),
         tablets_(tablets),
         waitlist_(waitlist),
-        transaction_(context.clock, tablets.slots().deletions()) {}
+        transaction_(context.clock, tablets.slots()) {}
 
   struct Result {
     Wait wait;
@@ -38,7 +38,7 @@ class Executor {
  private:
   Result RunAtMember(const Call& call, Args args, bool follows_pending, std::string& out);
   void Execute(const Call& call, Args args, SlotTransaction::View view, std::string& out);
-  Result PullMissedKeys(Slot slot);
+  Result PullMissedKeys(const Route& route);
   Result Order(Owner& owner, Slot slot);
   Result FinishRead(Replica& replica, Slot slot);
   Result Redirect(const Call& call, Reply& reply);

@@ -12,9 +12,7 @@ namespace gimbal {
 class Expirer {
  public:
   Expirer(Context& context, Tablets& tablets)
-      : context_(context),
-        tablets_(tablets),
-        transaction_(context.clock, tablets.slots().deletions()) {}
+      : context_(context), tablets_(tablets), transaction_(context.clock, tablets.slots()) {}
 
   // Grants the slots to look at in the coming interval.
   void Advance(Instant now);

@@ -20,6 +20,9 @@ constexpr size_t kBufferedBytesMax = size_t{1} * 1024 * 1024;
 // Requests that were already read and held may go further, but not without end.
 constexpr size_t kBufferedBytesHardMax = size_t{32} * 1024 * 1024;
 
+// Most replies fit, and would otherwise grow to their size in two steps.
+constexpr size_t kUsualReplyBytes = 319;
+
 // Leaves a last round the time to commit.
 constexpr Duration kProcedureTimeMax = kHoldMax - 100ms;
 
@@ -270,6 +273,7 @@ void Session::RunAgain(Request& request) {
   if (queued_bytes_ + link_.Output().size() > kBufferedBytesHardMax) {
     return GiveUp(request, "too many replies are unread");
   }
+  request.reply.reserve(kUsualReplyBytes);
   const auto result = services_.executor.Run(request.call, request.args.args(),
                                              awaiting_commit_ > 0, request.reply);
   if (result.wait.what == Wait::For::kNothing) SetState(request, State::kAnswered);

@@ -18,6 +18,11 @@ constexpr size_t kBatchesInFlightMax = 64;
 // About 100 microseconds of a donor's time.
 constexpr size_t kKeysPerBatchMax = 256;
 
+// About a second of a busy shard's misses.
+constexpr size_t kMissedLatelyMax = 64 * 1024;
+// To pull a larger record again would cost more than storing it does.
+constexpr size_t kGlimpseBytesMax = 2048;
+
 constexpr Duration kPatienceMin = 50ms;
 constexpr Duration kPatienceMax = 800ms;
 
@@ -34,13 +39,22 @@ KeyPuller::KeyPuller(Context& context, SlotTable& slots, Fills& fills, int shard
       batches_per_round_trip_(std::max(kBatchesPerRoundTrip / shards, 1)),
       patience_(kPatienceMin) {}
 
-void KeyPuller::Want(Slot slot, const MissedKey& key) {
+void KeyPuller::Want(Slot slot, const MissedKey& key, Use use) {
   if (!wanted_.emplace(slot, key.hash()).second && !Planted("key_pull.asks_for_each_request")) {
     Mark("key_pull.shared");
     return;
   }
   const SlotState& state = slots_[slot];
-  queued_.push_back({state.replica->ref(), slot, key, state.copy->since});
+  // A capped fill is in no hurry, so the key is likelier to be read again before it comes.
+  const Tablet* tablet = context_.map.FindTablet(slot);
+  if (WasMissedLately(key) || tablet == nullptr || tablet->rate_max != 0) use = Use::kLasting;
+  queued_.push_back({state.replica->ref(), slot, key, use, state.copy->since});
+}
+
+bool KeyPuller::WasMissedLately(const MissedKey& key) {
+  missed_lately_.resize(kMissedLatelyMax);
+  const auto mark = static_cast<uint8_t>(key.hash() >> 56 | 1);
+  return std::exchange(missed_lately_[key.hash() % kMissedLatelyMax], mark) == mark;
 }
 
 Fill* KeyPuller::StillNeeds(const Wanted& wanted) {
@@ -66,6 +80,7 @@ Instant KeyPuller::NextDeadline() const {
 }
 
 void KeyPuller::Advance() {
+  slots_.glimpses().Clear();
   if (queued_.empty()) return;
   const Instant now = context_.clock.Now();
   while (NextDeadline() <= now) SendBatch(now);
@@ -139,7 +154,8 @@ void KeyPuller::OnReply(NodeId from, const KeyReply& reply) {
   Prefetcher prefetcher(slots_, SlotStore::Purpose::kMerge);
   for (size_t fetched = 0, settled = 0; settled < answered;) {
     for (; fetched < answered && !prefetcher.IsFull(); ++fetched) {
-      prefetcher.Add(batch->keys[fetched].slot, batch->keys[fetched].missed.key());
+      const Wanted& wanted = batch->keys[fetched];
+      if (wanted.use == Use::kLasting) prefetcher.Add(wanted.slot, wanted.missed.key());
     }
     prefetcher.Fetch();
     for (; settled < fetched; ++settled) Settle(batch->keys[settled], from, reply.answers[settled]);
@@ -164,16 +180,21 @@ void KeyPuller::Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer) {
   if (context_.pool.Used() + answer.record.size() >= context_.pool.Budget()) {
     return unanswerable_.push_back(std::move(wanted));
   }
-  SlotStore& records = *slots_[wanted.slot].copy->records;
+  const Copy& copy = *slots_[wanted.slot].copy;
   const Key key = wanted.missed.key();
   std::string_view bytes = answer.record;
   if (const auto record = TakeRecord(bytes); record && record->key == key) {
-    records.Merge(*record);
+    if (wanted.use == Use::kOnce && answer.record.size() <= kGlimpseBytesMax) {
+      Mark("key_pull.glimpsed");
+      slots_.glimpses().Add(copy.id, wanted.missed.hash(), answer.record);
+    } else {
+      copy.records->Merge(*record);
+    }
     return Finish(wanted);
   }
   if (answer.since == Version{} || Planted("key_pull.takes_unseen_for_absent")) {
     Mark("key_pull.absent");
-    records.Merge({.key = key, .version = kAbsentVersion, .type = ValueType::kTombstone});
+    copy.records->Merge({.key = key, .version = kAbsentVersion, .type = ValueType::kTombstone});
     return Finish(wanted);
   }
   if (answer.since < wanted.since) {
@@ -199,6 +220,7 @@ void KeyPuller::Tick(Instant now) {
   if (!batches_.empty() || fills_.AnyIncomplete()) return;
   donors_.Forget();
   retired_.clear();
+  missed_lately_ = std::vector<uint8_t>();
 }
 
 }  // namespace gimbal

@@ -20,13 +20,19 @@ class KeyPuller {
   // `shards` of this server pull side by side, and share one allowance of messages.
   KeyPuller(Context& context, SlotTable& slots, Fills& fills, int shards);
 
+  enum class Use : uint8_t {
+    // By a read of this key alone, which a glimpse will satisfy.
+    kOnce,
+    kLasting,
+  };
+
   // The slot must have a replica. TabletEvents::OnKeyPulled() follows; a key that turns out to be
   // absent is stored as a tombstone.
-  void Want(Slot slot, const MissedKey& key);
+  void Want(Slot slot, const MissedKey& key, Use use);
 
   void OnReply(NodeId from, const KeyReply& reply);
 
-  // Sends a batch if one may go now.
+  // Ends the glimpses, and sends a batch if one may go now.
   void Advance();
   void Tick(Instant now);
   Instant NextDeadline() const;
@@ -36,6 +42,7 @@ class KeyPuller {
     TabletRef tablet;
     Slot slot = 0;
     MissedKey missed;
+    Use use = Use::kLasting;
     // Starts as the copy's, and falls with each donor that has seen no write to the key.
     Version since{};
     Nodes refused;
@@ -50,6 +57,8 @@ class KeyPuller {
 
   // Null once the replica is gone or the slot is complete: a reply would then revive deletions.
   Fill* StillNeeds(const Wanted& wanted);
+  // Notes that it has been now. It may err either way.
+  bool WasMissedLately(const MissedKey& key);
   void SendBatch(Instant now);
   // Of the batch's keys, leaves those that should go now to the donor that it chooses.
   void ChooseDonorAndKeys(Batch& batch);
@@ -66,6 +75,8 @@ class KeyPuller {
   int batches_per_round_trip_;
 
   absl::flat_hash_set<std::pair<Slot, uint64_t>> wanted_;
+  // Some bits of a key's hash, at the place that others choose.
+  std::vector<uint8_t> missed_lately_;
   std::vector<Wanted> queued_;
   // No donor can be asked just now; given up at the next tick, and wanted again if still needed.
   std::vector<Wanted> unanswerable_;

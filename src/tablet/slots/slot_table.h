@@ -11,6 +11,7 @@
 #include "tablet/context.h"
 #include "tablet/slots/copy.h"
 #include "tablet/slots/deletion_counts.h"
+#include "tablet/slots/glimpses.h"
 
 namespace gimbal {
 
@@ -40,6 +41,7 @@ class SlotTable {
   SlotState& operator[](Slot slot) { return slots_[slot]; }
   const SlotState& operator[](Slot slot) const { return slots_[slot]; }
 
+  Glimpses& glimpses() { return glimpses_; }
   DeletionCounts& deletions() { return deletions_; }
 
   // An empty copy that follows the log from `commit`; any present one becomes its `older`.
@@ -84,6 +86,7 @@ class SlotTable {
   Context& context_;
   std::vector<SlotState> slots_;
   DeletionCounts deletions_;
+  Glimpses glimpses_;
   uint64_t copies_made_ = 0;
   size_t loaded_count_ = 0;
   CopyWatcher* watcher_ = nullptr;

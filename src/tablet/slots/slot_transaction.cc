@@ -53,6 +53,7 @@ std::optional<Record> SlotTransaction::Find(const Key& key, Version since) {
 
 std::optional<Record> SlotTransaction::FindStored(const Key& key, Version since) {
   auto stored = copy_->records->Find(key);
+  if (!stored && !copy_->IsComplete()) stored = glimpses_.Find(copy_->id, key);
   const bool guess = key.space == KeySpace::kOnce ? Planted("read.does_not_pull_once_records")
                                                   : Planted("read.takes_missing_for_absent");
   if (!stored && copy_->since > since && !guess) missed_.emplace_back(key);

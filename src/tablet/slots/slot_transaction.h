@@ -8,7 +8,9 @@
 
 #include "tablet/log/replica.h"
 #include "tablet/slots/deletion_counts.h"
+#include "tablet/slots/glimpses.h"
 #include "tablet/slots/missed_key.h"
+#include "tablet/slots/slot_table.h"
 #include "tablet/transaction.h"
 
 namespace gimbal {
@@ -24,8 +26,8 @@ class SlotTransaction final : public Transaction {
     kLatest,
   };
 
-  SlotTransaction(const Clock& clock, DeletionCounts& deletions)
-      : clock_(clock), deletions_(deletions) {}
+  SlotTransaction(const Clock& clock, SlotTable& slots)
+      : clock_(clock), deletions_(slots.deletions()), glimpses_(slots.glimpses()) {}
 
   void Begin(const Replica& replica, Slot slot, const Copy& copy, View view);
 
@@ -68,6 +70,7 @@ class SlotTransaction final : public Transaction {
 
   const Clock& clock_;
   DeletionCounts& deletions_;
+  const Glimpses& glimpses_;
   const Replica* replica_ = nullptr;
   const Copy* copy_ = nullptr;
   Slot slot_ = 0;
