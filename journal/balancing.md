@@ -50,7 +50,7 @@ The three shifts above hid it. These are from the unit tests' rig, whose servers
   Beyond twice a new cluster's tablets, the cheapest now go to their neighbours' members.
 - **One outlier set everyone moving.** In a large cluster there always is one. Each server and shard now has its own trigger. Among 1,000
   real servers that made 95 steps from loading to the end of ten minutes; an earlier run, which also had false repairs, made 900.
-  But a later one (485ec58) made nearly 3,000, almost all while a bulk load swept the slots in order. It still chases a load like that.
+  But a later one (485ec58) made nearly 3,000, almost all while a bulk load swept the slots in order.
 - **Any handover beat any copy**, so a hot shard first gave its backups slivers. A copy now wins if it does four times as much.
 - **A drain made each newcomer the owner**, however busy. The "143 moves" that one `gimbal rebalance` then reported are probably a
   miscount as well: it added up the whole remaining plan in each round, though only four steps began.
@@ -58,5 +58,39 @@ The three shifts above hid it. These are from the unit tests' rig, whose servers
   each step good by its own measure. Allowing each 10% of the other's share only moved the loop. No step may now take either end further
   outside the other goal's 5%, except for a shard that is over 1.2 of its share.
 
-**Left.** Hot slots are cut only from a tablet's ends. **The bound of 16 peers does not hold** under the balancer: spreading a hot tablet
-over many owners gives its backups that many peers (25 among 30 servers), and a server that joins 300 took pieces from enough to have 31.
+## Bulk loads
+
+A load goes through the slots in order, so at any moment a few shards have all its writes, and some servers all its data. Neither lasts. Each row is 50 M
+records loaded into 1,000 real servers in about 20 s, and the half minute after:
+
+| | steps and merges |
+|---|---|
+| no remedy (485ec58; the whole load took longer) | 2,847 |
+| a slot's rate is believed only after three reports of a surge, and memory waits while slots' records leap by a quarter (e7105df) | about 1,250 |
+| writes that add records are not requests; growth is expected to go on, evenly, for half an hour (53be710) | over 50; we lost the log |
+| and no write counts while most of the cluster's add records (f14b1a9) | 1 |
+
+The second passed its unit test, which made one pass. The real loader made 48, so some slots surged three times running and others did not, and the filter *made* an
+imbalance. The third left the writes that had been counted but not yet committed, or were retried: a few hundred a second on one shard, and none on the rest.
+
+Memory needed no new rule. Data that is yet to come was already taken to be even, so that an empty cluster spreads by slots; now there is more of it while the data grows.
+Simply pausing would have kept a new server empty for as long as anyone inserted. Once any server is 75% full only real bytes count.
+
+**The price.** A range that is hot only with inserts is spread for its memory, not for its requests. A load that overwrites is still chased.
+
+## The bound on peers
+
+Sixteen was only a preference: in the unit tests' rig a hot range among 30 servers gave some 23 peers, and a server that joined 60 had 24. Both now keep to 16 (e7105df).
+
+- A hot piece used to keep its backups, who so met every new owner. When that would be one too many, the owner brings backups of its own. That is three copies, and is ranked so.
+- A newcomer took what each giver had over its share, which in a large cluster is slivers from dozens. It now takes an eighth of what it lacks at a time, which leaves the
+  giver up to 15% short: too little to set anything else moving.
+
+Only a server with 1.25 of its share of the data may still break the bound, as may a repair or a drain that has no other choice. Among 1,000 real servers the most was 13.
+
+## Ownership first only when it is urgent
+
+Every step for requests used to pass ownership first. Now that is for a shard with twice its share, which at half load is saturated; the others copy first, and cause
+no pulls. We did not measure this by itself: a short day's p99 was already 1.03x of steady before it.
+
+**Left.** Hot slots are cut only from a tablet's ends.
