@@ -38,6 +38,8 @@ the debt passes 250 µs. A larger share shows what that kind of work costs (at 0
 | a sixteenth | 1.18 / 1.30, 408 | 1.46 / 1.60, 270 |
 | a fifth | 2.38 / 3.23, 545 | 1.82 / 2.15, 414 |
 
+It is now [a 64th](the-cost-of-a-miss.md), unless the shard has not been idle for 50 ms.
+
 The first version forgot that a server with no spare core watches its relay's descriptor, which stays ready until it is served. Such a shard was never
 idle, and moved 40 MB/s (fixed in eaa78a5).
 

@@ -14,7 +14,7 @@
 namespace gimbal {
 
 // Pulled records that are shown to the requests that waited for them, and then forgotten. Storing
-// one is a third of the cost of its miss, and most are not read again before the sweep brings
+// one is the largest cost of its miss, and most are not read again before the sweep brings
 // them. A glimpse counts only where the copy itself has nothing, just as if it had been merged.
 class Glimpses {
  public:
