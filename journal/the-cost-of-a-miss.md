@@ -45,7 +45,7 @@ key is pulled twice instead of once.
 ## The result
 
 Before (6d0befb) and after (ece3607, which also has other work on the request path), in turn. Four moves of 300 MB a run; ratios of p99, pooled / median move.
-Every run is here. A star marks one that had stalls of 20 ms or more, or a steady p99 over 1 ms.
+Every run of the comparison is here; three pairs under auctions had `--touch-memory`. A star marks one that had stalls of 20 ms or more, or a steady p99 over 1 ms.
 
 | auctions, 850,000 keys/s | moving slots | whole auctions | MB/s |
 |---|---|---|---|
@@ -61,6 +61,7 @@ Every run is here. A star marks one that had stalls of 20 ms or more, or a stead
 
 380,000 is half of a saturation measured on the way. 850,000 is half of the first one measured, and the request path has since become faster. **At half of the
 saturation that it measured itself, 1,221,000 keys a second, a run of the new code still missed**: 1.91 on the moving slots and 1.99 for whole auctions, at 110 MB/s.
+Runs of the steps in between gave 2.3 at 950,000, and 2.6 and 4.1 at about 1,100,000.
 Whatever raises saturation by batching better raises the offered load more than it frees the shard at half of it.
 
 Pulls over a 1 ms round trip took 3,379 messages a second for 48,703 keys, as before.
