@@ -58,8 +58,11 @@ bool Pacer::TakeProbe(Instant now, size_t bytes_in_flight) {
 void Pacer::OnEcho(Instant sent_at, Instant now) {
   if (sent_at != probe_sent_at_) return;
   probe_sent_at_.reset();
-  // Delay that is still there when the stream is down to a trickle has some other cause.
-  if (probe_is_quiet_ || window_ < kWindowTrickle) OnQuietSample(now - sent_at);
+  // A fill may itself change what is normal, by bringing requests, and a trickle shows that without
+  // waiting for a stop. But only at first: later the delay is as likely to be another shard's
+  // queue, and each would raise the other's target in turn.
+  const bool is_learning = quiet_samples_taken_ < quiet_samples_.size();
+  if (probe_is_quiet_ || (is_learning && window_ < kWindowTrickle)) OnQuietSample(now - sent_at);
   if (!probe_is_quiet_ && quiet_samples_taken_ > 0) OnSample(now - sent_at);
   if (probe_is_quiet_ && quiet_probes_due_ > 0) --quiet_probes_due_;
   // Quiet probes too: back to back they would find the donor awake, and set the target too low.

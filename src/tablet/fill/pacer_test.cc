@@ -3,14 +3,19 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <deque>
 #include <random>
 
 namespace gimbal {
 namespace {
 
-// A link with a noisy round trip, whose queue is whatever the window holds beyond its capacity.
+// A link with a noisy round trip, whose queue is whatever the windows hold beyond its capacity.
 class PacedLink : public Clock {
  public:
+  explicit PacedLink(size_t shards = 1) {
+    while (shards_.size() < shards) shards_.push_back({Pacer(*this)});
+  }
+
   Instant Now() const override { return now_; }
   WallMs WallNow() const override { return now_.time_since_epoch() / 1ms; }
 
@@ -23,17 +28,13 @@ class PacedLink : public Clock {
     const double capacity = bytes_per_second * Seconds(kRoundTrip);
     double bytes = 0;
     double queue_seconds = 0;
-    for (const Instant end = now_ + time; now_ < end;) {
-      const auto window = static_cast<double>(pacer_.Window());
-      pacer_.NoteLimited();
-      const Instant sent_at = now_;
-      EXPECT_TRUE(pacer_.TakeProbe(now_, static_cast<size_t>(window)));
-      const double queue = std::max(window - capacity, 0.0) / bytes_per_second;
-      now_ += kRoundTrip + Duration(static_cast<int64_t>((queue + noise_(random_)) * 1e9));
-      pacer_.OnEcho(sent_at, now_);
-      now_ = std::max(now_, pacer_.NextProbeAt());
-      bytes += std::min(window, capacity) / Seconds(kRoundTrip) * Seconds(now_ - sent_at);
-      queue_seconds += queue * Seconds(now_ - sent_at);
+    for (const Instant end = now_ + time; now_ < end; now_ += kStep) {
+      double windows = 0;
+      for (Shard& shard : shards_) windows += static_cast<double>(shard.pacer.Window());
+      const double queue = std::max(windows - capacity, 0.0) / bytes_per_second;
+      for (Shard& shard : shards_) Probe(shard, queue);
+      bytes += std::min(windows, capacity) / Seconds(kRoundTrip) * Seconds(kStep);
+      queue_seconds += queue * Seconds(kStep);
     }
     return {bytes / Seconds(time),
             Duration(static_cast<int64_t>(queue_seconds / Seconds(time) * 1e9))};
@@ -42,8 +43,28 @@ class PacedLink : public Clock {
   static constexpr Duration kRoundTrip = 1ms;
 
  private:
+  static constexpr Duration kStep = 20us;
+
+  struct Shard {
+    Pacer pacer;
+    Instant probe_sent_at;
+    Instant echo_at = Instant::max();
+  };
+
+  void Probe(Shard& shard, double queue_seconds) {
+    shard.pacer.NoteLimited();
+    if (now_ >= shard.echo_at) {
+      shard.echo_at = Instant::max();
+      shard.pacer.OnEcho(shard.probe_sent_at, now_);
+    }
+    if (!shard.pacer.TakeProbe(now_, shard.pacer.Window())) return;
+    shard.probe_sent_at = now_;
+    shard.echo_at =
+        now_ + kRoundTrip + Duration(static_cast<int64_t>((queue_seconds + noise_(random_)) * 1e9));
+  }
+
   Instant now_;
-  Pacer pacer_{*this};
+  std::deque<Shard> shards_;
   std::mt19937 random_{1};
   std::exponential_distribution<double> noise_{1 / 300e-6};
 };
@@ -64,6 +85,15 @@ TEST(Pacer, FollowsALinkThatSlowsDownAndRecovers) {
 
   link.Run(1s, 200e6);
   EXPECT_GT(link.Run(5s, 200e6).bytes_per_second, 150e6);
+}
+
+TEST(Pacer, ShardsDoNotTakeEachOthersQueueForNormal) {
+  PacedLink link(2);
+  link.Run(2s, 200e6);
+  link.Run(20s, 20e6);
+  const auto slow = link.Run(10s, 20e6);
+  EXPECT_GT(slow.bytes_per_second, 15e6);
+  EXPECT_LT(slow.mean_queue, PacedLink::kRoundTrip / 2);
 }
 
 TEST(Pacer, NeverStopsAltogether) { EXPECT_GT(PacedLink().Run(10s, 1e6).bytes_per_second, 0.9e6); }
