@@ -30,6 +30,23 @@ Those first runs had a second cause, which the pacer hid. An unsigned underflow 
 into one pull, so that only one pull a tablet was ever in flight. It was in the baseline too. Printing the window showed it at once;
 a quarter of an hour of benchmark runs that only timed out had shown nothing.
 
+## Shards that taught each other
+
+With a target's link capped to 14 MB/s in mid-move, between machines, p99 crept from 16 ms to 37 in twenty seconds, against 8.6 before. A queue that grows slowly
+means a target that grows. One move each:
+
+| rule | p99 in the move | took | the two shards' targets |
+|---|---|---|---|
+| as it was (dadd576) | 31.0 ms | 37 s | |
+| the quiet 75th percentile is held near the 25th, in case a few quiet probes meet another shard's pulls | 17.8 ms | 55 s | 3 to 10 ms, **but 2 ms once one shard had finished** |
+| a trickle's delay counts as normal only until the first 32 samples are in | 8.0 ms | 78 s | 1.4 to 2.8 ms |
+
+The first guess was wrong, and the metrics of its run showed what was right. On a slow link a window of 16 KB is no trickle. A shard at that size took every probe as normal while
+the other kept a queue, grew on the strength of it, and squeezed the other into doing the same. The stops on the wall clock had been made to prevent just this, and the rule of 5c4826b went round them.
+The unit test now has two shards on one link: a queue of 17 ms with the old rule, and under 0.5 ms with the new.
+
+We also tried counting a late probe once for each target's length that it took, so that a stall weighs what it costs. Auctions between machines had 2.2x with that and 2.0x without.
+
 **Hot slots first.** Every 10 ms the sixteen slots that have caused the most priority pulls go to the front. Hot keys need no rule:
 they are asked for first, and so arrive first. We did not send a hot set along with the ownership, as Shadowfax does: it does nothing
 for uniform keys, which are the hard case. Neither has been measured by itself.
