@@ -44,6 +44,7 @@ means a target that grows. One move each:
 The first guess was wrong, and the metrics of its run showed what was right. On a slow link a window of 16 KB is no trickle. A shard at that size took every probe as normal while
 the other kept a queue, grew on the strength of it, and squeezed the other into doing the same. The stops on the wall clock had been made to prevent just this, and the rule of 5c4826b went round them.
 The unit test now has two shards on one link: a queue of 17 ms with the old rule, and under 0.5 ms with the new.
+On loopback, in turns, moves ran at 454 and 426 MB/s with the old and at 387 and 448 with the new, at the same p99.
 
 We also tried counting a late probe once for each target's length that it took, so that a stall weighs what it costs. Auctions between machines had 2.2x with that and 2.0x without.
 
