@@ -36,14 +36,14 @@ size_t CountPagerHelpers() {
 
 }  // namespace
 
-MemoryPool::MemoryPool(size_t budget_bytes, Backing backing)
+MemoryPool::MemoryPool(size_t budget_bytes, Backing backing, bool has_spare_core)
     : budget_(budget_bytes),
       admitted_max_(budget_bytes - budget_bytes / kHeadroomShare),
       copied_max_(budget_bytes - budget_bytes / kCopiesHeadroomShare) {
   if (backing == Backing::kMapped) {
     const size_t helpers = budget_ >= kHugePagesBudgetMin ? CountPagerHelpers() : 0;
     pager_ = std::make_unique<Pager>(
-        regions_, helpers, [this] { return budget_ - std::min(budget_, Taken()); },
+        regions_, helpers, has_spare_core, [this] { return budget_ - std::min(budget_, Taken()); },
         [this] { MeasureOverhead(); });
   }
 }

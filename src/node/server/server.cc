@@ -150,7 +150,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
 
 Server::Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security,
                bool has_spare_core)
-    : pool_(info.memory_budget, MemoryPool::Backing::kMapped),
+    : pool_(info.memory_budget, MemoryPool::Backing::kMapped, has_spare_core),
       relay_(info, std::move(bulk_listener), std::move(security), resolver_, has_spare_core) {}
 
 absl::StatusOr<Checkup> Server::CheckUp(const std::string& name) const {

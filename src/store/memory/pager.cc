@@ -32,9 +32,10 @@ constexpr auto kReleasePause = 400us;
 
 }  // namespace
 
-Pager::Pager(const RegionList& regions, size_t helpers, std::function<size_t()> unused_bytes,
-             std::function<void()> on_tick)
+Pager::Pager(const RegionList& regions, size_t helpers, bool has_spare_core,
+             std::function<size_t()> unused_bytes, std::function<void()> on_tick)
     : regions_(regions),
+      has_spare_core_(has_spare_core),
       unused_bytes_(std::move(unused_bytes)),
       on_tick_(std::move(on_tick)),
       crew_(helpers) {
@@ -76,11 +77,13 @@ void Pager::Run() {
     woken_ = false;
     cold_since_ = Time{};
     const bool demand = SizeReserves();
+    const bool shards_would_wait =
+        !has_spare_core_ && std::chrono::steady_clock::now() < bulk_until_;
     bool released = false;
     bool faulted = false;
     regions_.ForEach([&](Region& region) {
       released = released || region.ReleaseStep();
-      faulted |= region.FaultStep(crew_);
+      faulted |= page_size_.Fault(shards_would_wait, [&] { return region.FaultStep(crew_); });
     });
     if (faulted) continue;
     if (released) {

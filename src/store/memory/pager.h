@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "store/memory/crew.h"
+#include "store/memory/page_size.h"
 #include "store/memory/region_list.h"
 
 namespace gimbal {
@@ -21,8 +22,8 @@ class Pager {
  public:
   // `unused_bytes` tells how much of the budget is left for reserves. `on_tick` is called on the
   // pager's thread: every few milliseconds while memory grows, and otherwise every second.
-  Pager(const RegionList& regions, size_t helpers, std::function<size_t()> unused_bytes,
-        std::function<void()> on_tick);
+  Pager(const RegionList& regions, size_t helpers, bool has_spare_core,
+        std::function<size_t()> unused_bytes, std::function<void()> on_tick);
   ~Pager();
 
   void OnTopMoved(const Region& region);
@@ -46,6 +47,7 @@ class Pager {
   size_t ReserveMax() const;
 
   const RegionList& regions_;
+  const bool has_spare_core_;
   std::function<size_t()> unused_bytes_;
   std::function<void()> on_tick_;
   sem_t wakeup_{};
@@ -57,6 +59,7 @@ class Pager {
   // The thread's own.
   absl::flat_hash_map<const Region*, Demand> demands_;
   Crew crew_;
+  PageSize page_size_;
   Time next_tick_;
   Time bulk_until_;
 

@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kPageBytes = 4 * kKiB;
 constexpr size_t kSmallStepBytes = 64 * kKiB;
 constexpr size_t kHugePageBytes = 2 * kMiB;
+constexpr size_t kBytesBetweenYields = 32 * kKiB;
 
 // A region starts on small pages, so that a nearly empty server stays small.
 constexpr size_t kHugeFromBytes = 4 * kMiB;
@@ -79,9 +80,11 @@ bool Region::FaultStep(Crew& crew) {
   crew.Run((to - from + kHugePageBytes - 1) / kHugePageBytes, [&](size_t job) {
     const size_t start = from + job * kHugePageBytes;
     const size_t end = std::min(to, start + kHugePageBytes);
-    for (size_t page = start; page < end; page += kPageBytes) Touch(base_ + page);
-    // Even an idle thread gets a whole time slice now and then, and a shard may be waiting for it.
-    std::this_thread::yield();
+    for (size_t page = start; page < end; page += kPageBytes) {
+      Touch(base_ + page);
+      // Even an idle thread gets a whole time slice now and then, and a shard may be waiting.
+      if (page % kBytesBetweenYields == 0) std::this_thread::yield();
+    }
   });
   RaiseEdge(to);
   return true;

@@ -1,0 +1,44 @@
+#include "store/memory/page_size.h"
+
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <chrono>
+#include <ctime>
+#include <utility>
+
+namespace gimbal {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kSlowStep = 1500us;
+// A machine's memory is often a mix of pages that its host has supplied and others.
+constexpr int kQuickStepsToTrust = 128;
+
+// Not the wall's, since the pager is preempted all the time.
+std::chrono::nanoseconds TimeOfThisThread() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+}  // namespace
+
+bool PageSize::Fault(bool shards_would_wait, absl::FunctionRef<bool()> step) {
+  SetSmall(shards_would_wait && quick_steps_wanted_ > 0);
+  const std::chrono::nanoseconds before = TimeOfThisThread();
+  if (!step()) return false;
+  if (small_) return true;
+  const bool slow = TimeOfThisThread() - before > kSlowStep;
+  quick_steps_wanted_ = slow ? kQuickStepsToTrust : std::max(quick_steps_wanted_ - 1, 0);
+  return true;
+}
+
+// For the whole process, so that it covers the faults that shards take themselves. Pages that are
+// already there stay as they are.
+void PageSize::SetSmall(bool small) {
+  if (std::exchange(small_, small) != small) prctl(PR_SET_THP_DISABLE, small ? 1 : 0, 0, 0, 0);
+}
+
+}  // namespace gimbal
