@@ -121,7 +121,8 @@ def measure(args, cores, folder, stage, stream):
     generator.load()
     moves = args.moves or (2 if args.system == "redis" else 20)
     for workload in args.workload:
-        saturation = args.saturation or generator.saturation(workload, *WORKLOADS[workload])
+        # Noise only ever lowers it, and a lower load would flatter the ratios.
+        saturation = args.saturation or generator.saturation(workload, *WORKLOADS[workload], tries=2)
         for client, mode, load in itertools.product(args.client, args.mode, args.load):
             name = f"{workload}-{client}-{mode}-{load * 100:.0f}"
             traffic = [*WORKLOADS[workload], "--rate", saturation * load, "--maps", args.maps]

@@ -65,7 +65,7 @@ class Generator:
             raise SystemExit(f"{name} failed; the logs are in {self.folder}")
         return json.loads(summary.read_text(), object_hook=_failed_is_infinite)
 
-    def saturation(self, name, *flags, seconds=2):
+    def saturation(self, name, *flags, seconds=2, tries=1):
         """The most keys a second in a closed loop, at the better of two depths."""
         def at(depth):
             concurrency = depth * self.shards
@@ -75,6 +75,6 @@ class Generator:
                                connections=max(self.connections, concurrency))
             return summary["phases"]["before"]["served_per_second"]
 
-        best = max(at(8), at(32))
+        best = max(at(depth) for depth in (8, 32) * tries)
         print(f"{name}: saturation is {best:,.0f} keys/s")
         return best
