@@ -40,12 +40,13 @@ void DeletionOutlivesTheBulkPull(Story& s) {
   s.See("GET k", Story::kNil);
 }
 
+template <bool kMissedBefore>
 void LatePriorityPullRevivesNothing(Story& s) {
   s.See("SET k old", "+OK");
   auto bulk = s.Hold<SlotPull>(20ms);
   s.MoveTo(s.Outsider());
-  // Only the second pull of a key is stored.
-  s.See("GET k", "old");
+  // Only the second pull of a key is stored; the first is glimpsed.
+  if (kMissedBefore) s.See("GET k", "old");
   // Late, and yet before the puller gives up on it.
   const auto replies = s.Hold<KeyReply>(40ms);
   s.Begin("GET k");
@@ -272,7 +273,8 @@ std::vector<Script> FillingStories() {
   return {{"versions-outlive-deletion-and-move", VersionsOutliveDeletionAndMove},
           {"not-here-yet-is-not-absent", NotHereYetIsNotAbsent},
           {"deletion-outlives-the-bulk-pull", DeletionOutlivesTheBulkPull},
-          {"late-priority-pull-revives-nothing", LatePriorityPullRevivesNothing},
+          {"late-priority-pull-revives-nothing", LatePriorityPullRevivesNothing<true>},
+          {"late-glimpse-revives-nothing", LatePriorityPullRevivesNothing<false>},
           {"a-key-that-is-read-again-is-kept", AKeyThatIsReadAgainIsKept},
           {"once-records-move-with-the-slot", OnceRecordsMoveWithTheSlot},
           {"a-new-write-needs-no-pull", ANewWriteNeedsNoPullAndItsRepeatStillDoes},

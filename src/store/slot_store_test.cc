@@ -271,7 +271,9 @@ TEST_F(SlotStoreTest, TakesNoMalformedRecord) {
   const std::string good = Encode({.key = {"a"}, .value = "1", .version = Version{1}});
   const std::string cut = Encode({.key = {"b"}, .value = "2", .version = Version{2}});
   for (const std::string& run : {good + cut.substr(0, cut.size() - 1), std::string(40, '\xFF')}) {
+    const size_t before = slot->RecordCount();
     EXPECT_FALSE(slot->MergeBulk(run));
+    EXPECT_EQ(slot->RecordCount(), before);
     EXPECT_FALSE(slot->Apply(run));
     EXPECT_TRUE(slot->Find({"a"}));
   }
