@@ -45,6 +45,25 @@ need anything that it holds.
 The reserve is an eighth of the arena, from 64 KiB to 4 MiB, plus what the arena grew by in the last
 40 ms or so, plus 6 MiB while bulk work asks.
 
+## Small pages, where a huge one would stall a shard
+
+With no spare core the pager runs on a shard's, and the kernel does not interrupt a fault. On a machine that hands freed memory back to its host, a trace
+showed single gaps of 4 to 7 ms in the target's turns, one for each huge page. We had not seen how bad that was, because most of our runs had a spare core or memory
+that had been used before.
+
+The pager now times its faults. If it shares the shards' cores and one of the last 128 was slow, bulk data gets small pages, and the pager gives way after every eight (f13ba95).
+Uniform keys at 300,000 a second, two moves of 300 MB, old and new in turn:
+
+| | moving slots' p99 in the move, µs | the same when steady | MB/s |
+|---|---|---|---|
+| huge pages | 5,241, 5,836, 5,617 | 202, 257, 186 | 145, 155, 159 |
+| small pages | 346, 340, 442 | 893, 178, 186 | 206, 264, 291 |
+
+That is still about twice the steady p99. The moved data stays on small pages until the kernel joins them up; what that costs later reads was not measured. Small pages always would be
+simpler, but would charge every server that has no spare core. So ordinary growth still faults huge ones, and can stall such a server. The switch takes the process's memory lock for a moment, twice a move.
+
+With spare cores, seven helpers instead of three gave 1,174 and 1,021 MB/s against 790 and 1,050 on such memory. That is too close to call, and they stay at three.
+
 ## Limits
 
 - With no idle core, shards take their own faults, and here one can cost 4 ms. Leave the process a
