@@ -107,8 +107,12 @@ bool Pipeline::Deliver(std::string_view& input) {
     input.remove_prefix(read.size);
     const auto [request, sent] = awaited_.front();
     awaited_.pop_front();
-    if (request == nullptr || !request->IsWrite()) remote_.NoteHeard();
-    if (request != nullptr) request->owner.OnReply(*request, remote_, reply_, now - sent);
+    if (request == nullptr) {
+      remote_.NoteAsideAnswered(sent);
+      continue;
+    }
+    if (!request->IsWrite()) remote_.NoteHeard();
+    request->owner.OnReply(*request, remote_, reply_, now - sent);
   }
   return true;
 }

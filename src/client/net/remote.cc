@@ -137,6 +137,11 @@ void Remote::NoteHeard() {
   probed_ = false;
 }
 
+// The answer to an earlier greeting may have left before the silence began.
+void Remote::NoteAsideAnswered(Instant sent) {
+  if (sent >= asked_at_) NoteHeard();
+}
+
 void Remote::NoteBroken(std::string tls_error) {
   tls_error_ = std::move(tls_error);
   NoteHeard();

@@ -45,6 +45,7 @@ class Remote {
   std::optional<int> Connect();
   const std::vector<std::string>& greeting() const { return settings_.greeting; }
   void NoteHeard();
+  void NoteAsideAnswered(Instant sent);
   void NoteBroken(std::string tls_error);
   std::unique_ptr<TlsSession> StartTls() const { return settings_.tls.Dial(endpoint_.host); }
   // Of the connection that broke last.
