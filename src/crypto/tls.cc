@@ -56,10 +56,21 @@ bool ExpectHost(SSL* ssl, const std::string& host) {
   return SSL_set1_host(ssl, host.c_str()) == 1 && SSL_set_tlsext_host_name(ssl, host.c_str()) == 1;
 }
 
+// OpenSSL would do so in whichever handshakes come first, and orders those threads with atomics
+// that ThreadSanitizer cannot see.
+void ParseExtensionsOfTheTrusted(SSL_CTX* context) {
+  const auto* objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
+  for (int i = 0; i < sk_X509_OBJECT_num(objects); ++i) {
+    X509* certificate = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, i));
+    if (certificate != nullptr) X509_check_purpose(certificate, -1, 0);
+  }
+}
+
 // Returns the file that could not be used, if any.
 std::string Load(SSL_CTX* context, const TlsFiles& files) {
   if (!files.ca.empty() && SSL_CTX_load_verify_file(context, files.ca.c_str()) != 1)
     return files.ca;
+  ParseExtensionsOfTheTrusted(context);
   if (files.certificate.empty()) return "";
   if (SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) != 1) {
     return files.certificate;
