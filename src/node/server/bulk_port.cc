@@ -63,15 +63,15 @@ bool BulkPort::HasDelivery() {
 }
 
 void BulkPort::TakeDelivery(Mesh::Node& node, Store& store) {
-  Delivery* delivery = std::exchange(arrived_, nullptr);
   // Even if the store lends it nothing, or it would overtake those before it.
-  if (relay_.has_own_thread() && delivery->AwaitsBlocks()) {
-    delivery->Borrow(store);
-    return dock_.to_fill.Send(delivery);
+  if (relay_.has_own_thread() && arrived_->AwaitsBlocks()) {
+    arrived_->Borrow(store);
+    return dock_.to_fill.Send(std::exchange(arrived_, nullptr));
   }
-  for (const Message& message : delivery->messages()) node.OnMessage(delivery->from(), message);
-  delivery->Settle(store);
-  dock_.inbound.Return(delivery);
+  for (const Message& message : arrived_->TakeSlice()) node.OnMessage(arrived_->from(), message);
+  if (arrived_->HasSlices()) return;
+  arrived_->Settle(store);
+  dock_.inbound.Return(std::exchange(arrived_, nullptr));
 }
 
 }  // namespace gimbal

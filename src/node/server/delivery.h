@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstddef>
 #include <deque>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,18 +16,20 @@ namespace gimbal {
 // records go back and forth once more, so that the shard never reads or copies the records:
 //
 //   the relay   Unpack()             FillBlocks()
-//   the shard             Borrow()                  merges the messages, and Settle()
+//   the shard             Borrow()                  merges each TakeSlice(), and Settle()
 class Delivery {
  public:
   // Decodes the messages up to the first that is malformed, and surveys their records.
   void Unpack(NodeId from, std::string_view encoded);
   void Borrow(Store& store);
   void FillBlocks();
+  // The next messages, as many as can be merged in one slice.
+  std::span<const Message> TakeSlice();
   void Settle(Store& store);
 
   NodeId from() const { return from_; }
-  const std::vector<Message>& messages() const { return messages_; }
   bool AwaitsBlocks() const { return !runs_.empty() && !filled_; }
+  bool HasSlices() const { return taken_ < messages_.size(); }
 
  private:
   struct Run {
@@ -33,9 +37,14 @@ class Delivery {
     bool borrowed = false;
   };
 
+  // Returns what merging them will cost.
+  size_t Survey(std::span<SlotPart> parts);
+
   NodeId from_;
   std::string encoded_;
   std::vector<Message> messages_;
+  std::vector<size_t> costs_;  // Of each message.
+  size_t taken_ = 0;
   std::deque<Run> runs_;
   bool filled_ = false;
 };

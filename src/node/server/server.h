@@ -54,6 +54,7 @@ class Server {
   absl::StatusOr<Checkup> CheckUp(const std::string& name) const;
 
   DataDir data_dir_;
+  // It outlives the relay, which may still be filling the blocks of a shard that has gone.
   MemoryPool pool_;
   Resolver resolver_{[](const std::string& why) { spdlog::warn("{}", why); }};
   BulkRelay relay_;
