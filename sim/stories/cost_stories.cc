@@ -92,6 +92,22 @@ void AMoveReadsOnlyItsOwnSlots(Story& s) {
   Expect(chunks.hits() <= 2, "one small record took {} chunks", chunks.hits());
 }
 
+// Sorted records crowd into the first tables of an index that was not made ready for all of them.
+void AFillerIsToldOfOnceRecordsToo(Story& s) {
+  constexpr uint32_t kWrites = 20;
+  for (uint32_t i = 1; i <= kWrites; ++i) s.Do(fmt::format("SETV k v ONCE 7 {}", i));
+  uint32_t announced = 0;
+  const auto watch = s.Lose<SlotChunk>([&](const Envelope& envelope) {
+    for (const SlotPart& part : envelope.As<SlotChunk>()->parts) {
+      if (part.slot == Story::kSlot) announced = part.record_count;
+    }
+    return false;
+  });
+  s.MoveTo(s.Outsider());
+  s.AwaitSettled();
+  Expect(announced > kWrites, "the donor announced {} records", announced);
+}
+
 void NoRequestWaitsBehindBulkData(Story& s) {
   s.See("SET k old", "+OK");
   s.RunFor(200ms);
@@ -110,6 +126,7 @@ std::vector<Script> CostStories() {
   return {{"priority-pulls-are-batched", PriorityPullsAreBatched},
           {"no-key-is-pulled-twice-at-once", NoKeyIsPulledTwiceAtOnce},
           {"a-move-reads-only-its-own-slots", AMoveReadsOnlyItsOwnSlots},
+          {"a-filler-is-told-of-once-records-too", AFillerIsToldOfOnceRecordsToo},
           {"no-request-waits-behind-bulk-data", NoRequestWaitsBehindBulkData}};
 }
 

@@ -52,7 +52,7 @@ void Saver::AddImage(const Copy& copy, bool swept) {
                           .installed = copy.installed,
                           .since = copy.since,
                           .through = state.CommitOf(copy),
-                          .record_count = static_cast<uint32_t>(copy.records->RecordCount()),
+                          .record_count = static_cast<uint32_t>(copy.records->IndexSize()),
                           .swept = swept});
 }
 

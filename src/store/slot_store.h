@@ -101,6 +101,8 @@ class SlotStore {
   // Of users' keys, without tombstones.
   size_t RecordCount() const { return account_.Own().records; }
   size_t KeyValueBytes() const { return key_value_bytes_; }
+  // With tombstones and ONCE records: what a copy of this slot should Expect().
+  size_t IndexSize() const { return index_.Size(); }
   // Segments and index.
   size_t MemoryBytes() const { return account_.Own().held_bytes; }
 

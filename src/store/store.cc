@@ -69,8 +69,9 @@ size_t Store::DiscardedBytesLeft() const {
 }
 
 bool Store::Lend(BulkRun& run) {
-  const auto room = static_cast<double>(pool_.RoomForCopies());
-  if (room < kLendingRoomShare * static_cast<double>(pool_.Budget())) return false;
+  // The filler asks for room for the run when it merges it, by when the loan has taken as much.
+  const auto kept = static_cast<size_t>(kLendingRoomShare * static_cast<double>(pool_.Budget()));
+  if (pool_.RoomForCopies() < run.Bytes() + std::max(kept, run.Bytes())) return false;
   if (Excess(arena_.HoleBytes(), kHoleShareMax) > 0) return false;
   for (BulkRun::Piece& piece : run.pieces()) {
     const size_t bytes = piece.bytes.size();

@@ -142,7 +142,7 @@ void Move(benchmark::State& state) {
         merges.Time([&] { lent = target.store.Lend(run); });
         surveys.Time([&] { run.FillBlocks(); });
         merges.Time([&] {
-          target.slots[i]->Expect(source.slots[i]->RecordCount());
+          target.slots[i]->Expect(source.slots[i]->IndexSize());
           target.slots[i]->MergeBulk(run);
           if (lent) target.store.EndLoan(run);
         });

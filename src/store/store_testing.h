@@ -43,6 +43,12 @@ bool Eventually(Condition condition) {
   return true;
 }
 
+inline std::string Encoded(const Record& record) {
+  std::string bytes;
+  AppendRecord(record, bytes);
+  return bytes;
+}
+
 inline void Settle(Store& store) {
   while (store.HasWork()) store.Work();
 }

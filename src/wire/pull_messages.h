@@ -91,7 +91,7 @@ struct SlotPart {
   // kEnd: the sweep covered every write after this. kRefused: how far the donor's best copy
   // reaches, which matters only when an operator accepts a loss.
   Version version{};
-  // How many records the donor's copy has, to size the filler's index.
+  // How many records of any kind the donor's copy has, to size the filler's index.
   uint32_t record_count = 0;
   std::string_view records;
   // Where it begins. A pull that arrives twice is swept twice, and not always in the same steps.

@@ -42,6 +42,12 @@ BulkRun::Piece BulkRun::CutPiece(std::string_view run) {
   return piece;
 }
 
+size_t BulkRun::Bytes() const {
+  size_t bytes = 0;
+  for (const Piece& piece : pieces_) bytes += piece.bytes.size();
+  return bytes;
+}
+
 void BulkRun::FillBlocks() {
   for (const Piece& piece : pieces_) {
     if (piece.block) piece.bytes.copy(piece.block.Data(), piece.bytes.size());

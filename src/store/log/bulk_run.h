@@ -46,6 +46,7 @@ class BulkRun {
   // Copies the pieces to the blocks that they have been lent. For any thread.
   void FillBlocks();
 
+  size_t Bytes() const;
   std::span<Piece> pieces() { return pieces_; }
   std::span<const Entry> EntriesOf(const Piece& piece) const {
     return std::span(entries_).subspan(piece.first_entry, piece.records);

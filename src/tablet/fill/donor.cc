@@ -127,7 +127,7 @@ SlotPart Donor::NextPart(SlotAsk& ask, size_t bytes) {
       .status = ended ? SlotPart::Status::kEnd : SlotPart::Status::kMore,
       .next = ask.cursor,
       .version = std::max(copy->since, after),
-      .record_count = static_cast<uint32_t>(after == Version{} ? copy->records->RecordCount() : 0),
+      .record_count = static_cast<uint32_t>(after == Version{} ? copy->records->IndexSize() : 0),
       .slot = ask.slot,
       .from = from,
       .commit = slots_[ask.slot].CommitOf(*copy)};
