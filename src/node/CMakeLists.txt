@@ -9,6 +9,7 @@ file(GLOB web_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/*)
 gimbal_embed_web(gimbal_node ${CHART_JS} ${web_files})
 
 gimbal_fuzzer(admin gimbal_node)
+gimbal_fuzzer(bulk gimbal_node)
 gimbal_fuzzer(credentials gimbal_node)
 gimbal_fuzzer(http gimbal_node)
 gimbal_fuzzer(messages gimbal_node)

@@ -38,7 +38,7 @@ class EncodedRecord {
     const EncodedRecord record(run.data());
     return !record.IsDead() && record.Type() <= ValueType::kHash &&
            record.KeySize() <= kKeyBytesMax && record.ValueSize() <= kValueBytesMax &&
-           record.Size() <= run.size();
+           record.Size() <= run.size() && !record.SpellsOutNoExpiry();
   }
 
   static size_t SizeOf(const Record& record) {
@@ -68,13 +68,11 @@ class EncodedRecord {
 
   Record Decode() const {
     const char* key = bytes_ + KeyOffset(Expires());
-    WallMs expires_at = 0;
-    if (Expires()) std::memcpy(&expires_at, bytes_ + kHeaderBytes, sizeof expires_at);
     return {.key = {{key, KeySize()}, static_cast<KeySpace>(head_ >> kSpaceShift & 1)},
             .value = {key + KeySize(), ValueSize()},
             .version = Version{head_ & ((uint64_t{1} << kTypeShift) - 1)},
             .type = Type(),
-            .expires_at = expires_at};
+            .expires_at = ExpiresAt()};
   }
 
  private:
@@ -88,6 +86,13 @@ class EncodedRecord {
   static size_t KeyOffset(bool expires) { return kHeaderBytes + (expires ? sizeof(WallMs) : 0); }
 
   bool Expires() const { return (head_ >> kExpiresShift & 1) != 0; }
+  WallMs ExpiresAt() const {
+    WallMs expires_at = 0;
+    if (Expires()) std::memcpy(&expires_at, bytes_ + kHeaderBytes, sizeof expires_at);
+    return expires_at;
+  }
+  // Bulk data is stored as it comes, and such a record would be larger than SizeOf() says.
+  bool SpellsOutNoExpiry() const { return Expires() && ExpiresAt() == 0; }
   ValueType Type() const { return static_cast<ValueType>(head_ >> kTypeShift & 3); }
   size_t KeySize() const { return sizes_ & ((1U << kKeySizeBits) - 1); }
   size_t ValueSize() const { return sizes_ >> kKeySizeBits; }
