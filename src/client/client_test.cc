@@ -164,6 +164,20 @@ TEST_F(ClientTest, APausedOwnerIsAvoidedUntilItAnswers) {
   RunUntil([&] { return Get(std::to_string(++key)) == "0"; });
 }
 
+TEST_F(ClientTest, AGreetingAnsweredBeforeAPauseIsNoSignOfLife) {
+  SetMembers({0, 1, 2});
+  Connect();
+  // Another connection opens, and its answer is not read yet.
+  std::this_thread::sleep_for(10ms);
+  for (int i = 0; i < 3; ++i) client_->Poll();
+  shards_[0].Serve(map_);
+  shards_[0].paused = true;
+  EXPECT_THAT(Get(), MatchesRegex("[12]"));
+  std::this_thread::sleep_for(10ms);
+  EXPECT_THAT(Get("next"), MatchesRegex("[12]"));
+  EXPECT_THAT(shards_[0].received, ElementsAre("GET k"));
+}
+
 TEST_F(ClientTest, AReadThatEveryMemberHoldsDoesNotHoldUpLaterOnes) {
   SetMembers({0, 1, 2});
   Connect({.timeout = 50s});
