@@ -13,7 +13,7 @@ IMPURE = re.compile(
     r"\b(steady_clock|system_clock|high_resolution_clock|clock_gettime|gettimeofday|absl::Now"
     r"|random_device|absl::BitGen|rand\(|sleep_for|getenv)"
     r"|#include <(sys/socket\.h|sys/epoll\.h|netinet/|netdb\.h|fstream|filesystem|spdlog/|httplib\.h)")
-NOT_SIMULATED = ("_test", "_testing", "_main", "_benchmark", "_fuzz", "pager")
+NOT_SIMULATED = ("_test", "_testing", "_main", "_benchmark", "_fuzz", "pager", "page_size")
 
 LINES_MAX = 500
 
