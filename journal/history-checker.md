@@ -91,3 +91,30 @@ that never change; a scan that does not wait for a filling slot fails 21 of 60 s
 The meter of unavailability ignored `MOVED`, so a client sent round in circles counted as served. Counting every one would add up to half a
 second of mere silence to each stale request. It counts those after the first for a key. One more failure can also shorten what the meter
 sees, by showing a silence before it, so it measures with them and without and takes the longer.
+
+## A recorder that timed itself
+
+Among [1,000 servers](../docs/scale.md#1000-servers) `timely` broke 29 times, with writes that returned OK after 2.3 s, though a server gives up after 1.5 s. We suspected the network, and
+lost SYNs. That was wrong, as far as we could reproduce it. Neither the history nor the checker's flags had been kept, so we chose 2,400 requests a second for 45 s, beside the same
+200,000 a second, one kill and three stops. These are all the runs, in order, on one cluster at bcf6a0b. For half a core, the checker shared its core with a busy loop.
+
+| recorder | core | over 2 s: at stopped servers / running ones | slowest at a running server | longest unavailable |
+|---|---|---|---|---|
+| the first run, for comparison | not known | 29 in all, at least 16 of them answered | 2.37 s or more | 0.96 s |
+| as it was | whole, 87% busy | 9 / 0 | 0.69 s | 0.20 s |
+| as it was | half | 21 / **9** | 2.99 s | 1.03 s |
+| with cheaper maps | half | **14,601** in all, all but one in the first 9 s | 3 s | 3.9 s |
+| and reading all that is ready in each turn | half | 6 / 0 | 0.36 s | 0.23 s |
+| the same | whole, about 40% busy | 2 / 0 | 0.54 s | 0.27 s |
+
+Silence at a stopped server is no breach; with `--outages` for the three stops, the rows with a 0 keep every promise, and the other run of the old recorder still fails.
+
+**The nine.** Each was pipelined behind a `CLUSTER SLOTS` of 400 KB, and reached its server once, within the 10 ms by which the clocks differed. The recorder's receive window then closed
+9 to 12 times, since it read 64 KB about every quarter of a second. One write, by its server's capture: it arrived at 19.336 s; the map began to leave at 19.339; the window was shut at 19.383;
+the last bytes left at 21.647, as soon as it opened; and the recorder noted the answer at 21.942. That server's slowest request took 33 ms. No machine resent a SYN, had a retransmission timeout or
+overflowed a listen queue; one segment in 19,000 was resent. With a whole core, 63% of the recorder's time was in `Routes::Learn`, which searched a list of 1,000 servers for each of 6,000 members.
+
+**Cheaper maps were not enough.** In that run replies came within 10 ms in all 13 cases that we traced, but requests left up to 2.4 s late and replies lay unread. The recorder swept
+thousands of connections after every 200 µs of reading, and after a long burst of sending did not read at all; with none idle, it opened more. One generator also had a slow spell in that run (4.2 s), which we did not trace.
+
+The mend changes no limit, rate or choice of request. It is not yet merged.
