@@ -15,7 +15,8 @@ constexpr int64_t kLengthMax = int64_t{512} << 20;
 // "+\r\n": an array cannot be complete, and is not allocated, until this much per element is here.
 constexpr size_t kReplyBytesMin = 3;
 
-Status Read(std::string_view& input, RespValue& value, int depth);
+// Unless it is to `keep` them, an array's elements are read over one another.
+Status Read(std::string_view& input, RespValue& value, int depth, bool keep);
 
 Status ReadString(std::string_view& input, size_t length, RespValue& value) {
   if (input.size() < length + 2) return Status::kIncomplete;
@@ -26,19 +27,19 @@ Status ReadString(std::string_view& input, size_t length, RespValue& value) {
   return Status::kComplete;
 }
 
-Status ReadArray(std::string_view& input, size_t length, RespValue& value, int depth) {
+Status ReadArray(std::string_view& input, size_t length, RespValue& value, int depth, bool keep) {
   if (depth == kDepthMax) return Status::kMalformed;
   if (input.size() < length * kReplyBytesMin) return Status::kIncomplete;
   value.type = Type::kArray;
-  value.elements.resize(length);
-  for (RespValue& element : value.elements) {
-    const Status status = Read(input, element, depth + 1);
+  if (keep) value.elements.resize(length);
+  for (size_t i = 0; i < length; ++i) {
+    const Status status = Read(input, keep ? value.elements[i] : value, depth + 1, keep);
     if (status != Status::kComplete) return status;
   }
   return Status::kComplete;
 }
 
-Status Read(std::string_view& input, RespValue& value, int depth) {
+Status Read(std::string_view& input, RespValue& value, int depth, bool keep) {
   const size_t end = input.find('\n');
   if (end == std::string_view::npos) return Status::kIncomplete;
   if (end < 2 || input[end - 1] != '\r') return Status::kMalformed;
@@ -69,15 +70,25 @@ Status Read(std::string_view& input, RespValue& value, int depth) {
     return Status::kComplete;
   }
   const auto length = static_cast<size_t>(number);
-  return tag == '$' ? ReadString(input, length, value) : ReadArray(input, length, value, depth);
+  return tag == '$' ? ReadString(input, length, value)
+                    : ReadArray(input, length, value, depth, keep);
+}
+
+RespRead ReadFirst(std::string_view input, RespValue& value, bool keep) {
+  std::string_view rest = input;
+  const Status status = Read(rest, value, 0, keep);
+  return {status, status == Status::kComplete ? input.size() - rest.size() : 0};
 }
 
 }  // namespace
 
 RespRead ReadResp(std::string_view input, RespValue& value) {
-  std::string_view rest = input;
-  const Status status = Read(rest, value, 0);
-  return {status, status == Status::kComplete ? input.size() - rest.size() : 0};
+  return ReadFirst(input, value, true);
+}
+
+RespRead MeasureResp(std::string_view input) {
+  RespValue discarded;
+  return ReadFirst(input, discarded, false);
 }
 
 }  // namespace gimbal

@@ -28,4 +28,7 @@ struct RespRead {
 // more bytes. Reusing `value` saves its allocations.
 RespRead ReadResp(std::string_view input, RespValue& value);
 
+// The same, for one who needs only the size. It allocates nothing.
+RespRead MeasureResp(std::string_view input);
+
 }  // namespace gimbal

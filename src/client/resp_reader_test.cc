@@ -18,6 +18,7 @@ TEST(RespReader, ReadsEveryTypeAndStopsAtTheNextReply) {
   const RespRead read = ReadResp(input, value);
   ASSERT_EQ(read.status, Status::kComplete);
   EXPECT_EQ(read.size, kNested.size());
+  EXPECT_EQ(MeasureResp(input).size, kNested.size());
   ASSERT_EQ(value.elements.size(), 4);
   EXPECT_EQ(value.elements[0].text, "a\r\nb");
   EXPECT_EQ(value.elements[1].integer, -7);
@@ -30,6 +31,7 @@ TEST(RespReader, EveryPrefixIsIncomplete) {
   RespValue value;
   for (size_t size = 0; size < kNested.size(); ++size) {
     EXPECT_EQ(ReadResp(kNested.substr(0, size), value).status, Status::kIncomplete) << size;
+    EXPECT_EQ(MeasureResp(kNested.substr(0, size)).status, Status::kIncomplete) << size;
   }
 }
 
@@ -40,6 +42,7 @@ TEST(RespReader, RefusesWhatIsNotResp) {
   for (std::string_view input : std::initializer_list<std::string_view>{
            "?1\r\n", "\r\n", ":x\r\n", "$-2\r\n", "$1\r\nab\r\n", "*99999999999\r\n", deep}) {
     EXPECT_EQ(ReadResp(input, value).status, Status::kMalformed) << input;
+    EXPECT_EQ(MeasureResp(input).status, Status::kMalformed) << input;
   }
 }
 

@@ -18,8 +18,8 @@ constexpr uint32_t kPipelineOneIn = 10;
 // 0 until they have all come. A malformed one takes whatever is left, for the judge to see.
 size_t SizeOfReplies(std::string_view input, size_t count) {
   size_t size = 0;
-  for (RespValue value; count > 0; --count) {
-    const RespRead read = ReadResp(input.substr(size), value);
+  for (; count > 0; --count) {
+    const RespRead read = MeasureResp(input.substr(size));
     if (read.status == RespRead::Status::kIncomplete) return 0;
     if (read.status == RespRead::Status::kMalformed) return input.size();
     size += read.size;

@@ -56,6 +56,7 @@ class Recorder {
       for (due = std::max(due, now - kBacklogMax); due <= now; due += gap) {
         Send(*workload_.Next(Now()), random_() % 100 < options_.stale_percent);
       }
+      Turn();  // However long the burst took, or a busy recorder would send and never read.
       while (Now() < now + kTurn) Turn();
     }
   }
@@ -80,7 +81,10 @@ class Recorder {
 
   void Turn() {
     if (Now() >= refresh_at_) RefreshMap();
-    loop_.Poll(loop_.Now() + kTurn / 2);
+    // All that has come is read now: an answer left in its socket would count against the server.
+    do {
+      loop_.Poll(loop_.Now() + kTurn / 2);
+    } while (loop_.Behind());
     connections_.Sweep();
   }
 

@@ -25,19 +25,28 @@ std::optional<EndpointId> IdOf(const Endpoint& endpoint) {
   return EndpointId{host} << 16 | endpoint.port;
 }
 
-void Routes::Learn(std::string_view reply, Instant now) {
+bool Routes::Adopt(std::string_view reply) {
   RespValue ranges;
-  if (ReadResp(reply, ranges).status != RespRead::Status::kComplete) return;
+  if (ReadResp(reply, ranges).status != RespRead::Status::kComplete) return false;
   Map map;
   for (const auto& [slots, nodes] : ReadClusterSlots(ranges)) {
     for (const auto& [host, port] : nodes) {
       const Endpoint endpoint{std::string(host), port};
-      if (std::ranges::count(known_, endpoint) == 0) known_.push_back(endpoint);
+      if (seen_.insert(endpoint).second) known_.push_back(endpoint);
       map[slots.last].push_back(endpoint);
     }
   }
-  if (map.empty()) return;
+  if (map.empty()) return false;
   current_ = std::move(map);
+  current_reply_ = reply;
+  return true;
+}
+
+// Answers that arrive meanwhile are timed as that much later, so this must take far less than the
+// time between two maps, among a thousand servers too.
+void Routes::Learn(std::string_view reply, Instant now) {
+  const bool unchanged = HasMap() && reply == current_reply_;
+  if (!unchanged && !Adopt(reply)) return;
   moved_.clear();
   if (!old_.empty() && now - kept_at_ < kKeepMapEvery) return;
   kept_at_ = now;

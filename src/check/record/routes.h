@@ -6,6 +6,8 @@
 #include <deque>
 #include <map>
 #include <random>
+#include <set>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -19,7 +21,8 @@ std::optional<EndpointId> IdOf(const Endpoint& endpoint);
 
 class Routes {
  public:
-  Routes(std::vector<Endpoint> seeds, uint64_t seed) : known_(std::move(seeds)), random_(seed) {}
+  Routes(std::vector<Endpoint> seeds, uint64_t seed)
+      : known_(std::move(seeds)), seen_(known_.begin(), known_.end()), random_(seed) {}
 
   // Takes a reply to CLUSTER SLOTS, and ignores anything else.
   void Learn(std::string_view reply, Instant now);
@@ -33,9 +36,14 @@ class Routes {
   // Members, owner first, by the last slot of their range.
   using Map = std::map<Slot, std::vector<Endpoint>>;
 
+  // False if it is not a map.
+  bool Adopt(std::string_view reply);
+
   std::vector<Endpoint> known_;
+  std::set<Endpoint> seen_;  // The same, to search.
   std::mt19937_64 random_;
   Map current_;
+  std::string current_reply_;
   std::map<Slot, Endpoint> moved_;  // Since `current_` came.
   std::deque<Map> old_;
   Instant kept_at_{};
