@@ -117,4 +117,4 @@ overflowed a listen queue; one segment in 19,000 was resent. With a whole core, 
 **Cheaper maps were not enough.** In that run replies came within 10 ms in all 13 cases that we traced, but requests left up to 2.4 s late and replies lay unread. The recorder swept
 thousands of connections after every 200 µs of reading, and after a long burst of sending did not read at all; with none idle, it opened more. One generator also had a slow spell in that run (4.2 s), which we did not trace.
 
-The mend changes no limit, rate or choice of request.
+The mend changes no limit, rate or choice of request. A recorder that stalls for over 50 ms still drops the requests that it missed, uncounted, and we did not count what the half-core runs sent.

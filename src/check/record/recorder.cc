@@ -81,7 +81,7 @@ class Recorder {
 
   void Turn() {
     if (Now() >= refresh_at_) RefreshMap();
-    // All that has come is read now: an answer left in its socket would count against the server.
+    // Every ready socket is read now: an answer left in its socket would count against the server.
     do {
       loop_.Poll(loop_.Now() + kTurn / 2);
     } while (loop_.Behind());
