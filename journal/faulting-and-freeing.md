@@ -51,7 +51,7 @@ With no spare core the pager runs on a shard's, and the kernel does not interrup
 showed single gaps of 4 to 7 ms in the target's turns, one for each huge page. We had not seen how bad that was, because most of our runs had a spare core or memory
 that had been used before.
 
-The pager now times its faults. If it shares the shards' cores and one of the last 128 was slow, bulk data gets small pages, and the pager gives way after every eight (f13ba95).
+The pager now times its faults. If it shares the shards' cores and one of the last 128 was slow, bulk data gets small pages, and the pager gives way after every eight (6702cff).
 Uniform keys at 300,000 a second, two moves of 300 MB, old and new in turn:
 
 | | moving slots' p99 in the move, µs | the same when steady | MB/s |
