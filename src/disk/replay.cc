@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/marks.h"
-#include "base/prefetch.h"
+#include "store/prefetch.h"
 #include "store/record_layout.h"
 #include "wire/codec.h"
 

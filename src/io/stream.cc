@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/prefetch.h"
-
 namespace gimbal {
 
 Stream::Stream(EventLoop& loop, Socket socket, std::unique_ptr<TlsSession> tls, Watcher& watcher,
@@ -142,11 +140,6 @@ bool Stream::Send(std::string& bytes) {
     sent_ = *count;
   }
   return true;
-}
-
-void Stream::Prefetch() const {
-  PrefetchLines(kept_.get(), 1);
-  PrefetchLines(output_.data(), kLinesPerRecord);
 }
 
 void Stream::Recycle(std::string& buffer) const {

@@ -62,9 +62,6 @@ class Stream {
   // The last Flush() left some unsent, so another is useless until the socket is writable.
   bool Blocked() const { return !sending_.empty(); }
 
-  // Starts to bring its buffers into the cache.
-  void Prefetch() const;
-
   Socket& socket() { return socket_; }
   // Null without.
   const TlsSession* tls() const { return tls_.get(); }

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
-#include "base/prefetch.h"
 #include "io/peer/handshake.h"
 
 namespace gimbal {
@@ -156,10 +155,6 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   }
 
   void OnReady(Readiness ready) override {
-    // Among thousands, none of a connection is still cached. Its parts can come side by side.
-    PrefetchObject(*this);
-    PrefetchObject(*session_);
-    stream_.Prefetch();
     broken_ |= ready.failed;
     writable_ |= ready.write;
     if (ready.read && !stalled_ && session_->Ready()) {

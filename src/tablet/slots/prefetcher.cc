@@ -5,7 +5,7 @@
 #include <span>
 #include <utility>
 
-#include "base/prefetch.h"
+#include "store/prefetch.h"
 
 namespace gimbal {
 
