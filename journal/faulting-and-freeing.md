@@ -71,3 +71,11 @@ With spare cores, seven helpers instead of three gave 1,174 and 1,021 MB/s again
 - Descriptors come from `malloc`, so a shard still takes about 500 small faults while it merges 730 MB.
 - Pages on their way back do not count against `Room()`. If the pager is starved while one shard
   shrinks and another grows, resident memory can pass the budget until it runs.
+
+## Idle threads and a killed process
+
+On a starved machine a killed server once kept its sockets for 6 s. Threads share one table of descriptors, which is closed by the last of them to exit, and
+a thread of the idle class needs an idle core even to do that. Peers and coordinators take a closed connection as the quick proof of a crash.
+
+The pager and its crew now leave that table as they start (`store/memory/idle_thread`). With a server and 16 busy loops on two cores, a client
+saw its connection close 10, 11 and 15 ms after the kill. Before, in three runs of three, it was still open when we gave up after 4 s.

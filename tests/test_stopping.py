@@ -1,7 +1,9 @@
 """Every way of stopping servers short of killing them, and of starting them again, keeps every write."""
 
+import os
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -88,6 +90,14 @@ def test_servers_that_return_after_the_wait_for_them_has_ended(new_cluster):
         time.sleep(1)
         server.start()
     check()
+
+
+def test_no_thread_that_waits_for_an_idle_core_can_keep_a_dead_servers_sockets_open(new_cluster):
+    pid = new_cluster(servers=3, memory="1G")["s1"].pid
+    threads = Path(f"/proc/{pid}/task").iterdir()
+    idle = [thread for thread in threads if os.sched_getscheduler(int(thread.name)) == os.SCHED_IDLE]
+    assert idle
+    assert not [held for thread in idle for held in (thread / "fd").iterdir() if held.is_socket()]
 
 
 def test_stopping_again_at_every_stage_of_a_restart(new_cluster):

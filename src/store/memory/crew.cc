@@ -1,20 +1,11 @@
 #include "store/memory/crew.h"
 
-#include <pthread.h>
-#include <sched.h>
+#include "store/memory/idle_thread.h"
 
 namespace gimbal {
 
-void MakeIdleThread(std::thread& thread, const char* name) {
-  pthread_setname_np(thread.native_handle(), name);
-  const sched_param no_priority{};
-  pthread_setschedparam(thread.native_handle(), SCHED_IDLE, &no_priority);
-}
-
 Crew::Crew(size_t helpers) {
-  while (helpers_.size() < helpers) {
-    MakeIdleThread(helpers_.emplace_back([this] { Help(); }), "pager-crew");
-  }
+  while (helpers_.size() < helpers) helpers_.emplace_back([this] { Help(); });
 }
 
 Crew::~Crew() {
@@ -36,6 +27,7 @@ void Crew::Run(size_t count, absl::FunctionRef<void(size_t)> job) {
 }
 
 void Crew::Help() {
+  BecomeIdleThread("pager-crew");
   std::unique_lock lock(mutex_);
   while (!stopping_) {
     posted_.wait(lock, [&] { return stopping_ || unstarted_ > 0; });

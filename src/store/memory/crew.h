@@ -11,9 +11,6 @@
 
 namespace gimbal {
 
-// Names the thread, and lets it run only on a core that nothing else wants.
-void MakeIdleThread(std::thread& thread, const char* name);
-
 // Idle threads that help another idle thread with a few jobs. Never for a shard: it takes a lock.
 class Crew {
  public:

@@ -25,6 +25,8 @@ std::chrono::nanoseconds TimeOfThisThread() {
 
 }  // namespace
 
+PageSize::PageSize() : always_small_(prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) != 0) {}
+
 bool PageSize::Fault(bool shards_would_wait, absl::FunctionRef<bool()> step) {
   SetSmall(shards_would_wait && quick_steps_wanted_ > 0);
   const std::chrono::nanoseconds before = TimeOfThisThread();
@@ -38,6 +40,7 @@ bool PageSize::Fault(bool shards_would_wait, absl::FunctionRef<bool()> step) {
 // For the whole process, so that it covers the faults that shards take themselves. Pages that are
 // already there stay as they are.
 void PageSize::SetSmall(bool small) {
+  if (always_small_) return;
   if (std::exchange(small_, small) != small) prctl(PR_SET_THP_DISABLE, small ? 1 : 0, 0, 0, 0);
 }
 

@@ -13,6 +13,7 @@ namespace gimbal {
 // journal/faulting-and-freeing.md.
 class PageSize {
  public:
+  PageSize();
   ~PageSize() { SetSmall(false); }
 
   // Takes `step`, which returns whether it faulted any pages in; and so does this.
@@ -21,6 +22,8 @@ class PageSize {
  private:
   void SetSmall(bool small);
 
+  // Whoever started the process has turned huge pages off for it.
+  const bool always_small_;
   bool small_ = false;
   int quick_steps_wanted_ = 0;
 };

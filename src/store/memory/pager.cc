@@ -4,6 +4,8 @@
 #include <ctime>
 #include <utility>
 
+#include "store/memory/idle_thread.h"
+
 namespace gimbal {
 namespace {
 
@@ -41,7 +43,6 @@ Pager::Pager(const RegionList& regions, size_t helpers, bool has_spare_core,
       crew_(helpers) {
   sem_init(&wakeup_, 0, 0);
   thread_ = std::thread([this] { Run(); });
-  MakeIdleThread(thread_, "pager");
 }
 
 Pager::~Pager() {
@@ -73,6 +74,7 @@ void Pager::Wake() {
 }
 
 void Pager::Run() {
+  BecomeIdleThread("pager");
   while (!stopping_) {
     woken_ = false;
     cold_since_ = Time{};
