@@ -14,3 +14,12 @@ a pass to every request, to spare the rare one; starting again at each piece wou
 
 **SLOWLOG times only requests that wait.** Two clock readings for every command would be a large part of the figures above, and what
 is slow in Gimbal is waiting: for a commit, a pull or a handover.
+
+## What two shortcuts cost in a stall
+
+Both were suspected from reading, and then timed alone, on a busy machine.
+
+| | before | after | by |
+|---|---|---|---|
+| the first search of a full pending log, of 9,084 and 63,887 entries | 0.7-1.3 and 4.5-6.1 ms | 14-41 µs | leaving at most 512 entries unindexed |
+| completing one slot, while 4,096 and 65,000 requests wait in others | 14 and 488 µs | 0.01 µs | counting the waits in each group of 64 slots |

@@ -1,6 +1,7 @@
 #include "shard/wait_table.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace gimbal {
 namespace {
@@ -14,7 +15,10 @@ constexpr size_t kSparePerEntryMax = 16;
 void WaitTable::Add(Request& request) {
   Request::Ring& ring = request.same_wait = {&request, &request};
   const auto [entry, alone] = first_.try_emplace(request.wait, &request);
-  if (alone) return;
+  if (alone) {
+    ++waits_in_group_[request.wait.slot / kSlotsPerGroup];
+    return;
+  }
   ring = {.next = entry->second, .previous = entry->second->same_wait.previous};
   ring.next->same_wait.previous = ring.previous->same_wait.next = &request;
 }
@@ -24,6 +28,7 @@ void WaitTable::Remove(Request& request) {
   const Request::Ring ring = request.same_wait;
   if (ring.next == &request) {
     first_.erase(entry);
+    --waits_in_group_[request.wait.slot / kSlotsPerGroup];
     if (first_.capacity() > kSpareMin + kSparePerEntryMax * first_.size()) first_.rehash(0);
     return;
   }
@@ -39,6 +44,9 @@ Request* WaitTable::First(const Wait& wait) const {
 
 std::vector<Request*> WaitTable::In(SlotRange slots) const {
   std::vector<Request*> found;
+  if (std::all_of(&waits_in_group_[slots.first / kSlotsPerGroup],
+                  &waits_in_group_[slots.last / kSlotsPerGroup] + 1, std::logical_not()))
+    return found;
   for (const auto& [wait, first] : first_) {
     if (!slots.Contains(wait.slot)) continue;
     found.push_back(first);

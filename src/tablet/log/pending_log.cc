@@ -3,10 +3,17 @@
 #include <utility>
 
 namespace gimbal {
+namespace {
+
+// Indexing them takes Find() some 40 microseconds. Most logs never get so long.
+constexpr size_t kUnindexedMax = 512;
+
+}  // namespace
 
 void PendingLog::Push(Entry entry) {
   bytes_ += entry.records.size();
   entries_.push_back(std::move(entry));
+  if (entries_.size() - indexed_ > kUnindexedMax) index_.Add(entries_[indexed_++]);
 }
 
 Entry PendingLog::PopFront() {
