@@ -1,6 +1,7 @@
 // What can go wrong while a member's data is still on its way. Most of these stop the bulk pulls,
 // so that the move stays unfinished for as long as the script likes.
 
+#include <deque>
 #include <set>
 
 #include "sim/stories/story.h"
@@ -57,6 +58,35 @@ void LatePriorityPullRevivesNothing(Story& s) {
   s.RunFor(60ms);
   s.Saw("key_pull.reply_came_too_late");
   s.See("GET k", Story::kNil);
+}
+
+// In one turn a key is glimpsed, its slot completes and drops the key's tombstone, and it is read.
+void AGlimpseEndsWhenItsSlotIsComplete(Story& s) {
+  s.See("SET k old", "+OK");
+  std::deque<std::pair<NodeId, std::string>> withheld;
+  auto replies = s.Lose<KeyReply>([&](const Envelope& envelope) {
+    EncodeMessage(envelope.message, withheld.emplace_front(envelope.from, "").second);
+    return true;
+  });
+  auto chunks = s.Lose<SlotChunk>([&](const Envelope& envelope) {
+    EncodeMessage(envelope.message, withheld.emplace_back(envelope.from, "").second);
+    return true;
+  });
+  const NodeId target = s.MoveTo(s.Outsider());
+  s.Begin("GET k");
+  s.RunFor(5ms);
+  s.See("SET k new", "+OK");
+  s.See("DEL k", ":1");
+  const Awaited read =
+      s.console.Send({"MGET", KeyIn(Story::kSlot, "k"), KeyIn(Story::kSlot, "other")});
+  s.RunFor(2ms);
+  replies.Lift();
+  chunks.Lift();
+  ShardLoop& loop = s.ServerOf(target).loop(target.shard);
+  loop.Post([&] {
+    for (const auto& [from, bytes] : withheld) loop.shard().OnMessage(from, *DecodeMessage(bytes));
+  });
+  s.See(read, "*2\r\n$-1");
 }
 
 void AKeyThatIsReadAgainIsKept(Story& s) {
@@ -231,6 +261,17 @@ void ACappedMoveOutrunsItsWriters(Story& s) {
   }
 }
 
+void ACapLiftsWhenACopyIsLost(Story& s) {
+  for (int key = 0; key < 100; ++key) s.Do(fmt::format("SET {} {}", key, std::string(1000, 'x')));
+  const Tablet before = s.tablet();
+  s.Move({.slots = Story::kSlots, .to = NameOf(s.Outsider()), .rate_max = 1000});
+  s.AwaitEpochAfter(before.epoch);
+  s.RunFor(2s);
+  Expect(!s.tablet().IsSettled(), "the move was not capped");
+  s.Crash(before.Owner());
+  Expect(s.RunUntil([&] { return s.tablet().IsSettled(); }, 5s), "a copy is still missing");
+}
+
 void AnOwnerThatReachesNoDonorIsReplaced(Story& s) {
   s.See("SET k old", "+OK");
   const Nodes donors = s.tablet().members;
@@ -275,6 +316,7 @@ std::vector<Script> FillingStories() {
           {"deletion-outlives-the-bulk-pull", DeletionOutlivesTheBulkPull},
           {"late-priority-pull-revives-nothing", LatePriorityPullRevivesNothing<true>},
           {"late-glimpse-revives-nothing", LatePriorityPullRevivesNothing<false>},
+          {"a-glimpse-ends-when-its-slot-is-complete", AGlimpseEndsWhenItsSlotIsComplete},
           {"a-key-that-is-read-again-is-kept", AKeyThatIsReadAgainIsKept},
           {"once-records-move-with-the-slot", OnceRecordsMoveWithTheSlot},
           {"a-new-write-needs-no-pull", ANewWriteNeedsNoPullAndItsRepeatStillDoes},
@@ -285,6 +327,7 @@ std::vector<Script> FillingStories() {
           {"a-sweep-sees-what-its-donor-gains-meanwhile", ASweepSeesWhatItsDonorGainsMeanwhile},
           {"there-and-back-revives-nothing", ThereAndBackRevivesNothing},
           {"a-capped-move-outruns-its-writers", ACappedMoveOutrunsItsWriters},
+          {"a-cap-lifts-when-a-copy-is-lost", ACapLiftsWhenACopyIsLost},
           {"an-owner-that-reaches-no-donor-is-replaced", AnOwnerThatReachesNoDonorIsReplaced},
           {"two-sweeps-of-one-pull-are-not-mixed", TwoSweepsOfOnePullAreNotMixed},
           {"a-silent-donor-is-passed-over", ASilentDonorIsPassedOver}};

@@ -29,6 +29,8 @@ struct Key {
 
 // The same in every process.
 uint64_t HashOf(const Key& key);
+// A slot's keys are scanned in this order.
+inline uint32_t ScanOrderOf(const Key& key) { return static_cast<uint32_t>(HashOf(key) >> 32); }
 
 // A view: the bytes belong to whoever produced it.
 struct Record {

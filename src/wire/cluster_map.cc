@@ -57,6 +57,14 @@ std::span<const Tablet> ClusterMap::Overlapping(SlotRange slots) const {
   return {begin, end};
 }
 
+// The map does not say which donors are complete, so the loss of any counts.
+bool ClusterMap::IsRestoring(const Tablet& tablet) const {
+  const auto is_down = [&](NodeId node) { return !IsLive(node.server); };
+  const bool needs_donors = tablet.members.size() < kCopies + tablet.filling.size();
+  return tablet.move == MoveId{} || std::ranges::any_of(tablet.members, is_down) ||
+         (needs_donors && std::ranges::any_of(tablet.donors, is_down));
+}
+
 bool ClusterMap::Apply(const MapUpdate& update) {
   const bool snapshot = update.from == 0;
   if (update.to <= version_ || update.from > version_) return false;

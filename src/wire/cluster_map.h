@@ -88,7 +88,7 @@ struct Tablet {
   MoveId move{};
   // For --copy-first: the members to propose once this epoch has settled.
   Nodes next_members;
-  // Bulk bytes a second for each filling member; 0 leaves it to the pacer.
+  // Bulk bytes a second for each filling member; 0 leaves it to the pacer. See RateMaxOf().
   uint64_t rate_max = 0;
   // An operator has allowed the owner to go on without logs and intervals that it cannot reach.
   // Carried from epoch to epoch until one settles, or one more member or donor is down.
@@ -139,6 +139,13 @@ class ClusterMap {
   bool IsLive(ServerId id) const;
   const Tablet* FindTablet(Slot slot) const;
   std::span<const Tablet> Overlapping(SlotRange slots) const;
+
+  // Its filling restores a lost copy: it is a repair, or a move that a server has died in.
+  bool IsRestoring(const Tablet& tablet) const;
+  // An operator's cap does not hold that back.
+  uint64_t RateMaxOf(const Tablet& tablet) const {
+    return tablet.rate_max == 0 || IsRestoring(tablet) ? 0 : tablet.rate_max;
+  }
 
   // Returns false, and changes nothing, if the update does not follow from this map.
   bool Apply(const MapUpdate& update);

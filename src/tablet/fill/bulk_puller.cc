@@ -74,11 +74,13 @@ Fill* BulkPuller::NextFill(Instant now) {
   for (auto& [ref, fill] : fills_.all()) {
     const Tablet* tablet = fill.ready.empty() ? nullptr : fills_.Lineage(fill);
     if (tablet == nullptr) continue;
-    if (const Instant allowed = fill.allowance.NextPullAt(tablet->rate_max, now); allowed > now) {
+    const Instant allowed = fill.allowance.NextPullAt(context_.map.RateMaxOf(*tablet), now);
+    if (allowed > now) {
       wake_at_ = std::min(wake_at_, allowed);
       continue;
     }
-    const std::tuple rank(tablet->move != MoveId{}, -std::ssize(tablet->filling), fill.pulled_at);
+    const std::tuple rank(!context_.map.IsRestoring(*tablet), -std::ssize(tablet->filling),
+                          fill.pulled_at);
     if (best == nullptr || rank < best_rank) {
       best = &fill;
       best_rank = rank;
@@ -88,7 +90,7 @@ Fill* BulkPuller::NextFill(Instant now) {
 }
 
 void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) {
-  const uint64_t rate_max = fills_.Lineage(fill)->rate_max;
+  const uint64_t rate_max = context_.map.RateMaxOf(*fills_.Lineage(fill));
   if (rate_max != 0) bytes = std::clamp<size_t>(rate_max / (1s / kRateStep), 1, bytes);
   Pull pull{.tablet = fill.tablet,
             .donor = donor,

@@ -47,7 +47,9 @@ void KeyPuller::Want(Slot slot, const MissedKey& key, Use use) {
   const SlotState& state = slots_[slot];
   // A capped fill is in no hurry, so the key is likelier to be read again before it comes.
   const Tablet* tablet = context_.map.FindTablet(slot);
-  if (WasMissedLately(key) || tablet == nullptr || tablet->rate_max != 0) use = Use::kLasting;
+  if (WasMissedLately(key) || tablet == nullptr || context_.map.RateMaxOf(*tablet) != 0) {
+    use = Use::kLasting;
+  }
   queued_.push_back({state.replica->ref(), slot, key, use, state.copy->since});
 }
 

@@ -8,7 +8,24 @@
 namespace gimbal {
 namespace {
 
+// A scan may delete every key that it meets, and all in one entry.
+constexpr size_t kScanKeyBytesMax = size_t{256} * 1024;
+
 Record Decoded(std::string_view encoded) { return *TakeRecord(encoded); }
+
+// The keys are in order. If they are too much for one scan, drops the last ones and returns where
+// those begin.
+std::optional<uint32_t> CutShort(std::vector<Key>& keys) {
+  size_t bytes = 0;
+  for (size_t i = 1; i < keys.size(); ++i) {
+    bytes += keys[i - 1].bytes.size();
+    if (bytes < kScanKeyBytesMax || ScanOrderOf(keys[i]) == ScanOrderOf(keys[i - 1])) continue;
+    const uint32_t next = ScanOrderOf(keys[i]);
+    keys.resize(i);
+    return next;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -53,7 +70,10 @@ std::optional<Record> SlotTransaction::Find(const Key& key, Version since) {
 
 std::optional<Record> SlotTransaction::FindStored(const Key& key, Version since) {
   auto stored = copy_->records->Find(key);
-  if (!stored && !copy_->IsComplete()) stored = glimpses_.Find(copy_->id, key);
+  // A complete copy has dropped the tombstone that may stand above a glimpse.
+  if (!stored && (!copy_->IsComplete() || Planted("read.glimpses_past_a_complete_copy"))) {
+    stored = glimpses_.Find(copy_->id, key);
+  }
   const bool guess = key.space == KeySpace::kOnce ? Planted("read.does_not_pull_once_records")
                                                   : Planted("read.takes_missing_for_absent");
   if (!stored && copy_->since > since && !guess) missed_.emplace_back(key);
@@ -86,8 +106,9 @@ std::optional<uint32_t> SlotTransaction::Scan(uint32_t hash_from, size_t count,
     return hash_from;
   }
   std::vector<Key> keys;
-  const std::optional<uint32_t> next = copy_->records->Scan(
+  std::optional<uint32_t> next = copy_->records->Scan(
       hash_from, count, [&](const Record& record) { keys.push_back(record.key); });
+  if (const std::optional<uint32_t> cut = CutShort(keys)) next = cut;
   if (view_ == View::kLatest) AddPendingKeys(hash_from, next ? *next : uint64_t{1} << 32, keys);
   for (const Key& key : keys) {
     if (const std::optional<Record> record = Get(key)) visit(*record);
@@ -101,7 +122,7 @@ void SlotTransaction::AddPendingKeys(uint64_t from, uint64_t end, std::vector<Ke
     std::string_view run = entry.records;
     while (const std::optional<Record> record = TakeRecord(run)) {
       const Key& key = record->key;
-      const uint64_t hash = HashOf(key) >> 32;
+      const uint64_t hash = ScanOrderOf(key);
       if (key.space != KeySpace::kUser || hash < from || hash >= end) continue;
       // The store's scan passes over a tombstone.
       const std::optional<Record> stored = copy_->records->Find(key);
