@@ -20,10 +20,14 @@ broke the promise of an answer within 2 s: 1,167,978 keys took 2.29 s.
 Every step of a procedure now times out by the arrival of its command, so a round that is held late cannot stretch the answer either.
 The cost is that a flush of more than about 700,000 keys on one shard, which used to succeed slowly, must be repeated.
 
+Later, `gimbal flush` was added for that case: the walk that `gimbal backup` makes, with `SLOTFLUSH` for each step. Every request is small, so
+no promise bends. Writing it showed that a step was bounded in keys and not in bytes. `FLUSHALL` over 1,500 keys of 60 KB in one slot stalled its server until
+that was declared down. Any scan of a slot now stops at 256 KiB of keys.
+
 ## A scan of every primary, during a move
 
 A stock client scans one primary after another, each from cursor 0. If a slot goes from B to A after A is finished and before B is begun, both
-answer truthfully and the slot is missed. We looked for a cure on the servers' side, and built none.
+answer truthfully and the slot is missed. We found no cure on the servers' side.
 
 | option | why not |
 |---|---|
@@ -32,3 +36,9 @@ answer truthfully and the slot is missed. We looked for a cure on the servers' s
 | hold moves back while anybody scans | a server cannot know when a client has finished with the others, and a failover cannot wait |
 
 Only the client knows which slots it has covered. `gimbal backup` keeps that count, and so misses nothing.
+
+**But the third option is good enough for the balancer**, and that was the part in which Gimbal was worse than Redis: nobody had asked for the move. A shard
+reports that it has been scanned in the last 10 s. The balancer then plans nothing, and a step that has finished copying stays with four members instead of handing over. It gives
+up after ten minutes, or one looping client would keep a cluster uneven for good. `test_the_balancer_waits_for_a_scan`, a slow scan beside a new server, missed keys before.
+A step that is decided before the first report arrives still goes through. An error for a node that has lost a slot was weighed again and left: it would break the promise
+that a move shows clients nothing but `MOVED`, and still not see every miss.

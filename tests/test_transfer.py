@@ -32,8 +32,8 @@ def assert_filled(cluster):
     assert 3_000_000 < client.call("PTTL", "expiring") <= 3_601_000 and client.call("PTTL", "k0") == -1
 
 
-def despite_a_move_and_a_crash(cluster, *args):
-    command = [GIMBAL, *args, "--servers", cluster["s1"].address, "--max-rate", "1M", "--json"]
+def despite_a_move_and_a_crash(cluster, *args, pace=("--max-rate", "1M")):
+    command = [GIMBAL, *args, "--servers", cluster["s1"].address, *pace, "--json"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as running:
         cluster.admin("move", "0-9000", "--to", "s3")
         cluster["s2"].kill()
@@ -55,6 +55,17 @@ def test_a_backup_goes_into_a_cluster_of_another_size_despite_faults(new_cluster
     assert target.client().call("GET", "k1") == "newer"
     assert transfer(target, "restore", file).returncode == 0
     assert target.client().call("GET", "k1") == "v1"
+
+
+def test_a_flush_too_large_for_one_request_ends_despite_faults(new_cluster):
+    cluster = new_cluster(servers=5)
+    cluster.admin("move", "0-16383", "--to", "s2")
+    loaded = run_gimbal("bench", "--servers", cluster["s1"].address, "--load", "--duration", 0,
+                        "--keys", 1_000_000, "--value-size", 32)
+    assert loaded.returncode == 0, loaded.stderr
+    assert transfer(cluster, "flush").returncode == 2
+    assert despite_a_move_and_a_crash(cluster, "flush", "--yes", pace=())["records"] > 990_000
+    assert [cluster.connect(name).call("DBSIZE") for name in ("s1", "s3", "s4", "s5")] == [0] * 4
 
 
 def test_a_damaged_backup_is_named_and_restores_nothing(new_cluster, tmp_path):

@@ -98,6 +98,18 @@ void AScanSeesAnInheritedKeyAboveItsTombstone(Story& s) {
   ExpectTheKeyListed(s, BeginScan(s, s.tablet().Owner()));
 }
 
+// An entry of all the keys that a step visits could stall the shard, or outgrow a message.
+void AFlushOfLargeKeysMakesSmallEntries(Story& s) {
+  for (int key = 0; key < 40; ++key) s.See(fmt::format("SET {:060000} v", key), "+OK");
+  const auto large = s.Lose<Append>([](const Envelope& envelope) {
+    return std::ranges::any_of(envelope.As<Append>()->entries, [](const EntryView& entry) {
+      return entry.records.size() > kValueBytesMax;
+    });
+  });
+  for (int step = 0; step < 10; ++step) s.See("SLOTFLUSH k 0", "*3");
+  s.See("SLOTDUMP k 0", "*2\r\n:0\r\n$0");
+}
+
 // WATCH waits for the write before it, and what follows is not even read meanwhile.
 void APipelineAroundAWatchIsAnsweredInTime(Story& s) {
   const NodeId owner = s.tablet().Owner();
@@ -126,6 +138,7 @@ std::vector<Script> CompoundStories() {
           {"a-scan-waits-for-a-filling-slot", AScanWaitsForAFillingSlot},
           {"a-scan-sees-an-inherited-key-above-its-tombstone",
            AScanSeesAnInheritedKeyAboveItsTombstone},
+          {"a-flush-of-large-keys-makes-small-entries", AFlushOfLargeKeysMakesSmallEntries},
           {"a-pipeline-around-a-watch-is-answered-in-time", APipelineAroundAWatchIsAnsweredInTime}};
 }
 

@@ -67,6 +67,8 @@ class NodeView {
   virtual NodeFacts Facts() const = 0;
   // SlotStore::Digest() of this shard's complete copy as a member, if it has one.
   virtual std::optional<uint64_t> DigestOf(Slot slot) const = 0;
+  // A scan misses the slots that move during it, so the balancer is told to wait.
+  virtual void OnScan() = 0;
 };
 
 // A row of the command table.

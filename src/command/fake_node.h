@@ -78,6 +78,7 @@ class FakeNode : public NodeView, private Transaction {
   const ServerInfo& Server() const override { return server; }
   const ClusterMap& Map() const override { return map; }
   NodeFacts Facts() const override { return {.keys = records_.size()}; }
+  void OnScan() override {}
   std::optional<uint64_t> DigestOf(Slot slot) const override {
     return slot % 2 == 0 ? std::optional<uint64_t>(slot) : std::nullopt;
   }
@@ -101,7 +102,7 @@ class FakeNode : public NodeView, private Transaction {
       const Record& record = stored.record;
       if (name.first == KeySpace::kUser && SlotOfKey(name.second) == slot_ &&
           !record.ExpiredAt(now)) {
-        by_hash.emplace(HashOf(record.key) >> 32, record);
+        by_hash.emplace(ScanOrderOf(record.key), record);
       }
     }
     for (auto at = by_hash.lower_bound(hash_from); at != by_hash.end(); ++at) {

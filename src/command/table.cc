@@ -121,6 +121,10 @@ constexpr Command kSlots[] = {
           "Stores such records in the key's slot, with a new version, and counts them. They may be "
           "cut into several arguments anywhere.",
           kOwn),
+    Write("slotflush key cursor", 3, kOneKey, h::SlotFlush,
+          "Deletes some records of the key's slot. Returns the next cursor, their number and "
+          "their bytes.",
+          kOwn),
 };
 
 constexpr Command kHashes[] = {
@@ -251,13 +255,14 @@ constexpr Command kServer[] = {
          "Lists the keys in the slots that this node owns. Waits for a slot that is filling, and "
          "misses nothing in it.",
          "COUNT stops at 1,000 and a pattern at 1 KiB. As in Redis, a scan of every node can miss "
-         "a slot that changes owner during it. A replica owns none, and after READONLY refuses."),
+         "a slot that a failover or an operator moves during it; the balancer waits. A replica "
+         "owns none, and after READONLY refuses."),
     Needing(Rights::kReadWrite,
             Node("flushall [SYNC|ASYNC]", -1, h::FlushAll,
                  "Deletes the keys in the slots that this node owns.",
                  "Not atomic: it deletes a few thousand at a time, for at most 1.4 s. If keys are "
-                 "left then, or a move or a "
-                 "fault ends it, the reply is UNCERTAIN: repeat it until it is OK.")),
+                 "left then, or a move or a fault ends it, the reply is UNCERTAIN: repeat it until "
+                 "it is OK, or run `gimbal flush`.")),
     Needing(Rights::kReadWrite,
             Node("flushdb [SYNC|ASYNC]", -1, h::FlushAll, "The same as FLUSHALL.")),
     Family("slowlog", "Shows slow requests."),

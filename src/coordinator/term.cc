@@ -59,7 +59,7 @@ void Term::Decide() {
 
   roster_.Review();
   SeatHeirs(context_, moves_);
-  RecordProgress(context_, moves_);
+  RecordProgress(context_, moves_, balancer_.WaitsForAScan());
   ReleaseLoadedCopies(context_);
   if (!roster_.IsRegrouping()) repair_.Review();
   repair_.RecallAbsentees();

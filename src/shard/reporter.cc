@@ -17,6 +17,9 @@ constexpr Duration kNewsSpacing = 2ms;
 // Freeing ends on another thread, and a move is not done until it has.
 constexpr Duration kFreeingCheckInterval = 5ms;
 
+// What a client may spend on one page of a scan.
+constexpr Duration kScanPauseMax = 10s;
+
 }  // namespace
 
 Reporter::Reporter(Context& context, Tablets& tablets, const Meters& meters, ShardDisk* disk,
@@ -30,6 +33,11 @@ Reporter::Reporter(Context& context, Tablets& tablets, const Meters& meters, Sha
       reported_at_(context.clock.Now() - kReportInterval),
       stripe_counted_since_(kStripes, context.clock.Now()),
       next_load_at_(context.clock.Now()) {}
+
+void Reporter::OnScan() {
+  const Instant now = context_.clock.Now();
+  has_news_ |= std::exchange(scanned_until_, now + kScanPauseMax) <= now;
+}
 
 Instant Reporter::NextDeadline() const {
   return std::min({reported_at_ + (has_news_ ? kNewsSpacing : kReportInterval), next_load_at_,
@@ -65,7 +73,8 @@ void Reporter::SendReport(Instant now) {
                 .records = context_.store.RecordCount(),
                 .freeing = said_freeing_,
                 .leaving = leaving_,
-                .interval = now - std::exchange(reported_at_, now)};
+                .interval = now - std::exchange(reported_at_, now),
+                .scanned = now < scanned_until_};
   if (disk_ != nullptr) {
     report.disk = disk_->Status();
     for (ReplicaStatus& replica : report.replicas)

@@ -16,6 +16,7 @@ class Reporter {
            const ServerInfo& server, uint16_t coordinators);
 
   void OnNews() { has_news_ = true; }
+  void OnScan();
   void SayLeaving() { leaving_ = has_news_ = true; }
   void Advance(Instant now);
   Instant NextDeadline() const;
@@ -41,6 +42,7 @@ class Reporter {
   bool said_freeing_ = false;
   Instant reported_at_;
   Instant next_freeing_check_;
+  Instant scanned_until_ = Instant::min();
 
   // The load is reported a stripe of slots at a time, to keep each pause short.
   std::vector<Instant> stripe_counted_since_;

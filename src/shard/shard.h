@@ -95,6 +95,7 @@ class Shard : private TabletEvents, private NodeView {
   const ClusterMap& Map() const override { return map(); }
   NodeFacts Facts() const override;
   std::optional<uint64_t> DigestOf(Slot slot) const override;
+  void OnScan() override { reporter_.OnScan(); }
 
   ShardOptions options_;
   Instant started_at_;

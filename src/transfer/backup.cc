@@ -3,10 +3,10 @@
 
 #include <fstream>
 
-#include "client/resp_writer.h"
 #include "io/disk_folder.h"
 #include "transfer/backup_file.h"
 #include "transfer/cluster/record_sink.h"
+#include "transfer/cluster/slot_walk.h"
 #include "transfer/transfer.h"
 
 namespace gimbal::transfer {
@@ -14,19 +14,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// What a dump is expected to bring back.
-constexpr size_t kDumpCost = 32 * 1024;
-// A slot's cursor is a 32-bit hash, so it tells how far the slot has come.
-constexpr double kCursorEnd = 4294967296.0;
-
 absl::Status FileFailure(const fs::path& file) {
   return absl::UnavailableError(file.string() + ": " + std::generic_category().message(errno));
-}
-
-Courier::Job DumpFrom(Slot slot, int64_t cursor) {
-  Courier::Job job{.cost = kDumpCost};
-  AppendCommand({"SLOTDUMP", ShortKeyOf(slot), std::to_string(cursor)}, job.command);
-  return job;
 }
 
 absl::StatusOr<Tally> DumpAll(const Options& options, const fs::path& file) {
@@ -34,26 +23,17 @@ absl::StatusOr<Tally> DumpAll(const Options& options, const fs::path& file) {
   std::ofstream out(file, std::ios::binary);
   if (!out) return FileFailure(file);
   BackupWriter writer(out);
-  Tally tally;
-  std::vector<double> slot_done(kSlotCount);
-  double done = 0;
-  Courier courier(options.cluster, [&](Slot slot, const RespValue& reply) {
-    if (reply.elements.size() != 2) return absl::InternalError("an unexpected reply to SLOTDUMP");
-    const int64_t cursor = reply.elements[0].integer;
-    std::string_view run = reply.elements[1].text;
+  const auto save = [&](std::span<const RespValue> dumped, Tally& tally) {
+    std::string_view run = dumped[0].text;
     if (!run.empty()) writer.Add(run);
     while (const std::optional<Record> record = TakeRecord(run)) {
       ++tally.records;
       tally.bytes += record->key.bytes.size() + record->value.size();
     }
-    if (cursor != 0) courier.Add(slot, DumpFrom(slot, cursor));
-    const double now_done = cursor == 0 ? 1 : static_cast<double>(cursor) / kCursorEnd;
-    done += now_done - std::exchange(slot_done[slot], now_done);
-    options.on_progress(done / kSlotCount, tally);
     return out ? absl::OkStatus() : FileFailure(file);
-  });
-  for (const Slot slot : kAllSlots.Each()) courier.Add(slot, DumpFrom(slot, 0));
-  if (absl::Status dumped = courier.Deliver(); !dumped.ok()) return dumped;
+  };
+  absl::StatusOr<Tally> tally = WalkEverySlot(options, "SLOTDUMP", 1, save);
+  if (!tally.ok()) return tally;
   writer.Finish();
   if (!out.flush() || fsync(to_sync.get()) != 0) return FileFailure(file);
   return tally;

@@ -35,6 +35,9 @@ absl::StatusOr<Tally> Backup(const Options& options, const std::filesystem::path
 // Checks the whole file before it writes anything. Keys get new versions.
 absl::StatusOr<Tally> Restore(const Options& options, const std::filesystem::path& file);
 
+// Deletes every key that existed when it began. One that is written meanwhile may stay or go.
+absl::StatusOr<Tally> Flush(const Options& options);
+
 // The strings and hashes of database 0 of a Redis, or of all of a Redis Cluster.
 absl::StatusOr<Tally> ImportRedis(const Options& options, const Endpoint& source,
                                   const client::Login& login);

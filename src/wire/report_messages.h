@@ -71,8 +71,10 @@ struct Report {
   bool leaving = false;
   // Since it sent the last one. If they arrive further apart, that is the network's doing.
   Duration interval{};
+  // A client has sent it a SCAN lately, and may be going through the whole cluster.
+  bool scanned = false;
   GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
-                freeing, disk, leaving, interval)
+                freeing, disk, leaving, interval, scanned)
 };
 
 struct SlotLoad {

@@ -73,6 +73,23 @@ def test_a_large_flush_is_answered_in_time_and_repeating_it_ends_it(new_cluster)
     assert connection.call("DBSIZE") == 0
 
 
+def test_the_balancer_waits_for_a_scan(new_cluster):
+    cluster = new_cluster(servers=3)
+    records = load(cluster.client(), (0, 16383), 2000)
+    # The client does not know of the new server, so it would miss whatever that was given.
+    nodes = [cluster.connect(server.name) for server in cluster.servers]
+    cluster.add_server()
+    cluster.admin("balancer", "on")
+    found = []
+    for node in nodes:
+        cursor = None
+        while cursor != "0":
+            cursor, keys = node.call("SCAN", cursor or 0, "COUNT", 10)
+            found += keys
+            time.sleep(0.04)
+    assert sorted(found) == sorted(records)
+
+
 @pytest.mark.sanitized
 def test_a_backups_address_owns_nothing_and_serves_on_after_a_failover(cluster):
     key, owner = key_in(0), cluster.tablet(0)["owner"]

@@ -12,6 +12,7 @@ Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   app.add_option("file", flags->file, "Where to write it")->required();
   flags->AddTo(app);
+  flags->AddMaxRate(app);
   app.footer(
       "The cluster goes on serving. Each key is saved as it was at some moment during the backup;\n"
       "together they are not a snapshot.\n\n"

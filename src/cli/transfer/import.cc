@@ -28,6 +28,7 @@ Action Define(CLI::App& app) {
   app.add_option("--file", flags->file, "Commands, one a line or as for redis-cli --pipe")
       ->excludes("--keep-existing");
   flags->AddTo(app);
+  flags->AddMaxRate(app);
   app.footer(
       "From Redis it copies the strings and hashes of database 0, with their expiry. It scans "
       "once,\n"

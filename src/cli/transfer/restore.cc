@@ -13,6 +13,7 @@ Action Define(CLI::App& app) {
   app.add_option("file", flags->file, "From `gimbal backup`, of a cluster of any size")->required();
   flags->AddKeepExisting(app);
   flags->AddTo(app);
+  flags->AddMaxRate(app);
   app.footer(
       "The file is checked first. Its keys then replace those in the cluster, with new versions;\n"
       "other keys stay. It is safe to run again after a failure.\n\n"

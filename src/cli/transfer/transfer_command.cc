@@ -21,8 +21,12 @@ void TransferFlags::AddTo(CLI::App& app) {
   transfer::CourierOptions& cluster = options.cluster;
   AddEndpointsFlag(app, "--servers", cluster.seeds, "Any servers of the cluster [127.0.0.1:7000]");
   AddLoginFlags(app, cluster.login);
-  AddSizeFlag(app, "--max-rate", cluster.rate_max, "Bytes a second [as the cluster's load allows]");
   app.add_flag("--json", json, "Print the result as JSON; progress goes to standard error");
+}
+
+void TransferFlags::AddMaxRate(CLI::App& app) {
+  AddSizeFlag(app, "--max-rate", options.cluster.rate_max,
+              "Bytes a second [as the cluster's load allows]");
 }
 
 void TransferFlags::AddKeepExisting(CLI::App& app) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// What `gimbal backup`, `gimbal restore` and `gimbal import` share.
+// What `gimbal backup`, `restore`, `import` and `flush` share.
 
 #include <CLI/CLI.hpp>
 #include <functional>
@@ -15,6 +15,7 @@ struct TransferFlags {
   bool json = false;
 
   void AddTo(CLI::App& app);
+  void AddMaxRate(CLI::App& app);
   void AddKeepExisting(CLI::App& app);
 
   // With progress on standard error, and then the result, as in "Restored 12 records".

@@ -24,7 +24,7 @@ SlotHandler HSet, HMSet, HSetNx, HDel, HIncrBy, HIncrByFloat;
 SlotHandler HGet, HMGet, HGetAll, HExists, HLen, HStrlen, HScan, HKeys, HVals;
 
 // slots.cc
-SlotHandler SlotDump, SlotLoad;
+SlotHandler SlotDump, SlotLoad, SlotFlush;
 
 // versions.cc
 SlotHandler GetV, SetV, DelV;

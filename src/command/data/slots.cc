@@ -4,17 +4,14 @@
 #include "base/slot.h"
 #include "command/arguments.h"
 #include "command/data/handlers.h"
+#include "command/scan_options.h"
 
 namespace gimbal::handlers {
 namespace {
 
-// Other requests wait behind a dump, so it is about as large as a move's chunk.
-constexpr size_t kDumpRecords = 128;
+// Other requests wait behind a step, so it is about as large as a move's chunk.
+constexpr size_t kStepRecords = 128;
 constexpr size_t kDumpBytes = 32 * 1024;
-
-uint32_t ScanOrderOf(const Record& record) {
-  return static_cast<uint32_t>(HashOf(record.key) >> 32);
-}
 
 bool AreUsersRecordsOf(Slot slot, std::string_view run) {
   while (const std::optional<Record> record = TakeRecord(run)) {
@@ -31,10 +28,10 @@ bool AreUsersRecordsOf(Slot slot, std::string_view run) {
 
 void SlotDump(Args args, Transaction& transaction, Reply& reply) {
   const std::optional<uint32_t> cursor = ParseInteger<uint32_t>(args[2]);
-  if (!cursor) return reply.Error("ERR invalid cursor");
+  if (!cursor) return reply.Error(kInvalidCursor);
   std::vector<std::pair<uint32_t, Record>> records;
-  std::optional<uint32_t> next = transaction.Scan(*cursor, kDumpRecords, [&](const Record& record) {
-    records.emplace_back(ScanOrderOf(record), record);
+  std::optional<uint32_t> next = transaction.Scan(*cursor, kStepRecords, [&](const Record& record) {
+    records.emplace_back(ScanOrderOf(record.key), record);
   });
   std::ranges::sort(records, {}, &std::pair<uint32_t, Record>::first);
 
@@ -70,6 +67,23 @@ void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
     ++stored;
   }
   reply.Integer(stored);
+}
+
+void SlotFlush(Args args, Transaction& transaction, Reply& reply) {
+  const std::optional<uint32_t> cursor = ParseInteger<uint32_t>(args[2]);
+  if (!cursor) return reply.Error(kInvalidCursor);
+  int64_t records = 0;
+  size_t bytes = 0;
+  const std::optional<uint32_t> next =
+      transaction.Scan(*cursor, kStepRecords, [&](const Record& record) {
+        ++records;
+        bytes += record.key.bytes.size() + record.value.size();
+        transaction.Delete(record.key);
+      });
+  reply.Array(3);
+  reply.Integer(next.value_or(0));
+  reply.Integer(records);
+  reply.Integer(static_cast<int64_t>(bytes));
 }
 
 }  // namespace gimbal::handlers

@@ -121,7 +121,7 @@ class FlushSlots final : public Procedure {
     if (last.late && !(active_.empty() && waiting_.empty())) {
       reply.Error(
           "UNCERTAIN only some keys have been deleted in the time that a request may take: repeat "
-          "it");
+          "it, or run `gimbal flush`");
       return {};
     }
     for (; active_.size() < kFlushSlotsPerRound && !waiting_.empty(); waiting_.pop_back()) {
@@ -185,6 +185,7 @@ void Scan(NodeCall& call) {
   if (!error.empty()) return call.reply.Error(error);
   if (RefuseToStandIn(call)) return;
   if (call.AtBackup()) return ReplyScan(0, {}, call.reply);
+  call.node.OnScan();
   call.client.procedure = std::make_unique<ScanKeys>(call.node, *cursor, std::move(options));
 }
 

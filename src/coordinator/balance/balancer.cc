@@ -15,6 +15,9 @@ constexpr Duration kUnevenFor = 3s;
 // even an operator's rebalance that is under way waits this long after a repair.
 constexpr Duration kCalmFor = 3s;
 
+// Clients that never stop scanning must not keep the cluster uneven for good.
+constexpr Duration kScanWaitMax = 10min;
+
 }  // namespace
 
 void Balancer::Trigger::Observe(const Levels& levels, Instant now) {
@@ -34,7 +37,7 @@ void Balancer::Review() {
   if (repairing) calm_at_ = now + kCalmFor;
   if (now < next_round_ || context_.map().tablets().empty()) return;
   next_round_ = now + kRoundInterval;
-  const bool on = (context_.map().balancer_on() || asked_) && now >= calm_at_;
+  const bool on = (context_.map().balancer_on() || asked_) && now >= calm_at_ && !WaitsForAScan();
   if (repairing || (!on && !AnyDraining())) {
     memory_ = ownership_ = {};
     return;
@@ -132,6 +135,12 @@ absl::Status Balancer::CancelDrain(const std::string& name) {
   roster_.SetDraining(server->id, false);
   context_.events.Add("drain", "{} is not draining: an operator asked", name);
   return absl::OkStatus();
+}
+
+// An operator's orders do not wait.
+bool Balancer::WaitsForAScan() const {
+  const std::optional<Duration> scanned_for = context_.reports.ScannedFor();
+  return scanned_for && *scanned_for < kScanWaitMax && !asked_ && !AnyDraining();
 }
 
 // Not to one that has to wait for lost copies, which may take days.

@@ -25,6 +25,8 @@ class Balancer {
 
   absl::StatusOr<std::vector<PlannedMove>> Rebalance(bool dry_run);
   void Switch(bool on);
+  // A client that scans one node after another would miss slots that changed owner meanwhile.
+  bool WaitsForAScan() const;
   // Drains go on whether the balancer is on or off.
   absl::Status Drain(const std::string& name);
   absl::Status CancelDrain(const std::string& name);

@@ -100,6 +100,34 @@ TEST_F(Balance, FollowsAHotRangeAndThenRests) {
   }
 }
 
+TEST_F(Balance, NoSlotChangesOwnerDuringAScanUnlessThatGoesOnTooLong) {
+  Form(4);
+  AddServer("s5").fills = false;
+  SwitchOn();
+  const auto is_bound_for_s5 = [&](const Tablet& tablet) {
+    return !tablet.next_members.empty() && tablet.next_members[0].server == server("s5").info.id;
+  };
+  ASSERT_TRUE(RunUntil([&] { return std::ranges::any_of(map().tablets(), is_bound_for_s5); }));
+  server("s2").scanned = true;
+  Run(200ms);
+  const ClusterMap before = map();
+  server("s5").fills = true;
+  Run(1min);
+  for (const Slot slot : kAllSlots.Each()) {
+    ASSERT_EQ(map().FindTablet(slot)->Owner(), before.FindTablet(slot)->Owner());
+  }
+  EXPECT_TRUE(admin().Status().healthy);
+  Run(10min);
+  EXPECT_GT(StatusOf("s5").slots_owned, 0);
+}
+
+TEST_F(Balance, ADrainDoesNotWaitForAScan) {
+  Form(4);
+  server("s2").scanned = true;
+  ASSERT_TRUE(Drain("s1").ok());
+  EXPECT_TRUE(RunUntil([&] { return StatusOf("s1").copies == 0; }, 1min));
+}
+
 TEST_F(Balance, ShiftAfterShiftDoesNotGrowTheMapAndEachEndsAtRest) {
   shards_ = 2;
   bytes_per_slot_ = 30'000;

@@ -30,6 +30,7 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     bool starts = true;
     bool freeing = false;
     bool worn = false;
+    bool scanned = false;
     uint64_t sequence = 0;
     Instant last_ran;
     Instant reported_at;

@@ -146,7 +146,8 @@ void Rig::SendReports(Server& server) {
                                .cluster = server.map.cluster(),
                                .map_version = server.map.version(),
                                .freeing = server.freeing,
-                               .interval = now_ - std::exchange(server.reported_at, now_)});
+                               .interval = now_ - std::exchange(server.reported_at, now_),
+                               .scanned = server.scanned});
   uint64_t memory = 0;
   for (const Tablet& tablet : server.map.tablets()) {
     const auto node = std::ranges::find(tablet.members, server.info.id, &NodeId::server);

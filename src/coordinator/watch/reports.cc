@@ -31,6 +31,7 @@ bool Reports::Take(NodeId from, const Report& report) {
   shard.heard_at = now;
   shard.any = true;
   shard.hung_up_at.reset();
+  if (report.scanned && std::exchange(scanned_until_, now + kUnheard) <= now) scanned_since_ = now;
   server.memory_used = report.memory_used;
   if (report.map_version > server.map_version) {
     server.cluster = report.cluster;
@@ -101,6 +102,11 @@ bool Reports::HasHungUp(ServerId id, Duration for_at_least) const {
 
 size_t Reports::CountHeard() const {
   return std::ranges::count_if(servers_, [&](const auto& entry) { return Hears(entry.second); });
+}
+
+std::optional<Duration> Reports::ScannedFor() const {
+  const Instant now = clock_.Now();
+  return now < scanned_until_ ? std::optional(now - scanned_since_) : std::nullopt;
 }
 
 bool Reports::HasHeardRival(const ServerInfo& server) const {

@@ -63,6 +63,8 @@ class Reports {
   // Its process has ended: it closed its connections, which no network does, and has not come back.
   bool HasHungUp(ServerId id, Duration for_at_least = kLate) const;
   size_t CountHeard() const;
+  // For how long some shard or other has been saying that it is scanned, if one still does.
+  std::optional<Duration> ScannedFor() const;
   // Another incarnation with that name is heard.
   bool HasHeardRival(const ServerInfo& server) const;
 
@@ -72,6 +74,8 @@ class Reports {
   const Clock& clock_;
   Patience& patience_;
   std::map<ServerId, Server> servers_;
+  Instant scanned_since_;
+  Instant scanned_until_ = Instant::min();
 };
 
 // It has the map of another cluster.

@@ -1,0 +1,21 @@
+#include "cli/subcommand.h"
+#include "cli/transfer/transfer_command.h"
+
+namespace gimbal {
+namespace {
+
+Action Define(CLI::App& app) {
+  auto flags = std::make_shared<TransferFlags>();
+  app.add_flag("--yes")->description("Confirm that every key is to go")->required();
+  flags->AddTo(app);
+  app.footer(
+      "Unlike FLUSHALL it takes as long as it needs, and misses no slot that moves meanwhile.\n"
+      "The cluster goes on serving; a key that is written meanwhile may stay or go.\n\n"
+      "Example:\n  gimbal flush --yes --servers 127.0.0.1:7000");
+  return [flags] { return flags->Run("Deleted", transfer::Flush); };
+}
+
+const Subcommand kFlush("flush", "Delete every key", Define);
+
+}  // namespace
+}  // namespace gimbal
