@@ -15,5 +15,5 @@ between identical runs, so believe ratios within one run more than absolute valu
 | The coordinator | [One key elects it and fences it](one-head-key.md); [Who is down](who-is-down.md); [Sitting out silences](sitting-out-silences.md); [Balancing without oscillation](balancing.md); [Why growing was not invisible](growing-and-draining.md); [Leaving is an early repair](leaving-is-an-early-repair.md); [What scale broke](what-scale-broke.md) |
 | Threads and the network | [The event loop](event-loop.md); [epoll or io_uring](epoll-or-io-uring.md); [4,000 connections: whose tail is it?](many-connections.md); [Give up early, and try afresh](give-up-early-and-redial.md); [Who may connect](who-may-connect.md) |
 | Clients | [One node, two roles](one-node-two-roles.md); [The client reads around trouble](client-reads-around-trouble.md) |
-| Testing | [The history checker](history-checker.md); [What the simulator found](what-the-simulator-found.md); [Where long outages come from](long-outages.md); [What scale broke](what-scale-broke.md) |
+| Testing | [The history checker](history-checker.md); [What the simulator found](what-the-simulator-found.md); [Where long outages come from](long-outages.md); [Earlier checks of the promises](earlier-checks.md); [What scale broke](what-scale-broke.md) |
 | Measuring and watching | [Measuring a ratio of tails](measuring-a-ratio-of-tails.md); [Timing requests for free](timing-requests-for-free.md); [The dashboard](the-dashboard.md) |

@@ -59,4 +59,6 @@ copies of a repair. A burst between two ticks is not seen.
 
 The twelfth shows at 1G. With two threads and a disk the rest came to 169 MiB and the peak to 1,062. It is live heap, not the allocator's
 waste: giving freed pages back at once changed the peak by 5 MiB. Charging it all would make that server refuse overwrites at 85% full.
+A later profile, of 3.4 M records that peaked at 1,084 MiB, found 99 MB of live heap: 57 for segments' descriptors and their order, 27 in blocks on their
+way to the disk, and 8 for the slots' own state. No one of those is the excess, so it was left.
 At 3,018 MB and 10 M records the process stayed within its budget, with disks too, and refused nothing.

@@ -65,9 +65,4 @@ Duration Histogram::Quantile(double fraction) const {
   return max();
 }
 
-uint64_t Histogram::CountUpTo(Duration limit) const {
-  const auto within = buckets().first(std::min(BucketOf(limit) + 1, buckets_.size()));
-  return std::accumulate(within.begin(), within.end(), uint64_t{0});
-}
-
 }  // namespace gimbal

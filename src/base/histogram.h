@@ -25,8 +25,6 @@ class Histogram {
 
   // The duration that this fraction of those recorded do not exceed; zero if there are none.
   Duration Quantile(double fraction) const;
-  // Those that took no longer than `limit`, give or take the bucket that holds it.
-  uint64_t CountUpTo(Duration limit) const;
 
   uint64_t count() const { return count_; }
   uint64_t forever_count() const { return forever_count_; }

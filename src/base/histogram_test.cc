@@ -13,7 +13,6 @@ TEST(Histogram, QuantilesOfMergedHalvesAreWithinOnePercent) {
     EXPECT_NEAR(halves[0].Quantile(fraction) / 1.0us, fraction * 100'000, fraction * 1000);
   }
   EXPECT_EQ(halves[0].Quantile(1), 100ms);
-  EXPECT_NEAR(halves[0].CountUpTo(10ms), 10'000, 160);
 }
 
 TEST(Histogram, WhatNeverFinishedRanksLast) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "coordinator/decide/absentees.h"
 #include "coordinator/decide/holders.h"
 #include "coordinator/decide/layout.h"
 #include "coordinator/decide/restarts.h"
@@ -62,7 +63,7 @@ void Term::Decide() {
   RecordProgress(context_, moves_, balancer_.WaitsForAScan());
   ReleaseLoadedCopies(context_);
   if (!roster_.IsRegrouping()) repair_.Review();
-  repair_.RecallAbsentees();
+  RecallAbsentees(context_);
   repair_.ReplaceStragglers();
   repair_.ReplaceLeavers();
   moves_.Review(ledger_.map().version());

@@ -99,13 +99,13 @@ bool Shard::HasWork() const {
 
 void Shard::Work() {
   store_.WorkUrgently();
-  constexpr unsigned kKinds = 4;
+  enum Kind : unsigned { kTablets, kStore, kExpiry, kDisk, kKinds };
   for (unsigned tried = 0; tried < kKinds; ++tried) {
     const unsigned kind = work_turn_++ % kKinds;
-    if (kind == 0 && TabletsHaveWork()) return tablets_.Work();
-    if (kind == 1 && store_.HasWork()) return store_.Work();
-    if (kind == 2 && expirer_.HasWork()) return expirer_.Work();
-    if (kind == 3 && DiskHasWork()) return disk_->Work();
+    if (kind == kTablets && TabletsHaveWork()) return tablets_.Work();
+    if (kind == kStore && store_.HasWork()) return store_.Work();
+    if (kind == kExpiry && expirer_.HasWork()) return expirer_.Work();
+    if (kind == kDisk && DiskHasWork()) return disk_->Work();
   }
 }
 

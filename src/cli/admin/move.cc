@@ -34,8 +34,7 @@ std::string Describe(const Json& move) {
   const std::string why = move["why"];
   return fmt::format(
       "{} {}, copying {} records, {}, in {}.\nThe handover took {:.1f} ms; {} keys were fetched "
-      "early, in "
-      "{} priority pulls.{}",
+      "early, in {} priority pulls.{}",
       IsIn(move, MoveState::kDone) ? "Moved" : "Did not finish moving", what,
       ShowCount(move["records"]), ShowBytes(move["bytes"]), ShowSeconds(move["seconds"]),
       move["handover_ms"].get<double>(), ShowCount(move["priority_keys"]),
@@ -77,7 +76,8 @@ Action Define(CLI::App& app) {
   app.add_option("--to", request.to, "The server that is to own them")->required();
   app.add_flag("--new-backups", request.new_backups, "Replace the backups too (needs six servers)");
   app.add_flag("--copy-first", request.copy_first, "Fill the target before it becomes the owner");
-  AddSizeFlag(app, "--max-rate", request.rate_max, "The most to copy in a second, in all");
+  AddSizeFlag(app, "--max-rate", request.rate_max,
+              "The most to copy in a second, in all, unless a copy is lost");
   app.add_flag("--no-wait", flags->no_wait, "Return without waiting for the data");
   flags->AddTo(app);
   app.footer(

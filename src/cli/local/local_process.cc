@@ -73,15 +73,13 @@ std::vector<LocalProcess> LocalProcess::In(const fs::path& cluster) {
   return processes;
 }
 
-size_t LocalProcess::Stop(const std::vector<LocalProcess>& processes) {
+void LocalProcess::Stop(const std::vector<LocalProcess>& processes) {
   std::vector<pid_t> pids;
   for (const LocalProcess& process : processes) {
     if (const auto pid = process.RunningPid()) pids.push_back(*pid);
   }
-  const size_t running = pids.size();
   SignalAndWait(pids, SIGTERM);
   SignalAndWait(pids, SIGKILL);
-  return running;
 }
 
 absl::Status LocalProcess::Start(const std::vector<std::string>& command) const {

@@ -19,8 +19,8 @@ class LocalProcess {
   // Those ever started under a cluster's folder.
   static std::vector<LocalProcess> In(const std::filesystem::path& cluster);
 
-  // Asks them all to stop, insists after a while, and returns how many were running.
-  static size_t Stop(const std::vector<LocalProcess>& processes);
+  // Asks them all to stop, and insists after a while.
+  static void Stop(const std::vector<LocalProcess>& processes);
 
   // It outlives this program.
   absl::Status Start(const std::vector<std::string>& command) const;

@@ -146,7 +146,7 @@ bool Balancer::WaitsForAScan() const {
 // Not to one that has to wait for lost copies, which may take days.
 bool Balancer::MustYieldToRepair() const {
   return std::ranges::any_of(context_.map().tablets(), [&](const Tablet& tablet) {
-    const bool refilling = tablet.move == MoveId{} && !tablet.filling.empty();
+    const bool refilling = !tablet.filling.empty() && context_.map().IsRestoring(tablet);
     const bool broken =
         !context_.AllLive(tablet.members) || context_.links.AnyBroken(tablet.members);
     return (refilling || broken) && !context_.IsUnavailable(tablet);

@@ -16,11 +16,6 @@ namespace {
 constexpr Duration kStallTimeout = 3s;
 constexpr size_t kDoublingsMax = 8;
 
-// Longer than it takes to find that one of its links is still broken.
-constexpr Duration kBackFor = 300ms;
-// A replacement with less than this part of the slots to go is left to finish.
-constexpr size_t kWorthRecallingShare = 4;
-
 Tablet ProposeAfterFault(const Tablet& old, const Nodes& members) {
   Tablet next = Propose(old, old.slots, members);
   for (const NodeId member : old.members) {
@@ -105,51 +100,6 @@ Nodes Repair::KeptWithout(const Census& census, const Tablet& tablet, NodeId mem
   kept = OwnedBy(ChooseOwner(census, tablet, kept), kept);
   kept.resize(std::min(kept.size(), kCopies));
   return kept;
-}
-
-void Repair::RecallAbsentees() {
-  std::vector<Tablet> recalled;
-  for (const Tablet& tablet : context_.map().tablets()) {
-    if (tablet.absentees.empty() || tablet.move != MoveId{} || tablet.accept_loss ||
-        !HasEpochsLeft(tablet) || !context_.IsSound(tablet)) {
-      continue;
-    }
-    for (const NodeId absentee : tablet.absentees) {
-      const std::optional<Nodes> members = MembersWith(tablet, absentee);
-      if (!members) continue;
-      Mark("coordinator.recalled_an_absentee");
-      context_.events.Add("repair", "{} go from {} to {}: {} is back", Describe(tablet.slots),
-                          context_.List(tablet.members), context_.List(*members),
-                          context_.Server(absentee.server).name);
-      recalled.push_back(Propose(tablet, tablet.slots, *members));
-      break;
-    }
-  }
-  if (!recalled.empty()) context_.draft.PutTablets(std::move(recalled));
-}
-
-std::optional<Nodes> Repair::MembersWith(const Tablet& tablet, NodeId absentee) const {
-  const ServerId server = absentee.server;
-  if (!context_.IsWilling(server) || context_.links.IsAccused(server) ||
-      context_.clock.Now() - context_.reports.Find(server)->steady_since < kBackFor ||
-      NodeOn(tablet.members, server)) {
-    return std::nullopt;
-  }
-  for (const NodeId filler : tablet.filling) {
-    const ReplicaStatus* status = context_.reports.StatusOf(filler, tablet);
-    // One that is a donor too is itself making up an absence.
-    if (filler == tablet.Owner() || Includes(tablet.donors, filler) || status == nullptr ||
-        status->slots_incomplete * kWorthRecallingShare < tablet.slots.Size()) {
-      continue;
-    }
-    Nodes members = tablet.members;
-    std::ranges::replace(members, filler, absentee);
-    if (!context_.links.AnyBroken(members) &&
-        Crowding(context_, members) <= Crowding(context_, tablet.members)) {
-      return members;
-    }
-  }
-  return std::nullopt;
 }
 
 absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLoss(SlotRange slots) {

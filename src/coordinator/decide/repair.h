@@ -24,9 +24,6 @@ class Repair {
   void ReplaceStragglers();
   // Does now what their stopping would force later, while they can still answer a seal.
   void ReplaceLeavers();
-  // A member that is back has only its absence to make up, so it takes the seat of a replacement
-  // that still has much to copy.
-  void RecallAbsentees();
   absl::StatusOr<std::vector<SlotRange>> AcceptLoss(SlotRange slots);
 
  private:
@@ -40,7 +37,6 @@ class Repair {
   std::optional<Nodes> ChooseMembers(const Placement& placement, const Tablet& tablet) const;
   // Those that go on without `member`, owner first.
   Nodes KeptWithout(const Census& census, const Tablet& tablet, NodeId member) const;
-  std::optional<Nodes> MembersWith(const Tablet& tablet, NodeId absentee) const;
   Nodes WhereItWas(const Tablet& tablet) const;
   std::vector<Nodes> SurvivorsByPreference(const Tablet& tablet) const;
   NodeId ChooseOwner(const Census& census, const Tablet& tablet, const Nodes& survivors) const;

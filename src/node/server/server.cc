@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "node/monitor/server_checkup.h"
-#include "node/server/shard_thread.h"
 
 namespace gimbal {
 namespace {
@@ -15,8 +14,7 @@ namespace {
 // For a scrape and a probe at once, beside a few connections that say nothing.
 constexpr size_t kHttpThreads = 4;
 
-// A server that was killed keeps its ports until its last thread has had a CPU to exit on, and the
-// pager's threads get one only when the machine is otherwise idle.
+// A server that was killed may keep its ports until it has given all its memory back.
 void AwaitPredecessor(const ServerOptions& options) {
   const auto deadline = std::chrono::steady_clock::now() + 5s;
   for (int i = 0; i < ServerPortCount(options.threads); ++i) {
@@ -124,28 +122,37 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
                info.memory_budget >> 20, descriptors);
   auto server = std::make_unique<Server>(info, *std::move(bulk),
                                          options.identity.credentials.ForPeers(), has_spare_core);
-  if (!options.data_dir.empty()) {
-    auto dir = DataDir::Open(options.data_dir, info.shards);
-    if (!dir.ok()) return dir.status();
-    server->data_dir_ = *std::move(dir);
-    for (size_t i = 0; i < setups.size(); ++i)
-      setups[i].disk = std::make_unique<DiskThread>(server->data_dir_.shard_folders[i]);
-  }
+  if (absl::Status opened = server->OpenDisks(options.data_dir, setups); !opened.ok())
+    return opened;
   server->http_ = *std::move(http);
   AddMonitorRoutes(*server->http_, std::bind_front(&Server::CheckUp, server.get(), info.name));
   server->http_->Start();
-  // The shards load their folders side by side, each on its own CPU.
+  server->StartShards(std::move(setups), options.cpus);
+  return server;
+}
+
+absl::Status Server::OpenDisks(const std::string& path, std::span<ShardThread::Setup> setups) {
+  if (path.empty()) return absl::OkStatus();
+  auto dir = DataDir::Open(path, setups.size());
+  if (!dir.ok()) return dir.status();
+  data_dir_ = *std::move(dir);
+  for (ShardThread::Setup& setup : setups) {
+    setup.disk = std::make_unique<DiskThread>(data_dir_.shard_folders[setup.shard.index]);
+  }
+  return absl::OkStatus();
+}
+
+// The shards load their folders side by side, each on its own CPU.
+void Server::StartShards(std::vector<ShardThread::Setup> setups, const std::vector<int>& cpus) {
   std::vector<std::future<std::unique_ptr<ShardThread>>> starting;
   for (ShardThread::Setup& setup : setups) {
     starting.push_back(std::async(std::launch::async, [&] {
-      if (!options.cpus.empty()) MoveToCpu(options.cpus[setup.shard.index]);
-      return std::make_unique<ShardThread>(std::move(setup), server->pool_, server->resolver_,
-                                           server->relay_);
+      if (!cpus.empty()) MoveToCpu(cpus[setup.shard.index]);
+      return std::make_unique<ShardThread>(std::move(setup), pool_, resolver_, relay_);
     }));
   }
-  for (auto& shard : starting) server->shards_.push_back(shard.get());
-  server->loaded_ = true;
-  return server;
+  for (auto& shard : starting) shards_.push_back(shard.get());
+  loaded_ = true;
 }
 
 Server::Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security,

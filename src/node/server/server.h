@@ -6,18 +6,19 @@
 
 #include <atomic>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "io/resolver.h"
 #include "node/identity.h"
 #include "node/server/bulk_relay.h"
 #include "node/server/data_dir.h"
+#include "node/server/shard_thread.h"
 #include "store/memory_pool.h"
 
 namespace gimbal {
 
 class HttpServer;
-class ShardThread;
 struct Checkup;
 
 struct ServerOptions {
@@ -51,6 +52,8 @@ class Server {
   bool HasLeft() const;
 
  private:
+  absl::Status OpenDisks(const std::string& path, std::span<ShardThread::Setup> setups);
+  void StartShards(std::vector<ShardThread::Setup> setups, const std::vector<int>& cpus);
   absl::StatusOr<Checkup> CheckUp(const std::string& name) const;
 
   DataDir data_dir_;

@@ -1,0 +1,62 @@
+# Earlier checks of the promises
+
+Newest first, roughly. [promises.md](../docs/promises.md#latest-evidence) has the latest.
+
+**On one busy machine, at `125bba2`: two checks passed and a third found a fault.** Each was run once.
+
+| check | result |
+|---|---|
+| all of `tests/faults`, the exhaustive ones too | 126 passed |
+| A second recorder and judge, written apart from `gimbal check` and not in this repository. Six clusters ran for 150 s each, with crashes, silences, lost coordinators, old disks, shutdowns and overload. | 4,704,488 operations, no violation. The slowest answer took 1.55 s, and the longest gap in writes **1.99 s**. |
+| Three of those again, probing one slot in every 256 as well | Two passed, with gaps of up to 1.83 s. **The one with crashes failed**, as below; its history was not judged. |
+
+- **`gimbal status` went on saying `healthy` for 0.2 to 0.3 s after a server was killed** (five trials of five). The failed run killed two servers,
+  was told `healthy`, and killed a third 0.3 s after the first; 15 tablets were left only on disks, and refused to serve.
+  Since `04d796f` a closed connection ends `healthy`. A server that is paused, cut off or loses power still counts until its silence is noticed, so after a
+  crash wait for its `has joined` in the coordinator's log before trusting `healthy`.
+- The second recorder probes 16 slots, so not every tablet, and leaves the 2 s unjudged under overload. It can only overstate a gap: in that of
+  1.99 s, the tablet had started again after 1.3 s while the probe was trying dead servers.
+- The probe tries another server after 0.1 s. A client that instead waits on a paused or cut-off owner was seen to go 3.3 s without a write.
+
+Two [real power cuts](../docs/disk.md#a-real-power-cut) at that commit ended as documented. These checks do not cover later commits.
+
+**Repeated at `04d796f`: no wrong answer in 6 M operations, and `tests/faults` passed (126), but the second recorder's check FAILED.**
+
+- **Writes were out for 2.08 and 2.06 s**, by its measure, after two faults at once in a cluster that had [reason to doubt its network](../docs/coordinator.md). The servers were called
+  down after 1.3 to 1.6 s, and the tablets started at 1.4 and 1.6 s; the rest is probably the probe's. The grace left a client too little of the 2 s, and [has since been cut](sitting-out-silences.md).
+- `healthy` was stale again, after a kill that reset its connections rather than closing them. A reset now counts too. After that, at `c7956bf`, the three widely probed
+  scenarios passed once (2.4 M operations; longest outage 1.92 s). The six-cluster run, which had the other two failures, was not repeated.
+- One scenario was not healthy in its 45 s, while a move went on at 830 KiB/s. It was at its cap of 2 MiB/s, which also counts `ONCE` outcomes ([operations.md](../docs/operations.md#gimbalfillstuck)).
+
+**With the shorter grace, the three widely probed scenarios passed in both runs**, on a busy machine: at `c645048` (2.4 M operations; longest outage of writes 1.44 s)
+and at `4b058d8` (2.2 M; 1.51 s). The six-cluster run was not repeated.
+
+**Among 1,000 servers, at `f14b1a9`, `timely` FAILED**: 29 answers took over 2 s, and none was wrong. We reproduced such a failure at `bcf6a0b` by giving the checker half a core, and
+captures put that delay [in its recorder](../docs/scale.md#1000-servers), not in the servers or the network. The first run kept no history, so for it this is an inference.
+The checker's times include connecting and its own delays, so they can only overstate.
+
+**Half an hour on separate cloud machines, at `ec37bf9`: every promise kept**, in the only run. Seven servers with disks, three
+coordinators and five etcd members ran on twelve machines. Two recorders on a thirteenth sent 3,000 requests a second.
+
+| | |
+|---|---|
+| faults, at most two at a time | 368: 103 kills, 54 SIGTERMs, 29 power losses, 99 pauses, and 83 full, partial or one-way cuts. 79 restarts were on an older or empty disk. |
+| moves of every mode, with the balancer on | 921: 814 done, 107 overtaken |
+| operations | 5,512,357, of which 1,945,516 were acknowledged writes; no violation |
+| longest unavailability | reads 886 ms; **writes 1,961 ms, just inside the 2 s bound**; [most likely](long-outages.md) a range that got few writes, not an outage that long |
+| slowest answer of a reachable server | 1,536 ms |
+
+The data was small (44 MB beside the checker's keys), so repairs were quick. Expiry was judged with 54 ms of slack, the measured
+spread of the servers' wall clocks. For three of the thirty minutes there were only kills, SIGTERMs and pauses.
+
+**The simulator, at `ec37bf9`: no failure** in `swarm` seeds 1 to 100,000 (154 million operations, 303,008 moves, 408,983 faults),
+72 stories, 1,164 aimed cases, `large`, and 8,000 seeds each of `swarm-with-disks` and `swarm-of-restarts`.
+
+At the later `1be269c`, **one of the same 100,000 seeds failed**. In seed 36635 the balancer began a move beside a lasting partial
+cut, and one tablet took no write within the bound; no answer was wrong. `8589705` makes the balancer wait after a repair. With it,
+at `52d3a0b`, **all 100,000 seeds pass** (302,982 moves, 409,227 faults). The half hour was not repeated on that commit or a later one.
+
+At `125bba2` **one of the 100,000 failed** again. In seed 40436 a server that only the coordinators could not hear was replaced, and a new owner waited out its
+promises instead of asking it for a seal. `36a0932` waits for that seal, and there **all 100,000 pass** (306,116 moves, 410,514 faults). Their outages have a median of
+420 ms and a p99 of 1,150; four reached the 1,700 ms at which that measurement ends, so the margin is thin.
+With the shorter grace, at `4b058d8`, seeds 3,001 to 11,000 pass with a p99 of 790 ms and a longest of 1,270. The 100,000 were not repeated.
