@@ -66,8 +66,9 @@ class Swarm {
     scenario_.cluster.on_new_map = [this] { Crowd(); };
     // A chunk for each round trip must still outrun the writes, or no copy could ever complete.
     const Duration slowest = std::min<Duration>(30ms, 30us * scenario_.cluster.shape().chunk_bytes);
-    if (random_.Chance(0.5))
+    if (random_.Chance(0.5)) {
       scenario_.world.network.weather.bulk_delay = random_.Scale(1ms, slowest);
+    }
     scenario_.traffic.Start();
     scenario_.traffic.Burst(300, 40ms);
     scenario_.RunFor(50ms);

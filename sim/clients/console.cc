@@ -28,8 +28,9 @@ void Console::Follow(Address to, const Command& command, Manner manner, const Aw
                         to.server, Describe(reply.value_or("no reply")));
     }
     const std::optional<Address> redirect = RedirectIn(reply.value_or(""));
-    if (redirect && manner == Manner::kRedirected)
+    if (redirect && manner == Manner::kRedirected) {
       return Follow(*redirect, command, manner, awaited);
+    }
     awaited->emplace(reply.value_or(""));
   };
   if (!client_.CallAlone(to, manner == Manner::kReadOnly, command, done)) done(std::nullopt);

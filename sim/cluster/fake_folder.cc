@@ -34,8 +34,9 @@ void FakeFolder::DamageAnywhere(Random& random) {
 
 void FakeFolder::Damage(std::string_view bytes) {
   for (auto& [name, file] : files) {
-    for (size_t at = 0; (at = file.bytes.find(bytes, at)) != std::string::npos;)
+    for (size_t at = 0; (at = file.bytes.find(bytes, at)) != std::string::npos;) {
       file.bytes[at] ^= 1;
+    }
   }
 }
 

@@ -115,8 +115,9 @@ void ExpectNoFlapping(Scenario& scenario) {
   ExpectServiceBy(scenario, scenario.world.now() + 5s);
   for (const Tablet& tablet : scenario.cluster.map().tablets()) {
     Epoch earlier{};
-    for (const Tablet& old : before->Overlapping(tablet.slots))
+    for (const Tablet& old : before->Overlapping(tablet.slots)) {
       earlier = std::max(earlier, old.epoch);
+    }
     Expect(static_cast<uint32_t>(tablet.epoch) <= static_cast<uint32_t>(earlier) + kChangesMax,
            "the membership flaps: {}", Describe(tablet));
   }

@@ -25,8 +25,9 @@ void PriorityPullsAreBatched(Story& s) {
   });
   std::vector<Awaited> replies;
   for (size_t key = 0; key < kKeys; ++key) {
-    for (int client = 0; client < 2; ++client)
+    for (int client = 0; client < 2; ++client) {
       replies.push_back(s.Begin(fmt::format("GET {}", key)));
+    }
     s.RunFor(20us);
   }
   Expect(pulls <= kKeys / 10, "{} pulls in 100 ms", pulls);

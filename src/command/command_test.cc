@@ -62,8 +62,9 @@ TEST(Limits, HoldToTheByte) {
 
 TEST(Strings, BlindWritesReadNothing) {
   FakeNode node;
-  for (const char* line : {"set k v", "set k v ex 5", "setex k 5 v", "mset k v", "setv k v px 9"})
+  for (const char* line : {"set k v", "set k v ex 5", "setex k 5 v", "mset k v", "setv k v px 9"}) {
     node(line);
+  }
   EXPECT_EQ(node.commits, 5);
   EXPECT_EQ(node.reads, 0);
 }

@@ -45,8 +45,9 @@ class FakeNode : public NodeView, private Transaction {
     }
     while (Procedure* procedure = client.procedure.get()) {
       const std::vector<Slot> slots = procedure->NextRound({}, reply);
-      for (const Slot slot : slots)
+      for (const Slot slot : slots) {
         RunOnSlot({.slot = slot, .writes = true, .procedure = procedure}, {}, reply);
+      }
       if (slots.empty()) client.procedure.reset();
     }
     return out;

@@ -68,8 +68,9 @@ void ParseExtensionsOfTheTrusted(SSL_CTX* context) {
 
 // Returns the file that could not be used, if any.
 std::string Load(SSL_CTX* context, const TlsFiles& files) {
-  if (!files.ca.empty() && SSL_CTX_load_verify_file(context, files.ca.c_str()) != 1)
+  if (!files.ca.empty() && SSL_CTX_load_verify_file(context, files.ca.c_str()) != 1) {
     return files.ca;
+  }
   ParseExtensionsOfTheTrusted(context);
   if (files.certificate.empty()) return "";
   if (SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) != 1) {

@@ -59,8 +59,9 @@ bool Socket::StartListening() { return listen(fd(), kListenBacklog) == 0; }
 
 absl::StatusOr<Socket> Socket::Listen(const Endpoint& endpoint) {
   auto socket = Bind(endpoint);
-  if (socket.ok() && !socket->StartListening())
+  if (socket.ok() && !socket->StartListening()) {
     return LastError("listen on " + endpoint.ToString());
+  }
   return socket;
 }
 

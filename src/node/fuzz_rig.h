@@ -116,8 +116,9 @@ class Inventor {
       const uint8_t byte = Byte();
       // The high part makes versions of several epochs.
       uint64_t number = uint64_t{byte} / 16 << 33 | byte % 16;
-      if (byte == kAnyNumber)
+      if (byte == kAnyNumber) {
         Take(sizeof value).copy(reinterpret_cast<char*>(&number), sizeof value);
+      }
       std::memcpy(static_cast<void*>(&value), &number, sizeof value);
     } else if constexpr (codec::Struct<T>) {
       std::apply([&](auto&... field) { (Fill(field), ...); }, value.Fields());

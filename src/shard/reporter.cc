@@ -77,8 +77,9 @@ void Reporter::SendReport(Instant now) {
                 .scanned = now < scanned_until_};
   if (disk_ != nullptr) {
     report.disk = disk_->Status();
-    for (ReplicaStatus& replica : report.replicas)
+    for (ReplicaStatus& replica : report.replicas) {
       replica.on_disk = disk_->StateOf(replica.tablet.slots);
+    }
   }
   Broadcast(std::move(report));
 }
@@ -113,8 +114,9 @@ void Reporter::SendLatency() {
 }
 
 void Reporter::Broadcast(const Message& message) {
-  for (uint16_t i = 0; i < coordinators_; ++i)
+  for (uint16_t i = 0; i < coordinators_; ++i) {
     context_.outbox.Send(NodeId::Coordinator(i), message);
+  }
 }
 
 }  // namespace gimbal

@@ -45,8 +45,9 @@ Request* WaitTable::First(const Wait& wait) const {
 std::vector<Request*> WaitTable::In(SlotRange slots) const {
   std::vector<Request*> found;
   if (std::all_of(&waits_in_group_[slots.first / kSlotsPerGroup],
-                  &waits_in_group_[slots.last / kSlotsPerGroup] + 1, std::logical_not()))
+                  &waits_in_group_[slots.last / kSlotsPerGroup] + 1, std::logical_not())) {
     return found;
+  }
   for (const auto& [wait, first] : first_) {
     if (!slots.Contains(wait.slot)) continue;
     found.push_back(first);

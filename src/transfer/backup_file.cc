@@ -54,8 +54,9 @@ absl::Status ReadBackup(std::istream& in, absl::FunctionRef<absl::Status(std::st
     CheckedFrame frame = ReadFrame(in, bytes);
     if (frame.verdict != CheckedFrame::Verdict::kSound) return damage(Describe(frame));
     Part part;
-    if (!Decode(frame.payload, part) || part.index != index)
+    if (!Decode(frame.payload, part) || part.index != index) {
       return damage("has a part out of place");
+    }
     if (absl::Status taken = take(part.records); !taken.ok()) return taken;
     offset += frame.size;
     if (part.last) return in.peek() == EOF ? absl::OkStatus() : damage("goes on after its end");

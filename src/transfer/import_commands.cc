@@ -35,8 +35,9 @@ absl::Status Queue(Args args, Courier& courier) {
 absl::Status QueueAll(RequestParser& parser, std::string& input, Courier& courier, Tally& tally) {
   for (std::string_view rest = input;;) {
     const RequestParser::Status parsed = parser.Parse(rest);
-    if (parsed == RequestParser::Status::kError)
+    if (parsed == RequestParser::Status::kError) {
       return absl::AbortedError(std::string(parser.error()));
+    }
     if (parsed == RequestParser::Status::kNeedMore) {
       input.erase(0, input.size() - rest.size());
       return absl::OkStatus();
@@ -68,8 +69,9 @@ absl::StatusOr<Tally> ImportCommands(const Options& options, const std::filesyst
     if (in.eof() && !input.ends_with('\n')) input += '\n';
 
     absl::Status status = QueueAll(parser, input, courier, tally);
-    if (status.ok() && !in && (in.bad() || !input.empty()))
+    if (status.ok() && !in && (in.bad() || !input.empty())) {
       status = absl::AbortedError("it is cut short");
+    }
     if (!status.ok()) {
       return absl::AbortedError(fmt::format("{}, command {}: {}", file.string(), tally.records + 1,
                                             std::string(status.message())));

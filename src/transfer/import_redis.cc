@@ -45,8 +45,9 @@ absl::StatusOr<int64_t> Source::CountKeys() {
 
 absl::StatusOr<const RespValue*> Source::Receive() {
   auto reply = link_.Receive();
-  if (!reply.ok() || (*reply)->type != kError || (*reply)->text.starts_with("WRONGTYPE"))
+  if (!reply.ok() || (*reply)->type != kError || (*reply)->text.starts_with("WRONGTYPE")) {
     return reply;
+  }
   return absl::AbortedError(fmt::format("the source says: {}", (*reply)->text));
 }
 

@@ -68,8 +68,9 @@ void Measure(std::vector<Operation>& history, const JudgeOptions& options, Verdi
   for (const Operation& op : history) {
     // A failed condition is neither a committed write nor a sign that none could be made.
     if (redirects.IsFirst(op) || op.outcome == Outcome::kNoEffect ||
-        op.outcome == Outcome::kAborted)
+        op.outcome == Outcome::kAborted) {
       continue;
+    }
     // A client behind a cut may wait for the cut, not for the cluster, even if it is answered in
     // the end. An answer from across the cut counts only as service at that moment.
     const bool stranded = std::ranges::count(options.stranded, op.recorder) > 0;

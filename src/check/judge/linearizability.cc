@@ -101,8 +101,9 @@ class Search {
     const uint32_t kind = choice - open.size() - 1;
     const Timeline::Alike& alike = timeline_.unknowns()[kind];
     const size_t used = std::ranges::equal_range(point.unknowns_used, kind).size();
-    if (used == alike.size() || alike[used].invoked > now || HasRipeTwin(point, kind, now))
+    if (used == alike.size() || alike[used].invoked > now || HasRipeTwin(point, kind, now)) {
       return std::nullopt;
+    }
     std::optional<Point> next = After(point, model_.Step(point.state, alike[used]), 0);
     if (next) next->unknowns_used.insert(std::ranges::upper_bound(next->unknowns_used, kind), kind);
     return next;

@@ -17,8 +17,9 @@ bool BruteForce(const History& left, const KeyState& state, const KeyModel& mode
     if (op.Answered()) deadline = std::min(deadline, op.completed);
   }
   if (deadline == Instant::max()) return true;
-  if (state.may_expire <= deadline && BruteForce(left, KeyModel::Expired(state), model))
+  if (state.may_expire <= deadline && BruteForce(left, KeyModel::Expired(state), model)) {
     return true;
+  }
   for (size_t i = 0; i < left.size(); ++i) {
     if (left[i].Refused() || left[i].invoked > deadline) continue;
     const std::optional<KeyState> next = model.Step(state, left[i]);
@@ -95,8 +96,9 @@ TEST(Linearizability, ManyUnknownWritesDoNotHideAStaleRead) {
                        .outcome = Outcome::kOk});
     history.push_back(
         {.invoked = at + 2ms, .completed = at + 3ms, .value = i, .outcome = Outcome::kOk});
-    if (i % 10 == 0)
+    if (i % 10 == 0) {
       history.push_back({.invoked = at, .completed = at, .value = 10'000 + i, .verb = Verb::kSet});
+    }
     if (i % 10 == 5) history.push_back({.invoked = at, .completed = at, .verb = Verb::kDel});
   }
   EXPECT_EQ(FindOrder(history, {}).status, SearchResult::Status::kLinearizable);

@@ -53,8 +53,9 @@ absl::Status CheckHeaders(std::span<const std::string> paths, const JudgeOptions
     if (!Read(file, header) || header.magic != kMagic) return refuse("is not a recording");
     if (!header.finished) return refuse("was cut short");
     if (!first) first = header;
-    if (header.key_names_hash != first->key_names_hash)
+    if (header.key_names_hash != first->key_names_hash) {
       return refuse("has another --prefix, --slots, --hot-keys or --compound");
+    }
     if (!recorders.insert(header.recorder).second) return refuse("repeats a --recorder number");
     if (header.clock != first->clock) return refuse("has another clock; record with --wall-clock");
     if (recorders.size() > 1 && header.clock == kWallClock && options.clock_uncertainty == 0ns) {

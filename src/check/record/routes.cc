@@ -55,8 +55,9 @@ void Routes::Learn(std::string_view reply, Instant now) {
 }
 
 void Routes::LearnMoved(Slot slot, std::string_view reply) {
-  if (const auto owner = ReadRedirect(reply))
+  if (const auto owner = ReadRedirect(reply)) {
     moved_[slot] = {std::string(owner->host), owner->port};
+  }
 }
 
 const Endpoint& Routes::Choose(Slot slot, bool any_member, bool stale) {

@@ -22,8 +22,9 @@ bool IsError(const RespValue& reply) { return reply.type == Type::kError; }
 bool IsOk(const RespValue& reply) { return reply.type == Type::kStatus && reply.text == "OK"; }
 
 bool TakeVersion(const RespValue& reply, Operation& op) {
-  if (reply.type != Type::kInteger || reply.integer < 1 || reply.integer > kVersionMax)
+  if (reply.type != Type::kInteger || reply.integer < 1 || reply.integer > kVersionMax) {
     return false;
+  }
   op.version = reply.integer;
   return true;
 }
@@ -37,8 +38,9 @@ Outcome InterpretValue(const RespValue& reply, Operation& op) {
 }
 
 Outcome InterpretGroup(const RespValue& reply, Operation& op) {
-  if (reply.type != Type::kArray || reply.elements.size() != kParts.size())
+  if (reply.type != Type::kArray || reply.elements.size() != kParts.size()) {
     return Outcome::kMalformed;
+  }
   if (!std::ranges::all_of(reply.elements, [](auto& e) { return DecodeValue(e).has_value(); })) {
     return Outcome::kMalformed;
   }

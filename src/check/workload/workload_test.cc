@@ -125,8 +125,9 @@ std::vector<Operation> Exercise(uint64_t seed, Bug bug, int requests = 2000) {
     };
     if (random() % 30 == 0) {
       history.push_back(workload.OnNoReply(*request, 1, now));
-      if (random() % 2)
+      if (random() % 2) {
         later(100ms, [&, request] { store.Execute(request->commands.front(), now); });
+      }
       continue;
     }
     later(3ms, [&, later, request] {

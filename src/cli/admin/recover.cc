@@ -26,8 +26,9 @@ absl::StatusOr<Json> Recover(AdminClient& client) {
     return now["healthy"] || lost_again;
   });
   if (!status.ok()) return status;
-  if (lost_again)
+  if (lost_again) {
     return absl::AbortedError("some slots are unavailable again; see `gimbal status`");
+  }
   return begun;
 }
 

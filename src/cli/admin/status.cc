@@ -51,8 +51,9 @@ std::string ShowDisks(const Json& status) {
     }
   }
   std::string text;
-  if (rows.size() > 1)
+  if (rows.size() > 1) {
     text = ShowTable(rows) + "\n`gimbal recover` restores the newest of these.\n";
+  }
   for (const Json& server : status["servers"]) {
     for (const Json& alarm : server["disk"]["alarms"]) {
       text += fmt::format("ALARM {}: {}\n", server["name"].get<std::string>(),

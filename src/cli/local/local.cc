@@ -125,8 +125,10 @@ absl::Status Start(const fs::path& dir, const LocalPlan& plan, bool standbys,
 }
 
 absl::Status StartAndInit(const fs::path& dir, const LocalPlan& plan, const LocalOptions& options) {
-  if (absl::Status made = options.secure ? LocalSecrets(dir).Make() : absl::OkStatus(); !made.ok())
+  if (absl::Status made = options.secure ? LocalSecrets(dir).Make() : absl::OkStatus();
+      !made.ok()) {
     return made;
+  }
   std::vector<LocalProcess> running;
   if (absl::Status started = Start(dir, plan, false, running); !started.ok()) return started;
   AdminClient client({plan.coordinators.front()}, LoginFor(dir, options));

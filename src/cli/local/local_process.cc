@@ -88,8 +88,9 @@ absl::Status LocalProcess::Start(const std::vector<std::string>& command) const 
   fs::create_directories(folder_, error);
   std::ofstream(script) << Script(command);
   if (!error) fs::permissions(script, fs::perms::owner_exec, fs::perm_options::add, error);
-  if (error)
+  if (error) {
     return absl::UnavailableError(fmt::format("cannot write {}: {}", script, error.message()));
+  }
 
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);

@@ -38,8 +38,9 @@ void IncrBy(Args args, Transaction& transaction, Reply& reply) {
 
 void DecrBy(Args args, Transaction& transaction, Reply& reply) {
   const std::optional<int64_t> decrement = IntegerArgument(args[2], reply);
-  if (decrement == std::numeric_limits<int64_t>::min())
+  if (decrement == std::numeric_limits<int64_t>::min()) {
     return reply.Error("ERR decrement would overflow");
+  }
   if (decrement) Add(args[1], -*decrement, transaction, reply);
 }
 

@@ -35,8 +35,9 @@ std::string_view TakeSized(std::string_view& encoded) {
 
 HashValue::HashValue(std::string_view encoded, size_t lookups) {
   while (!encoded.empty()) fields_.push_back({TakeSized(encoded), TakeSized(encoded)});
-  if (lookups < kLookupsPerIndexBuild || lookups * (fields_.size() + lookups) <= kComparisonsMax)
+  if (lookups < kLookupsPerIndexBuild || lookups * (fields_.size() + lookups) <= kComparisonsMax) {
     return;
+  }
   index_.emplace(fields_.size());
   for (size_t i = 0; i < fields_.size(); ++i) index_->emplace(fields_[i].name, i);
 }

@@ -25,8 +25,9 @@ struct Found {
 inline Found Find(std::string_view key, ValueType type, Transaction& transaction, Reply& reply) {
   Found found{.record = transaction.Get({key})};
   found.refused = found.record && found.record->type != type;
-  if (found.refused)
+  if (found.refused) {
     reply.Error("WRONGTYPE Operation against a key holding the wrong kind of value");
+  }
   return found;
 }
 

@@ -33,8 +33,9 @@ std::string_view ParseOptions(Args words, bool has_value, WriteOptions& options)
     const size_t left = words.size() - i - 1;
     if (IsWord(words[i], "ifversion") && left >= 1 && !options.expected) {
       const uint64_t version = ParseInteger<uint64_t>(words[++i]).value_or(0);
-      if (version == 0 || version > kVersionMax)
+      if (version == 0 || version > kVersionMax) {
         return "ERR IFVERSION takes an integer from 1 to 2^53";
+      }
       options.expected = Version{version};
     } else if (IsWord(words[i], "nx") && has_value && !options.expected) {
       options.expected = Version{};
@@ -65,8 +66,9 @@ void RunOnce(const WriteOptions& options, Transaction& transaction, Reply& reply
   const Key key{{reinterpret_cast<const char*>(id->data()), sizeof(OnceId)}, KeySpace::kOnce};
   // A version that is yet to come is from some other cluster, and says nothing.
   Version since = options.since < transaction.WriteVersion() ? options.since : Version{};
-  if (since != Version{} && Planted("once.since_spares_every_pull"))
+  if (since != Version{} && Planted("once.since_spares_every_pull")) {
     since = transaction.WriteVersion();
+  }
   if (const auto outcome = transaction.GetSince(key, since)) return reply.Raw(outcome->value);
   const Reply outcome = reply.Nested();
   write();

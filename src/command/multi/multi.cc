@@ -97,8 +97,9 @@ Route PrepareExec(const Command& exec, MultiState& multi, std::vector<std::strin
 namespace handlers {
 
 void Multi(NodeCall& call) {
-  if (std::exchange(call.client.multi.open, true))
+  if (std::exchange(call.client.multi.open, true)) {
     return call.reply.Error("ERR MULTI calls can not be nested");
+  }
   call.reply.Ok();
 }
 

@@ -108,8 +108,9 @@ void Hello(NodeCall& call) {
   if (call.args.size() > 1) {
     const std::optional<int64_t> version = ParseInteger(call.args[1]);
     if (!version) return call.reply.Error("ERR Protocol version is not an integer or out of range");
-    if (*version != 2 && *version != 3)
+    if (*version != 2 && *version != 3) {
       return call.reply.Error("NOPROTO unsupported protocol version");
+    }
     if (!ApplyHelloOptions(call)) return;
     protocol = static_cast<Protocol>(*version);
   }

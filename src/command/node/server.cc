@@ -81,8 +81,9 @@ void Info(NodeCall& call) {
   const bool all = wanted.empty() || wants("all") || wants("default") || wants("everything");
   std::string text;
   for (const auto& [title, lines] : InfoSections(call)) {
-    if (all || wants(title))
+    if (all || wants(title)) {
       text += fmt::format("{}# {}\r\n{}", text.empty() ? "" : "\r\n", title, lines);
+    }
   }
   call.reply.Text(text);
 }

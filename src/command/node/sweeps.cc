@@ -207,8 +207,9 @@ void DbSize(NodeCall& call) {
 }
 
 void Wait(NodeCall& call) {
-  if (!IntegerArgument(call.args[1], call.reply) || !IntegerArgument(call.args[2], call.reply))
+  if (!IntegerArgument(call.args[1], call.reply) || !IntegerArgument(call.args[2], call.reply)) {
     return;
+  }
   call.client.procedure = std::make_unique<CountLater>([] { return kCopies - 1; });
 }
 

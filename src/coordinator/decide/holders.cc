@@ -64,8 +64,9 @@ bool HoldAll(const std::vector<Holder>& holders, SlotRange slots, Epoch epoch) {
   for (const Holder& holder : holders) {
     const uint32_t lag = holder.stopped_cleanly ? 0 : kEpochsUnsavedMax;
     if (!holder.holding.complete ||
-        Epoch{static_cast<uint32_t>(holder.holding.epoch) + lag} < epoch)
+        Epoch{static_cast<uint32_t>(holder.holding.epoch) + lag} < epoch) {
       continue;
+    }
     for (const Slot slot : holder.holding.slots.Each()) held[slot - slots.first] = true;
   }
   return std::ranges::all_of(held, std::identity());

@@ -155,8 +155,9 @@ void Moves::ShareRateAgain(const Record& record) {
   const auto about_the_same = [](const Tablet& before, const Tablet& after) {
     return after.rate_max <= before.rate_max + before.rate_max / 4;
   };
-  if (!std::ranges::equal(old, tablets, about_the_same))
+  if (!std::ranges::equal(old, tablets, about_the_same)) {
     context_.draft.PutTablets(std::move(tablets));
+  }
 }
 
 // A fault that repair can do nothing about.

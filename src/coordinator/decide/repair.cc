@@ -19,8 +19,9 @@ constexpr size_t kDoublingsMax = 8;
 Tablet ProposeAfterFault(const Tablet& old, const Nodes& members) {
   Tablet next = Propose(old, old.slots, members);
   for (const NodeId member : old.members) {
-    if (!Includes(members, member) && !Includes(old.filling, member))
+    if (!Includes(members, member) && !Includes(old.filling, member)) {
       next.absentees.push_back(member);
+    }
   }
   return next;
 }
@@ -30,8 +31,9 @@ Tablet ProposeAfterFault(const Tablet& old, const Nodes& members) {
 void Repair::Review() {
   std::vector<std::pair<Tablet, std::string>> cases;
   for (const Tablet& tablet : context_.map().tablets()) {
-    if (std::string why = Diagnose(tablet); !why.empty())
+    if (std::string why = Diagnose(tablet); !why.empty()) {
       cases.emplace_back(tablet, std::move(why));
+    }
   }
   if (cases.empty()) return;
 

@@ -97,8 +97,9 @@ std::set<Slot> RebuiltTabletEnds(const Context& context, const std::vector<Holde
 absl::StatusOr<std::vector<SlotRange>> RebuildMap(const Context& context) {
   const std::vector<Holder> all = HoldersOf(context, kAllSlots);
   std::set<uint64_t> clusters;
-  for (const Holder& holder : all)
+  for (const Holder& holder : all) {
     clusters.insert(context.reports.Latest(holder.node)->disk.cluster);
+  }
   if (clusters.size() != 1 || !HoldAll(all, kAllSlots, Epoch{}) ||
       context.Willing().size() < kCopies) {
     return absl::FailedPreconditionError(

@@ -57,8 +57,9 @@ std::optional<Recorded> Election::Advance(size_t reach) {
 
 Leader Election::rival() const {
   if (!read_at_ || head_.resigned || head_.holder == config_.seed ||
-      unchanged_for_ >= kTakeOverAfter)
+      unchanged_for_ >= kTakeOverAfter) {
     return {};
+  }
   return {head_.name, head_.address};
 }
 

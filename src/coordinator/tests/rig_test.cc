@@ -231,8 +231,9 @@ ServerStatus Rig::StatusOf(const std::string& name) {
 std::string Rig::Outsider(Slot slot, size_t skip) {
   const Nodes& members = map().FindTablet(slot)->members;
   for (const auto& [id, server] : servers_) {
-    if (std::ranges::count(members, id, &NodeId::server) == 0 && skip-- == 0)
+    if (std::ranges::count(members, id, &NodeId::server) == 0 && skip-- == 0) {
       return server.info.name;
+    }
   }
   return "";
 }

@@ -61,8 +61,9 @@ void Links::Review(const ClusterMap& map) {
   const auto limit_of = [&](const Link& link) {
     if (was_broken.contains(link)) return kBrokenAfter;
     // Among few servers, a silence that begins after the congestion is a fault of its own.
-    if (patience_.AreMany() ? IsCongested() : silent_in_company_.contains(link))
+    if (patience_.AreMany() ? IsCongested() : silent_in_company_.contains(link)) {
       return std::max(kBrokenInCongestionAfter, patience_.Grace());
+    }
     // A repair has had its grace, and a second would take it past 2 s.
     if (awaited.contains(link.first) || awaited.contains(link.second)) return kBrokenAfter;
     return kBrokenAfter + patience_.LinkGrace();

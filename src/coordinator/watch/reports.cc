@@ -25,8 +25,9 @@ bool Reports::Take(NodeId from, const Report& report) {
 
   const Instant now = clock_.Now();
   if (!shard.any || now - shard.heard_at >= kUnheard) server.steady_since = now;
-  if (shard.any)
+  if (shard.any) {
     patience_.NoteSilence(from.server, now - shard.heard_at - Bounded(report.interval));
+  }
   shard.report = report;
   shard.heard_at = now;
   shard.any = true;

@@ -38,8 +38,9 @@ std::optional<std::vector<KeyValue>> PairsInEtcdReply(const Json& reply) {
 }
 
 TxnOutcome OutcomeInEtcdReply(const Json& reply, int64_t& revision) {
-  if (!absl::SimpleAtoi(TextAt(reply["header"], "revision"), &revision))
+  if (!absl::SimpleAtoi(TextAt(reply["header"], "revision"), &revision)) {
     return TxnOutcome::kUnknown;
+  }
   const bool succeeded = reply.contains("succeeded") && reply["succeeded"] == true;
   return succeeded ? TxnOutcome::kCommitted : TxnOutcome::kRefused;
 }

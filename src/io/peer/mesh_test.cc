@@ -15,8 +15,9 @@ class TestNode final : public Mesh::Node {
   void OnMessage(NodeId from, const Message& message) override {
     last_sender = from;
     if (const auto* wanted = std::get_if<MapWanted>(&message)) numbers.push_back(wanted->have);
-    if (const auto* chunk = std::get_if<SlotChunk>(&message))
+    if (const auto* chunk = std::get_if<SlotChunk>(&message)) {
       chunks.emplace_back(chunk->parts.at(0).records);
+    }
   }
   void OnHangUp(NodeId from) override { hung_up.push_back(from); }
   std::optional<Address> Locate(NodeId /*peer*/) override { return dials; }

@@ -102,8 +102,9 @@ size_t PeerLink::TakeFrames(std::string_view input) {
         TakeFrame(rest, handshake_.done() ? kMessageBytesMax : kHandshakeBytesMax, payload);
     if (status == FrameStatus::kPartial) break;
     if (status == FrameStatus::kWhole && TakePayload(payload)) continue;
-    if (introduced_ && handshake_.done())
+    if (introduced_ && handshake_.done()) {
       spdlog::warn("a peer sent a damaged message; closing its connection");
+    }
     Close();
   }
   return input.size() - rest.size();

@@ -62,8 +62,9 @@ absl::StatusOr<ShardThread::Setup> PrepareShard(const ServerOptions& options,
   if (!peers.ok()) return peers.status();
 
   std::vector<Endpoint> coordinators = options.coordinators;
-  for (Endpoint& coordinator : coordinators)
+  for (Endpoint& coordinator : coordinators) {
     coordinator.port = CoordinatorPeerPort(coordinator.port);
+  }
   return ShardThread::Setup{
       .shard = {.server = info,
                 .index = index,
@@ -122,8 +123,9 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
                info.memory_budget >> 20, descriptors);
   auto server = std::make_unique<Server>(info, *std::move(bulk),
                                          options.identity.credentials.ForPeers(), has_spare_core);
-  if (absl::Status opened = server->OpenDisks(options.data_dir, setups); !opened.ok())
+  if (absl::Status opened = server->OpenDisks(options.data_dir, setups); !opened.ok()) {
     return opened;
+  }
   server->http_ = *std::move(http);
   AddMonitorRoutes(*server->http_, std::bind_front(&Server::CheckUp, server.get(), info.name));
   server->http_->Start();

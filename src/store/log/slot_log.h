@@ -95,8 +95,9 @@ class SlotLog {
     PrefetchLines(data, std::min<size_t>(size, kPrefetchBytes) / kCacheLineBytes);
     for (uint32_t offset = 0; offset < size;) {
       // Each header tells where the next is; unaided, that is one cache miss after another.
-      if (offset + kPrefetchBytes < size)
+      if (offset + kPrefetchBytes < size) {
         PrefetchLines(data + offset + kPrefetchBytes, kLinesPerRecord);
+      }
       const EncodedRecord record(data + offset);
       if (!record.IsDead()) visit(record.Decode(), Location{segment, offset});
       offset += static_cast<uint32_t>(record.Size());

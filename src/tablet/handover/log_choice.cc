@@ -61,8 +61,9 @@ LogTail TailAfterLoss(const Tablet& proposal, SlotRange piece, const Membership&
   Mark("handover.accepted_a_lost_log");
   LogTail tail{.slots = piece,
                .commit = Version{static_cast<uint64_t>(StartOf(proposal.epoch)) - 1}};
-  for (const NodeId member : lost.members)
+  for (const NodeId member : lost.members) {
     tail.promises.push_back({member, kPromise + kPromiseMargin});
+  }
   return tail;
 }
 

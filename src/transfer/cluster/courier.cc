@@ -101,8 +101,9 @@ absl::Status Courier::Collect(const Endpoint& from, const std::vector<Slot>& slo
       const std::string error =
           reply.ok() ? std::string((*reply)->text) : "UNCERTAIN " + std::string(sent.message());
       setback_ = absl::UnavailableError(fmt::format("slot {}: {}", slot, error));
-      if (WasNotRun(error) || (error.starts_with("UNCERTAIN") && queue.front().repeatable))
+      if (WasNotRun(error) || (error.starts_with("UNCERTAIN") && queue.front().repeatable)) {
         continue;
+      }
       return setback_;
     }
     if (absl::Status taken = on_reply_(slot, **reply); !taken.ok()) return taken;
