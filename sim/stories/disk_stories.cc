@@ -95,6 +95,27 @@ void ARestartLeavesNoFourthMember(Story& s) {
   s.AwaitMark("coordinator.seated_an_heir");
 }
 
+// Its last write fails, and it has no reason to make another.
+void AnEmptyServerFindsItsDiskMended(Story& s) {
+  const ServerNumber server = s.Outsider();
+  const auto has_alarm = [&] {
+    return std::ranges::any_of(s.cluster.ActiveCoordinator()->admin()->Status().servers,
+                               [](const ServerStatus& one) { return !one.disk.alarms.empty(); });
+  };
+  FakeFolder& folder = s.cluster.disk(server).front();
+  folder.health = FakeFolder::Health::kFailing;
+  const auto drain = [&](Admin& admin, Admin::Done done) { admin.Drain(NameOf(server), done); };
+  Expect(s.Insist(drain).ok(), "the drain was refused");
+  s.Await("the drain", [&] {
+    return !s.SharesATablet(server, {s.cluster.server(server).loop(0).shard().id()});
+  });
+  s.RunFor(3s);
+  Expect(has_alarm(), "the disk did not fail");
+  folder.health = FakeFolder::Health::kSound;
+  s.RunFor(3s);
+  Expect(!has_alarm(), "the alarm stayed");
+}
+
 void ADamagedDiskIsNoHeir(Story& s) {
   s.See("SET k old", "+OK");
   s.RunFor(1s);
@@ -249,6 +270,7 @@ std::vector<Script> DiskStories() {
       {"heirs-that-never-saw-a-map-have-heirs", HeirsThatNeverSawAMapHaveHeirs},
       {"old-disks-last-until-they-are-pulled", OldDisksLastUntilTheyArePulled},
       {"a-restart-leaves-no-fourth-member", ARestartLeavesNoFourthMember},
+      {"an-empty-server-finds-its-disk-mended", AnEmptyServerFindsItsDiskMended},
       {"a-damaged-disk-is-no-heir", ADamagedDiskIsNoHeir},
       {"pulled-records-outlive-a-loss-of-power", PulledRecordsOutliveALossOfPower},
       {"a-key-rewritten-during-a-fill-outlives-a-loss-of-power",

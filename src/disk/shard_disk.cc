@@ -133,6 +133,7 @@ void ShardDisk::Advance(Instant now) {
     progressed_at_ = now;
   }
   if (closing_ && IsWriting() && saver_.IsExact()) WriteClosed(kAncestorsMax);
+  if (IsWriting()) stream_.RetryIfFailing();
   if (now - flushed_at_ >= kFlushInterval || closing_) {
     stream_.Flush();
     flushed_at_ = now;

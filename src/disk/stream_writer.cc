@@ -80,6 +80,10 @@ bool StreamWriter::Poll(Instant now) {
   return lost;
 }
 
+void StreamWriter::RetryIfFailing() {
+  if (!failure_.empty() && run_ != 0 && handed_.empty() && payload_.empty()) BeginBlock();
+}
+
 std::string StreamWriter::Trouble(Instant now) const {
   if (!failure_.empty()) return "the disk is failing: " + failure_;
   const Duration lag = handed_.empty() ? Duration{} : now - handed_.front().at;

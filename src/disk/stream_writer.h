@@ -48,6 +48,8 @@ class StreamWriter {
 
   // Learns how the scribe is doing. Returns true if blocks that were handed over have been lost.
   bool Poll(Instant now);
+  // Only a write can show that a failing disk works again, so this makes an empty one if need be.
+  void RetryIfFailing();
   // Empty unless the disk is failing or slow.
   std::string Trouble(Instant now) const;
 
