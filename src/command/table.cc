@@ -255,7 +255,7 @@ constexpr Command kServer[] = {
          "Lists the keys in the slots that this node owns. Waits for a slot that is filling, and "
          "misses nothing in it.",
          "COUNT stops at 1,000 and a pattern at 1 KiB. As in Redis, a scan of every node can miss "
-         "a slot that a failover or an operator moves during it; the balancer waits. A replica "
+         "a slot that changes owner during it; the balancer's routine steps wait. A replica "
          "owns none, and after READONLY refuses."),
     Needing(Rights::kReadWrite,
             Node("flushall [SYNC|ASYNC]", -1, h::FlushAll,

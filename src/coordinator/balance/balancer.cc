@@ -37,13 +37,17 @@ void Balancer::Review() {
   if (repairing) calm_at_ = now + kCalmFor;
   if (now < next_round_ || context_.map().tablets().empty()) return;
   next_round_ = now + kRoundInterval;
-  const bool on = (context_.map().balancer_on() || asked_) && now >= calm_at_ && !WaitsForAScan();
+  const bool on = (context_.map().balancer_on() || asked_) && now >= calm_at_;
   if (repairing || (!on && !AnyDraining())) {
     memory_ = ownership_ = {};
     return;
   }
 
   Plan plan(context_, moves_.Pinned(), Plan::Pace::kLimited);
+  if (WaitsForAScan()) {
+    PlanOnlyRelief(plan);
+    return plan.CarryOut();
+  }
   PlanDrains(plan).IgnoreError();  // Room may yet be made; the server stays draining meanwhile.
   if (on) {
     PlanSeparation(plan);
@@ -72,6 +76,15 @@ void Balancer::PlanLevels(Plan& plan) {
   if (asked_ || !ownership_.pulled.empty()) {
     PlanOwnership(plan, [&](NodeId id) { return asked_ || ownership_.pulled.contains(id); });
   }
+}
+
+// Late requests are worse than a scan that misses keys.
+void Balancer::PlanOnlyRelief(Plan& plan) {
+  memory_ = {};
+  ownership_.Observe(OwnershipLevels(plan), context_.clock.Now());
+  if (ownership_.pulled.empty()) return;
+  const auto is_pulled = [&](NodeId id) { return ownership_.pulled.contains(id); };
+  PlanOwnership(plan, is_pulled, Givers::kOverloaded);
 }
 
 absl::StatusOr<std::vector<PlannedMove>> Balancer::Rebalance(bool dry_run) {

@@ -42,6 +42,7 @@ class Balancer {
   };
 
   void PlanLevels(Plan& plan);
+  void PlanOnlyRelief(Plan& plan);
 
   bool MustYieldToRepair() const;
   bool IsMoving() const;

@@ -23,7 +23,8 @@ void PlanMemory(Plan& plan, Levels::Concern concern);
 // Gives each shard the same requests to answer or, in an idle cluster, slots to own.
 Levels OwnershipLevels(const Plan& plan);
 double OwnershipOf(const Plan& plan, SlotRange slots);
-void PlanOwnership(Plan& plan, Levels::Concern concern);
+enum class Givers { kAny, kOverloaded };
+void PlanOwnership(Plan& plan, Levels::Concern concern, Givers givers = Givers::kAny);
 
 // In a map that has grown large, gives small tablets to the members of their neighbours, as far as
 // that upsets neither memory nor ownership. It must be the plan's only goal.

@@ -184,13 +184,14 @@ double OwnershipOf(const Plan& plan, SlotRange slots) {
   return AmountOf(plan.context(), BusiestShard(plan) >= kBusyFrom, slots);
 }
 
-void PlanOwnership(Plan& plan, Levels::Concern concern) {
+void PlanOwnership(Plan& plan, Levels::Concern concern, Givers givers) {
   const bool busy = BusiestShard(plan) >= kBusyFrom;
   while (plan.MaySplit()) {
     const Levels levels = LevelsOf(plan, busy);
     const Levels memory = MemoryLevels(plan);
     const auto relieved = [&](NodeId id) {
-      return Relief(plan, levels, memory, concern, busy, id).TakeStep();
+      const bool may_give = givers == Givers::kAny || (busy && levels.Ratio(id) >= kUrgentFrom);
+      return may_give && Relief(plan, levels, memory, concern, busy, id).TakeStep();
     };
     if (std::ranges::none_of(levels.Givers(), relieved)) return;
   }

@@ -121,6 +121,21 @@ TEST_F(Balance, NoSlotChangesOwnerDuringAScanUnlessThatGoesOnTooLong) {
   EXPECT_GT(StatusOf("s5").slots_owned, 0);
 }
 
+TEST_F(Balance, OnlyAnOverloadedShardIsRelievedDuringAScan) {
+  Form(8);
+  server("s2").scanned = true;
+  SwitchOn();
+  requests_ = [](Slot slot) { return slot < 200 ? 500 : 2; };
+  Run(2s);
+  EXPECT_GT(PeakRequests(), 2);
+  Run(20s);
+  EXPECT_LT(PeakRequests(), 2);
+  EXPECT_GT(PeakRequests(), 1.2);
+  server("s2").scanned = false;
+  Run(20s);
+  EXPECT_LT(PeakRequests(), 1.2);
+}
+
 TEST_F(Balance, ADrainDoesNotWaitForAScan) {
   Form(4);
   server("s2").scanned = true;
