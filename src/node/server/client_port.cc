@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "io/peer/handshake.h"
+#include "node/server/hold_back.h"
 
 namespace gimbal {
 namespace {
@@ -16,13 +17,6 @@ constexpr size_t kReadBytesMax = size_t{16} * 1024;
 constexpr size_t kLoneRequestBytesMax = 256;
 constexpr size_t kGatheredMax = 16;
 
-// A send costs as much as several requests, and a pipeline with writes in it would take one for
-// each commit. So a shard that has lately been behind holds replies back, briefly, for the rest.
-// So does one that must pull some of a pipeline's keys, since it can least afford a second send.
-constexpr Duration kLately = 1ms;
-constexpr Duration kHoldBackMax = 2ms;
-constexpr size_t kHeldBackBytesMax = size_t{16} * 1024;
-
 // Some clients send a whole pipeline before they read any reply, and would wait for us while we
 // wait for them. Up to this much of it is set aside unparsed, which is cheaper than keeping its
 // replies.
@@ -32,13 +26,6 @@ constexpr size_t kReadAheadBytesMax = size_t{32} * 1024 * 1024;
 // shard, those that hold more than a small share are closed.
 constexpr size_t kBufferedBytesMax = size_t{256} * 1024 * 1024;
 constexpr size_t kSmallShareBytes = size_t{64} * 1024;
-
-// All that a connection gets until it has authenticated. Stock clients do so at once, and wait for
-// the answer; a pipeline behind a good password is never held to this.
-constexpr size_t kStrangerBytesMax = size_t{16} * 1024;
-constexpr Duration kStrangerTimeMax = 5s;
-// For each shard. Beyond it the oldest is closed, so that strangers cannot keep users out.
-constexpr size_t kStrangersMax = 4096;
 
 // Frees the connections of a client machine that has vanished.
 constexpr Duration kSilenceMax = 120s;
@@ -68,27 +55,23 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
         stream_(port.loop_, std::move(socket), port.tls_.Accept(), *this),
         caller_(role == Role::kBackup ? Caller::kUnknown : Caller::kClient),
         session_(port.shard_.Connect(*this, role)) {
-    if (!IsKnown())
-      stranger_ = {port.strangers_.insert(port.strangers_.end(), this),
-                   port.loop_.Now() + kStrangerTimeMax};
+    if (!IsKnown()) stranger_ = port.strangers_.Add(*this, port.loop_.Now());
   }
 
   ~Connection() override {
     port_.buffered_bytes_ -= buffered_bytes_;
-    if (stranger_) LeaveStrangers();
+    port_.strangers_.Remove(stranger_);
   }
 
-  // Both only for a stranger.
-  bool IsOverdue() const { return port_.loop_.Now() >= stranger_->deadline; }
   void TurnAway() {
-    LeaveStrangers();
+    port_.strangers_.Remove(stranger_);
     broken_ = true;
     AskForFlush();
   }
 
   void Resume() {
     const auto receive = [this](std::string_view input) { return Receive(input); };
-    if (std::exchange(stalled_, false)) {
+    if (std::exchange(input_.stalled, false)) {
       stream_.Reoffer(receive);
     } else {
       Read(receive);
@@ -96,19 +79,12 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
     AskForFlush();
   }
 
-  bool resumed() const { return resumed_; }
+  bool resumed() const { return hold_back_.resumed(); }
 
-  // Until when the replies that are ready should wait for more, if at all.
-  std::optional<Instant> HoldBack(Instant now) {
-    const bool for_commits =
-        session_->AwaitsOnlyCommits() && (send_by_ || now < port_.behind_at_ + kLately);
-    // Only once, or a steady stream of requests would always be waiting for its next miss.
-    const bool for_keys = session_->AwaitsAKey() && !resumed_;
-    const bool worthwhile = (for_commits || for_keys) && !stream_.Output().empty() &&
-                            stream_.Unsent() < kHeldBackBytesMax && !stalled_ && !broken_;
-    if (worthwhile && !send_by_) send_by_ = now + kHoldBackMax;
-    if (!worthwhile || now >= send_by_) send_by_.reset();
-    return send_by_;
+  std::optional<Instant> HoldBackUntil(Instant now) {
+    const bool can_wait = !stream_.Output().empty() && stream_.Unsent() < HoldBack::kBytesMax &&
+                          !input_.stalled && !broken_;
+    return hold_back_.Until(*session_, can_wait, port_.behind_at_, now);
   }
 
   // Returns false when the connection is over.
@@ -119,34 +95,36 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
     }
     const bool writable = std::exchange(writable_, false) || !stream_.Blocked();
     if (broken_ || (writable && !stream_.Flush()) || !WithinBudget()) return false;
-    const bool finished = session_->Finished() || (input_ended_ && !stalled_ && session_->Idle());
+    const bool finished =
+        session_->Finished() || (input_.ended && !input_.stalled && session_->Idle());
     if (finished && stream_.Unsent() == 0) return false;
 
     const bool ready = !finished && session_->Ready();
-    if (ready && (stalled_ || stream_.BytesAhead() > 0)) port_.resumable_.push_back(this);
-    stream_.SetReading(ready ? !input_ended_ : ShouldReadAhead());
-    woken_ = resumed_ = false;
+    if (ready && (input_.stalled || stream_.BytesAhead() > 0)) port_.resumable_.push_back(this);
+    stream_.SetReading(ready ? !input_.ended : ShouldReadAhead());
+    woken_ = false;
+    hold_back_.NoteFlushed();
     return true;
   }
 
  private:
-  struct Stranger {
-    std::list<Connection*>::iterator position;
-    Instant deadline;
+  struct Input {
+    // Whole requests may be waiting in the stream.
+    bool stalled = false;
+    // The client may have closed only its sending half, and still want its replies.
+    bool ended = false;
+    // The same, but found by reading ahead: there is input left to run.
+    bool ends_ahead = false;
   };
 
   bool IsKnown() const {
     return session_->Authenticated() && (stream_.tls() == nullptr || stream_.tls()->Established());
   }
 
-  void LeaveStrangers() {
-    port_.strangers_.erase(std::exchange(stranger_, std::nullopt)->position);
-  }
-
   std::string& Output() override { return stream_.Output(); }
 
   void Wake() override {
-    resumed_ = true;
+    hold_back_.NoteResumed();
     AskForFlush();
   }
 
@@ -157,10 +135,10 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   void OnReady(Readiness ready) override {
     broken_ |= ready.failed;
     writable_ |= ready.write;
-    if (ready.read && !stalled_ && session_->Ready()) {
+    if (ready.read && !input_.stalled && session_->Ready()) {
       Read([this](std::string_view input) { return ReceiveOrGather(input); });
     } else if (ready.read && ShouldReadAhead()) {
-      socket_ended_ = !stream_.ReadAhead();
+      input_.ends_ahead = !stream_.ReadAhead();
     }
     AskForFlush();
     if (port_.resumable_.size() >= kGatheredMax) port_.Resume();
@@ -169,17 +147,17 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   void Read(Stream::Consumer consume) {
     // The rest of one large request may come in larger pieces.
     const size_t bytes_max = std::max(kReadBytesMax, stream_.Unconsumed().size());
-    input_ended_ = !stream_.Read(consume, bytes_max);
+    input_.ended = !stream_.Read(consume, bytes_max);
   }
 
   bool ShouldReadAhead() const {
-    return stream_.Blocked() && !socket_ended_ && stream_.BytesAhead() < kReadAheadBytesMax;
+    return stream_.Blocked() && !input_.ends_ahead && stream_.BytesAhead() < kReadAheadBytesMax;
   }
 
   size_t ReceiveOrGather(std::string_view input) {
     if (input.size() > kLoneRequestBytesMax || stream_.BytesAhead() > 0) return Receive(input);
     session_->Expect(input);
-    stalled_ = true;
+    input_.stalled = true;
     port_.resumable_.push_back(this);
     return 0;
   }
@@ -188,7 +166,7 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
     if (caller_ == Caller::kUnknown) caller_ = WhoSends(input);
     if (caller_ != Caller::kClient) return 0;
     const size_t taken = session_->Receive(input);
-    stalled_ = taken < input.size() && !session_->Ready();
+    input_.stalled = taken < input.size() && !session_->Ready();
     return taken;
   }
 
@@ -196,8 +174,8 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
     const size_t buffered = stream_.Unconsumed().size() + stream_.BytesAhead() + stream_.Unsent();
     const size_t before = std::exchange(buffered_bytes_, buffered);
     port_.buffered_bytes_ += buffered - before;
-    if (stranger_ && IsKnown()) LeaveStrangers();
-    if (stranger_) return buffered <= kStrangerBytesMax;
+    if (stranger_ && IsKnown()) port_.strangers_.Remove(stranger_);
+    if (stranger_) return buffered <= Strangers<Connection>::kBytesMax;
     if (port_.buffered_bytes_ <= kBufferedBytesMax || buffered <= kSmallShareBytes) return true;
     spdlog::warn("client buffers are full: closing a connection that holds {} bytes", buffered);
     return false;
@@ -207,19 +185,14 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   Stream stream_;
   Caller caller_;
   size_t buffered_bytes_ = 0;
-  std::optional<Instant> send_by_;
+  HoldBack hold_back_;
+  Input input_;
+  // It is among the port's `woken_` or `held_back_`.
   bool woken_ = false;
-  // Since the last flush, a request that had to wait has been answered.
-  bool resumed_ = false;
+  // The poller has said so since the last flush.
   bool writable_ = false;
-  // Whole requests may be waiting in the stream.
-  bool stalled_ = false;
-  // The client may have closed only its sending half, and still want its replies.
-  bool input_ended_ = false;
-  // The same, but found by reading ahead: there is input left to run.
-  bool socket_ended_ = false;
   bool broken_ = false;
-  std::optional<Stranger> stranger_;
+  Strangers<Connection>::Place stranger_;
   std::unique_ptr<Session> session_;
 };
 
@@ -247,11 +220,8 @@ void ClientPort::Resume() {
 }
 
 void ClientPort::Flush() {
-  while (!strangers_.empty() &&
-         (strangers_.size() > kStrangersMax || strangers_.front()->IsOverdue())) {
-    strangers_.front()->TurnAway();
-  }
   const Instant now = loop_.Now();
+  while (Connection* stranger = strangers_.NextUnwelcome(now)) stranger->TurnAway();
   if (loop_.Behind()) behind_at_ = now;
   // Replies that have waited for a peer have been through this queue once, and make the tail.
   flushing_.swap(held_back_);
@@ -263,7 +233,7 @@ void ClientPort::Flush() {
   woken_.clear();
   send_by_ = Instant::max();
   for (Connection* connection : flushing_) {
-    if (const std::optional<Instant> until = connection->HoldBack(now)) {
+    if (const std::optional<Instant> until = connection->HoldBackUntil(now)) {
       held_back_.push_back(connection);
       send_by_ = std::min(send_by_, *until);
     } else if (!connection->Flush()) {

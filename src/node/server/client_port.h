@@ -3,13 +3,13 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <functional>
-#include <list>
 #include <memory>
 #include <vector>
 
 #include "crypto/tls.h"
 #include "io/acceptor.h"
 #include "io/stream.h"
+#include "node/server/strangers.h"
 #include "shard/shard.h"
 
 namespace gimbal {
@@ -57,8 +57,7 @@ class ClientPort {
   std::vector<Connection*> resumable_;
   Instant send_by_ = Instant::max();
   Instant behind_at_ = Instant::min();
-  // Those that have yet to finish TLS or to give a password, oldest first.
-  std::list<Connection*> strangers_;
+  Strangers<Connection> strangers_;
   size_t buffered_bytes_ = 0;
   absl::flat_hash_set<std::unique_ptr<Connection>> connections_;
   Acceptor primary_;
