@@ -41,5 +41,6 @@ Only the client knows which slots it has covered. `gimbal backup` keeps that cou
 reports that it has been scanned in the last 10 s. The balancer then plans nothing, and a step that has finished copying stays with four members instead of handing over. It gives
 up after ten minutes, or one looping client would keep a cluster uneven for good. `test_the_balancer_waits_for_a_scan`, a slow scan beside a new server, missed keys before.
 At first everything waited; but a monitor's scan must not keep a saturated shard saturated, so one with twice its share is still relieved.
+With that the test failed again: each step counted as a read, so the scan itself made its shard the overloaded one. Steps no longer count.
 A step that is decided before the first report arrives still goes through. An error for a node that has lost a slot was weighed again and left: it would break the promise
 that a move shows clients nothing but `MOVED`, and still not see every miss.

@@ -101,7 +101,8 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
   }
   if (transaction_.missed_slot()) return Hold(slot);
   if (!transaction_.missed().empty()) return PullMissedKeys(call.route);
-  ++(transaction_.wrote() ? state.writes : state.reads);
+  // A sweep makes one shard after another look hot, and the balancer must not chase it.
+  if (call.route.procedure == nullptr) ++(transaction_.wrote() ? state.writes : state.reads);
   if (!transaction_.wrote()) return FinishRead(replica, slot);
 
   if (!replica.IsOwner()) {
