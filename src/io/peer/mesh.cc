@@ -97,6 +97,15 @@ void Mesh::Flush() {
   unflushed_.clear();
 }
 
+void Mesh::FlushPressing() {
+  const Instant now = loop_.Now();
+  std::erase_if(unflushed_, [now](PeerLink* link) {
+    if (link->MayGather(now)) return false;
+    link->Flush();
+    return true;
+  });
+}
+
 void Mesh::Tidy() {
   if (const Instant now = loop_.Now(); now >= next_check_) {
     next_check_ = now + kCheckInterval;

@@ -46,6 +46,9 @@ class Mesh final : public Outbox, private PeerLink::Owner {
 
   // Sends what the turn has gathered: one write for each connection.
   void Flush();
+  // The same, but leaves the connections that MayGather().
+  void FlushPressing();
+  bool HasUnflushed() const { return !unflushed_.empty(); }
 
   // Clears away connections that broke or never came up. Call it in each turn; since only sending
   // needs its results, it asks for no turns of its own.

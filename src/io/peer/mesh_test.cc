@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <thread>
+
 namespace gimbal {
 namespace {
 
@@ -105,6 +107,42 @@ TEST_F(MeshTest, APeerThatResetsHasHungUpWhetherAReadOrAWriteFindsOut) {
     RunUntil([&] { return !b_->hung_up.empty(); });
     EXPECT_THAT(b_->hung_up, ElementsAre(a_.id));
   }
+}
+
+class GatheringTest : public MeshTest {
+ protected:
+  GatheringTest() {
+    a_.mesh.Send(b_->id, MapWanted{1});
+    RunUntil([&] { return !b_->numbers.empty(); });
+  }
+
+  static Append Entries(std::string_view records) { return {.entries = {{.records = records}}}; }
+
+  // Whether they are kept back just after another send. A busy machine may take many tries to be
+  // quick enough.
+  bool Gathers(const std::vector<Message>& messages) {
+    for (int tries = 0; tries < 50; ++tries) {
+      a_.mesh.Send(b_->id, MapWanted{2});
+      a_.mesh.Flush();
+      for (const Message& message : messages) a_.mesh.Send(b_->id, message);
+      a_.mesh.FlushPressing();
+      if (a_.mesh.HasUnflushed()) return true;
+    }
+    return false;
+  }
+};
+
+TEST_F(GatheringTest, EntriesWaitForMoreButNotForLong) {
+  ASSERT_TRUE(Gathers({Entries("a"), Entries("b")}));
+  std::this_thread::sleep_for(1ms);
+  a_.mesh.FlushPressing();
+  EXPECT_FALSE(a_.mesh.HasUnflushed());
+}
+
+TEST_F(GatheringTest, NothingElseWaits) {
+  EXPECT_FALSE(Gathers({Entries("a"), Ack{}, Entries("b")}));
+  EXPECT_FALSE(Gathers({Append{}}));
+  EXPECT_FALSE(Gathers({Entries(std::string(20'000, 'x'))}));
 }
 
 TEST_F(MeshTest, RepliesUseTheConnectionThatCameIn) {

@@ -21,6 +21,17 @@ constexpr size_t kBacklogBytesMax = kMessageBytesMax;
 // Links are few and busy: keep buffers that a window of chunks fits in.
 constexpr size_t kSpareBytes = size_t{1024} * 1024;
 
+// A send costs as much as several requests, whatever it carries up to about this size.
+// See journal/gathering-entries.md.
+constexpr size_t kGatheredBytesMax = size_t{16} * 1024;
+constexpr Duration kGatheringMax = 400us;
+
+// Every other message answers someone, or has a request held behind it that has already waited.
+bool CarriesEntries(const Message& message) {
+  const auto* append = std::get_if<Append>(&message);
+  return append != nullptr && !append->entries.empty();
+}
+
 Duration SilenceMax(Lane lane) {
   return lane == Lane::kUrgent ? kUrgentSilenceMax : kBulkSilenceMax;
 }
@@ -65,15 +76,21 @@ void PeerLink::Send(const Message& message) {
   if (stream_.Unsent() + held_.size() > kBacklogBytesMax) return Close();
   if (!handshake_.MaySend()) return AppendFrame(message, held_);
   AppendFrame(message, stream_.Output());
-  if (!stream_.Blocked()) AskForFlush();
+  if (!stream_.Blocked()) AskForFlush(!CarriesEntries(message));
 }
 
-void PeerLink::AskForFlush() {
+bool PeerLink::MayGather(Instant now) const {
+  return !pressing_ && stream_.Unsent() < kGatheredBytesMax && now < flushed_at_ + kGatheringMax;
+}
+
+void PeerLink::AskForFlush(bool pressing) {
+  pressing_ |= pressing;
   if (!std::exchange(flush_asked_, true)) owner_.OnOutput(*this);
 }
 
 void PeerLink::Flush() {
-  flush_asked_ = false;
+  flush_asked_ = pressing_ = false;
+  flushed_at_ = loop_.Now();
   if (closed_ || !stream_.Flush()) return Close();
   if (stream_.HasSent()) connecting_ = false;
 }

@@ -37,6 +37,8 @@ class PeerLink final : private Watcher {
 
   void Send(const Message& message);
   void Flush();
+  // It has only a few log entries to send, and has just sent, so more could join them.
+  bool MayGather(Instant now) const;
   // Closes it if it has taken too long to connect, or to shake hands.
   void CheckProgress(Instant now);
   void Close();
@@ -55,7 +57,7 @@ class PeerLink final : private Watcher {
   bool TakePayload(std::string_view payload);
   bool TakeHandshake(std::string_view payload);
   bool IsOpen() const;
-  void AskForFlush();
+  void AskForFlush(bool pressing = true);
 
   EventLoop& loop_;
   Owner& owner_;
@@ -65,10 +67,12 @@ class PeerLink final : private Watcher {
   std::string held_;
   const Instant opened_at_;
   Instant open_by_;
+  Instant flushed_at_;
   NodeId peer_;
   bool introduced_ = false;
   bool connecting_ = false;
   bool flush_asked_ = false;
+  bool pressing_ = false;
   bool closed_ = false;
 };
 

@@ -88,19 +88,21 @@ void ShardThread::CloseDisk() {
 
 void ShardThread::Turn() {
   const bool has_requests = mesh_.HasOwn() || clients_.CanResume();
-  const bool polls = vigil_.StaysAwake(clock_) || has_requests || HasBackgroundWork(turn_ended_at_);
+  const bool polls = vigil_.StaysAwake(clock_) || has_requests || mesh_.HasUnflushed() ||
+                     HasBackgroundWork(turn_ended_at_);
   const Instant deadline =
       polls ? Instant{} : std::min(shard_.NextDeadline(), clients_.NextDeadline());
   const bool idle = !loop_.Poll(deadline) && !has_requests;
   mesh_.DeliverOwn();
   clients_.Resume();
-  SendAll();
+  SendAll(idle);
   const Instant sent_at = clock_.Now();
   shard_.meters().NoteTurn(sent_at - loop_.woke_at());
-  idle ? share_.NoteIdle()
-       : share_.NoteRequests(sent_at - std::max(loop_.woke_at(), turn_ended_at_));
+  const Duration took = idle ? Duration{} : sent_at - std::max(loop_.woke_at(), turn_ended_at_);
+  busyness_.NoteTurn(sent_at, took);
+  idle ? share_.NoteIdle() : share_.NoteRequests(took);
   if (WorkInBackground(sent_at, idle)) {
-    SendAll();
+    SendAll(idle);
   } else if (idle && polls) {
     Vigil::Pause();
   }
@@ -134,10 +136,11 @@ void ShardThread::WorkOneSlice(Instant now) {
   bulk_goes ? bulk_.Work(*this, shard_.store(), now) : shard_.Work();
 }
 
-// Peers go before clients, since a write still has their round trip ahead of it.
-void ShardThread::SendAll() {
+// Peers go before clients, since a write still has their round trip ahead of it. But a send to
+// each backup in every turn would take all the time that a busy shard has left.
+void ShardThread::SendAll(bool idle) {
   shard_.EndTurn();
-  mesh_.Flush();
+  busyness_.IsHigh() && !idle ? mesh_.FlushPressing() : mesh_.Flush();
   clients_.Flush();
 }
 

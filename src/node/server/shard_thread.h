@@ -13,6 +13,7 @@
 #include "node/credentials.h"
 #include "node/server/background_share.h"
 #include "node/server/bulk_port.h"
+#include "node/server/busyness.h"
 #include "node/server/client_port.h"
 #include "node/server/disk_thread.h"
 #include "node/server/map_log.h"
@@ -59,7 +60,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
   bool HasBackgroundWork(Instant now);
   bool WorkInBackground(Instant began, bool idle);
   void WorkOneSlice(Instant now);
-  void SendAll();
+  void SendAll(bool idle);
   void FollowMap();
 
   void Send(NodeId to, const Message& message) override;
@@ -79,6 +80,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
   MapLog map_log_;
   Vigil vigil_;
   BackgroundShare share_;
+  Busyness busyness_;
   MapVersion map_version_ = 0;
   Instant turn_ended_at_;
   bool bulk_goes_next_ = false;
