@@ -52,7 +52,7 @@ Single traced runs on a 32-core Intel virtual machine, two moves of 600 MB, with
 - We had put the slow moves under auctions down to the pacer. Its window stood at its largest throughout.
 - `--new-backups` had ratios of 4 to 7 that we had never traced, and we suspected its three fillers. With memory faulted in beforehand it gave 1.08 and 1.12, and without, at a higher
   rate, 1.67 at a quarter of the speed. Its slow requests are the default mode's: priority pulls in the first fifth of the move. That is not the whole of it: in runs of 20 moves at a higher load it gave 2.3 to 8.6, with single
-  moves of 20 and 40 that no trace has caught.
+  moves of 20 and 40 that [a later trace](slow-processors.md) put down to the machine.
 - A sixteenth of a busy spell instead of a 64th, and a pacer that allows 10 µs of delay instead of 100, were each run twice against the default, in both modes. The
   ratios ran from 0.7 to 9 with no pattern, on a host that was taking CPU time; the stricter pacer made `--new-backups` a fifth slower. Neither was kept.
 - **The memory was the limit more often than we knew.** This machine hands freed pages back to its host after two seconds, and a thread then faults in 0.35 to 0.9 GB/s instead of 9.
