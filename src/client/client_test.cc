@@ -10,6 +10,7 @@
 
 #include "client/fake_shard.h"
 #include "client/net/reactor.h"
+#include "client/net/send_window.h"
 #include "client/routing/hedging.h"
 #include "client/routing/hot_keys.h"
 
@@ -306,6 +307,60 @@ TEST_F(ClientTest, StockSendsALostWriteAgainAndSaysSo) {
   shards_[0].script = {std::string(FakeShard::kHangUp), "+OK\r\n"};
   EXPECT_TRUE(Set().may_repeat);
   EXPECT_THAT(shards_[0].received, ElementsAre("SET k v", "SET k v"));
+}
+
+// After its slow answers, the shard gets the first two at once, and the rest when it answers those
+// or the wait is over.
+TEST_F(ClientTest, RequestsForAShardWithAQueueLeaveTogether) {
+  SetMembers({0});
+  Connect();
+  shards_[0].usual = ":1\r\n";
+  int unfinished = 0;
+  const auto write = [&] {
+    ++unfinished;
+    ASSERT_TRUE(client_->Set("k", "v", [&](const Result&) { --unfinished; }));
+    client_->Poll();
+  };
+  for (const Duration delay : {0ms, 0ms, 0ms, 500ms}) {
+    write();
+    std::this_thread::sleep_for(delay);
+    RunUntil([&] { return unfinished == 0; });
+  }
+
+  shards_[0].paused = true;
+  shards_[0].received.clear();
+  const Instant began = Reactor::Now();
+  for (int i = 0; i < 10; ++i) write();
+  RunUntil([&] { return shards_[0].received.size() == 10; });
+  EXPECT_GT(Reactor::Now() - began, 20ms);
+  shards_[0].paused = false;
+  RunUntil([&] { return unfinished == 0; });
+}
+
+TEST(SendWindow, ClosesOnlyBehindSeveralRequestsInAQueue) {
+  const Instant now{1s};
+  SendWindow window;
+  window.NoteSent(now);
+  for (int i = 0; i < 100; ++i) window.NoteAnswered(30ms);
+  EXPECT_LE(window.ClosedUntil(50, 100), now) << "the link is only long";
+
+  for (int i = 0; i < 100; ++i) window.NoteAnswered(40ms);
+  EXPECT_GT(window.ClosedUntil(2, 100), now + 30ms);
+  EXPECT_LE(window.ClosedUntil(1, 100), now);
+  EXPECT_LE(window.ClosedUntil(2, 100'000), now) << "the packets are full already";
+
+  window.NoteAnswered(1h);
+  EXPECT_LE(window.ClosedUntil(2, 100), now + 100ms);
+}
+
+TEST(Hedging, WaitsLongerOnlyWhenMostAnswersAreSlow) {
+  Hedging hedging(0.05);
+  for (int i = 0; i < 1000; ++i) hedging.NoteAnswer(i % 3 == 0 ? 8ms : 100us);
+  EXPECT_LE(hedging.delay(), 3ms);
+  for (int i = 0; i < 1000; ++i) hedging.NoteAnswer(8ms);
+  EXPECT_GT(hedging.delay(), 7ms);
+  for (int i = 0; i < 200; ++i) hedging.NoteAnswer(100us);
+  EXPECT_LE(hedging.delay(), 3ms);
 }
 
 TEST(Hedging, FindsThe99thPercentileAndKeepsToItsShare) {

@@ -48,6 +48,8 @@ void BenchPlanFlags::DefineClient(CLI::App& app) {
       ->check(kFraction);
   app.add_flag("!--no-hot-keys", plan_.client.spread_hot_keys,
                "Keep Gimbal's client from spreading hot keys over the backups");
+  app.add_flag("!--no-gather", plan_.client.gather,
+               "Keep Gimbal's client from gathering requests for a shard that has a queue");
 }
 
 void BenchPlanFlags::DefineWorkload(CLI::App& app) {

@@ -11,6 +11,9 @@
 
 namespace gimbal::client {
 
+Pipeline::Pipeline(Reactor& reactor, Remote& remote)
+    : reactor_(reactor), remote_(remote), window_opens_(reactor, [this] { FlushSoon(); }) {}
+
 Pipeline::~Pipeline() {
   if (socket_ >= 0) close(socket_);
 }
@@ -21,17 +24,15 @@ void Pipeline::Open() {
   FlushSoon();
 }
 
-void Pipeline::Send(Request& request, Instant now) {
-  Open();
-  output_ += request.encoded;
-  awaited_.push_back({&request, now});
-  FlushSoon();
-}
+void Pipeline::Send(Request& request, Instant now) { Queue(&request, request.encoded, now); }
 
-void Pipeline::SendAside(std::string_view encoded, Instant now) {
+void Pipeline::SendAside(std::string_view encoded, Instant now) { Queue(nullptr, encoded, now); }
+
+void Pipeline::Queue(Request* request, std::string_view encoded, Instant now) {
   Open();
-  output_ += encoded;
-  awaited_.push_back({nullptr, now});
+  gathered_ += encoded;
+  ++gathered_count_;
+  awaited_.push_back({request, now});
   FlushSoon();
 }
 
@@ -49,14 +50,32 @@ void Pipeline::Flush() {
     tls_ = remote_.StartTls();
     if (socket_ < 0 || !reactor_.Watch(socket_, *this)) return Fail();
   }
+  if (gathered_count_ > 0) Release();
   if (!Write()) Fail();
+}
+
+Instant Pipeline::GathersUntil() const {
+  if (!remote_.gathers()) return Instant::min();
+  return window_.ClosedUntil(awaited_.size() - gathered_count_, gathered_.size());
+}
+
+void Pipeline::Release() {
+  const Instant now = Reactor::Now();
+  if (IsGathering(now)) return window_opens_.SetNoLaterThan(GathersUntil());
+  window_opens_.Cancel();
+  window_.NoteSent(now);
+  awaited_.back().left = now;
+  gathered_count_ = 0;
+  if (output_.empty()) return output_.swap(gathered_);
+  output_ += gathered_;
+  gathered_.clear();
 }
 
 void Pipeline::OnReady(uint32_t epoll_events) {
   const bool closing = epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR);
   if ((closing || (epoll_events & EPOLLIN)) && !Read(closing)) return Fail();
-  if (!output_.empty() || (tls_ != nullptr && (!encrypted_.empty() || tls_->HasHandshakeOutput())))
-    FlushSoon();
+  const bool tls_has_more = tls_ != nullptr && (!encrypted_.empty() || tls_->HasHandshakeOutput());
+  if (gathered_count_ > 0 || !output_.empty() || tls_has_more) FlushSoon();
 }
 
 bool Pipeline::Write() {
@@ -103,10 +122,11 @@ bool Pipeline::Deliver(std::string_view& input) {
   while (!input.empty()) {
     const RespRead read = ReadResp(input, reply_);
     if (read.status == RespRead::Status::kIncomplete) break;
-    if (read.status == RespRead::Status::kMalformed || awaited_.empty()) return false;
+    if (read.status == RespRead::Status::kMalformed || depth() == gathered_count_) return false;
     input.remove_prefix(read.size);
-    const auto [request, sent] = awaited_.front();
+    const auto [request, sent, left] = awaited_.front();
     awaited_.pop_front();
+    if (left) window_.NoteAnswered(now - *left);
     if (request == nullptr) {
       remote_.NoteAsideAnswered(sent);
       continue;
@@ -121,6 +141,9 @@ void Pipeline::Fail() {
   if (socket_ >= 0) close(socket_);
   socket_ = -1;
   opened_ = false;
+  window_ = {};
+  gathered_.clear();
+  gathered_count_ = 0;
   output_.clear();
   encrypted_.clear();
   partial_reply_.clear();

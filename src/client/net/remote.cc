@@ -84,7 +84,10 @@ bool Remote::Send(Request& request, bool asking, Instant now) {
   if (now < down_until_) return false;
   Lane& lane = lanes_[settings_.writes_apart && request.IsWrite()];
   const bool same_batch = std::exchange(lane.batch, request.batch) == request.batch;
-  Pipeline& pipeline = same_batch ? lane.pipelines[lane.current] : lane.PickLeastStuck();
+  Pipeline& current = lane.pipelines[lane.current];
+  // Spare connections are for getting round a held read. In a queue they would only add packets.
+  const bool stays = same_batch || (lane.has_spares && current.IsGathering(now));
+  Pipeline& pipeline = stays ? current : lane.PickLeastStuck();
   if (pipeline.depth() >= kPipelineDepthMax) return false;
   if (asking) pipeline.SendAside(kAsking, now);
   pipeline.Send(request, now);
@@ -97,6 +100,7 @@ void Remote::Probe(Instant now) {
   Lane& lane = lanes_[0];
   if (lane.PickLeastStuck().depth() > 0) {
     if (lane.pipelines.size() >= settings_.connections + kSpareConnectionsMax) return;
+    lane.has_spares = true;
     lane.current = lane.pipelines.size();
     lane.pipelines.emplace_back(reactor_, *this);
   }

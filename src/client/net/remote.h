@@ -21,6 +21,8 @@ struct RemoteSettings {
   size_t connections = 1;
   // Replies come in order, and a write waits for its backups: no read should queue behind one.
   bool writes_apart = false;
+  // See SendWindow.
+  bool gathers = false;
 };
 
 // What a client knows of one shard: its address, the connections to it, and whether it answers.
@@ -44,6 +46,7 @@ class Remote {
   // the host's name is being looked up, and then has them flushed again.
   std::optional<int> Connect();
   const std::vector<std::string>& greeting() const { return settings_.greeting; }
+  bool gathers() const { return settings_.gathers; }
   void NoteHeard();
   void NoteAsideAnswered(Instant sent);
   void NoteBroken(std::string tls_error);
@@ -56,6 +59,7 @@ class Remote {
     std::deque<Pipeline> pipelines;
     size_t current = 0;
     uint64_t batch = 0;
+    bool has_spares = false;
 
     Pipeline& PickLeastStuck();
   };

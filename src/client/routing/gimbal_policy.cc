@@ -28,7 +28,9 @@ constexpr Duration kSilenceUntilStranded = 2500us;
 class GimbalPolicy final : public RoutingPolicy {
  public:
   explicit GimbalPolicy(const Options& options)
-      : spread_hot_keys_(options.spread_hot_keys), hedging_(options.hedge_share) {
+      : spread_hot_keys_(options.spread_hot_keys),
+        gather_(options.gather),
+        hedging_(options.hedge_share) {
     std::random_device entropy;
     last_write_.client = std::uniform_int_distribution<uint64_t>()(entropy);
     random_.seed(entropy());
@@ -37,6 +39,7 @@ class GimbalPolicy final : public RoutingPolicy {
   void Configure(RemoteSettings& settings) const override {
     AppendCommand({"READONLY"}, settings.greeting.emplace_back());
     settings.writes_apart = true;
+    settings.gathers = gather_;
   }
 
   void Prepare(const Operation& operation, const SlotRoutes& routes, Request& request) override {
@@ -132,6 +135,7 @@ class GimbalPolicy final : public RoutingPolicy {
   }
 
   bool spread_hot_keys_;
+  bool gather_;
   Hedging hedging_;
   HotKeys hot_keys_;
   WriteName last_write_{};

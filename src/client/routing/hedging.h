@@ -17,7 +17,10 @@ class Hedging {
   void NoteAnswer(Duration round_trip) {
     // One step up undoes 99 steps down, so the delay settles where 1 answer in 100 exceeds it.
     delay_ns_ *= round_trip > delay() ? 1.1 : 0.99904;
-    delay_ns_ = std::clamp(delay_ns_, double{kDelayMin.count()}, double{kDelayMax.count()});
+    median_ns_ *= static_cast<double>(round_trip.count()) > median_ns_ ? 1.02 : 1 / 1.02;
+    const double most = std::clamp(median_ns_ * kMediansMax, double{kDelayMax.count()},
+                                   double{kDelayMaxInOverload.count()});
+    delay_ns_ = std::clamp(delay_ns_, double{kDelayMin.count()}, most);
     credit_ = std::min(credit_ + share_, kCreditMax);
   }
 
@@ -31,6 +34,10 @@ class Hedging {
   static constexpr Duration kDelayMin = 200us;
   // Leaves an auction's 10 ms room for a second and a third try.
   static constexpr Duration kDelayMax = 3ms;
+  // Unless most answers are slow. Then every shard would seem silent, and be sent the others'
+  // reads.
+  static constexpr double kMediansMax = 4;
+  static constexpr Duration kDelayMaxInOverload = 50ms;
   // Enough for a whole auction. Every client spends its credit at the same moment, on the same
   // queue.
   static constexpr double kCreditMax = 40;
@@ -38,6 +45,7 @@ class Hedging {
   double share_;
   double credit_;
   double delay_ns_ = 1e6;
+  double median_ns_ = 1e5;
 };
 
 }  // namespace gimbal::client

@@ -46,6 +46,9 @@ struct Options {
   // How many reads may be sent a second time because they are late, as a share of all reads.
   double hedge_share = 0.05;
   bool spread_hot_keys = true;
+  // While a shard has a queue, requests for it wait for its last answers and then leave in one
+  // packet. Only with Gimbal's policy.
+  bool gather = true;
 };
 
 enum class Outcome : uint8_t {
