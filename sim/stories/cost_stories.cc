@@ -121,6 +121,27 @@ void NoRequestWaitsBehindBulkData(Story& s) {
   s.world.network.weather.bulk_delay = {};
 }
 
+void WithoutASpareCoreMovesRestAndRepairsDoNot(Story& s) {
+  for (int key = 0; key < 50; ++key)
+    s.See(fmt::format("SET {} {}", key, std::string(10'000, 'x')), "+OK");
+  const auto serve_until_settled = [&] {
+    const auto slow = s.Hold<SlotChunk>(40ms);
+    while (!s.tablet().filling.empty()) {
+      s.Do("SET busy 1");
+      s.RunFor(2ms);
+    }
+  };
+  s.Crash(s.tablet().members.back());
+  s.AwaitEpochAfter(s.tablet().epoch);
+  serve_until_settled();
+  s.AwaitSettled();
+  Expect(!s.world.trace.marks().contains("fill.rested"), "a repair rested");
+  s.MoveTo(s.Outsider());
+  serve_until_settled();
+  s.Saw("fill.rested");
+  s.See("GET 0", "$10000");
+}
+
 }  // namespace
 
 std::vector<Script> CostStories() {
@@ -128,7 +149,10 @@ std::vector<Script> CostStories() {
           {"no-key-is-pulled-twice-at-once", NoKeyIsPulledTwiceAtOnce},
           {"a-move-reads-only-its-own-slots", AMoveReadsOnlyItsOwnSlots},
           {"a-filler-is-told-of-once-records-too", AFillerIsToldOfOnceRecordsToo},
-          {"no-request-waits-behind-bulk-data", NoRequestWaitsBehindBulkData}};
+          {"no-request-waits-behind-bulk-data", NoRequestWaitsBehindBulkData},
+          {"without-a-spare-core-moves-rest-and-repairs-do-not",
+           WithoutASpareCoreMovesRestAndRepairsDoNot,
+           {.has_spare_core = false}}};
 }
 
 }  // namespace gimbal::sim

@@ -13,7 +13,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       map_follower_(clock, outbox),
       store_(pool),
       context_{{options.server.id, options.index}, clock, outbox, pool, store_, map(), *this},
-      tablets_(context_, options.server.shards, options.chunk_bytes),
+      tablets_(context_, options.server.shards, options.chunk_bytes, options.has_spare_core),
       disk_(disk == nullptr
                 ? nullptr
                 : std::make_unique<ShardDisk>(context_, tablets_, options.server.name, *disk)),
@@ -76,6 +76,7 @@ void Shard::Stop() {
 
 void Shard::EndTurn() {
   const Instant now = context_.clock.Now();
+  tablets_.NoteRequests(services_.requests - std::exchange(requests_noted_, services_.requests));
   if (!stopped_) tablets_.Advance(now);
   waitlist_.Expire(now);
   do {

@@ -29,6 +29,8 @@ struct ShardOptions {
   uint16_t coordinators = 1;
   // Of records in a bulk chunk: small enough to make or merge in one slice.
   size_t chunk_bytes = 32 * 1024;
+  // The server may use more CPUs than it has shards.
+  bool has_spare_core = true;
   Users users;
 };
 
@@ -111,6 +113,7 @@ class Shard : private TabletEvents, private NodeView {
   Commands commands_;
   Executor executor_;
   SessionServices services_;
+  uint64_t requests_noted_ = 0;
   bool stopped_ = false;
   // Whose turn it is at background work.
   unsigned work_turn_ = 0;

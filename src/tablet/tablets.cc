@@ -15,13 +15,13 @@ constexpr Duration kWarmingTickInterval = 1ms;
 
 }  // namespace
 
-Tablets::Tablets(Context& context, int shards, size_t chunk_bytes)
+Tablets::Tablets(Context& context, int shards, size_t chunk_bytes, bool has_spare_core)
     : context_(context),
       slots_(context),
       replicas_(context, slots_),
       peers_(context, replicas_),
       fills_(context, slots_, replicas_),
-      bulk_puller_(context, slots_, fills_),
+      bulk_puller_(context, slots_, fills_, has_spare_core),
       key_puller_(context, slots_, fills_, shards),
       donor_(context, slots_, chunk_bytes),
       next_tick_(context.clock.Now()) {}
@@ -49,6 +49,7 @@ void Tablets::SealBefore(const TabletRef& successor) {
 }
 
 void Tablets::On(NodeId from, const Append& append) {
+  NoteRequests(append.entries.size());
   Backup* backup = replicas_.FindBackup(append.tablet);
   if (backup == nullptr || from != backup->members().front()) {
     if (Planted("seal.still_acknowledges") && !append.entries.empty()) {

@@ -28,7 +28,7 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, Bulk
       clients_(loop_, std::move(setup.listeners), setup.credentials.tls, shard_,
                std::bind_front(&Mesh::Adopt, &mesh_)),
       map_log_({setup.shard.server.id, setup.shard.index}),
-      vigil_(setup.has_spare_core),
+      vigil_(setup.shard.has_spare_core),
       thread_(&ShardThread::Run, this, setup.shard.index) {}
 
 ShardThread::~ShardThread() {

@@ -32,8 +32,6 @@ class ShardThread final : private Mesh::Node, private Outbox {
     ClientPort::Listeners listeners;
     // Their peer ports.
     std::vector<Endpoint> coordinators;
-    // The server may use more CPUs than it has shards.
-    bool has_spare_core = false;
     // Null for no disk.
     std::unique_ptr<DiskThread> disk;
   };

@@ -42,16 +42,34 @@ void BulkPuller::Advance() {
       GiveUp(*fill, lineage, std::move(task));
       continue;
     }
-    const size_t window = pacer_.Window();
-    const size_t bytes = window / kPullsPerWindow;
-    MaybeProbe(*donor, now);
-    if (window == 0 || BytesInFlight() + bytes > window) return pacer_.NoteLimited();
+    const size_t bytes = BytesForNextPull(lineage, *donor, now);
+    if (bytes == 0) return;
     if (!context_.pool.Warm(BytesInFlight() + bytes)) {
       wake_at_ = std::min(wake_at_, now + kColdPoolWait);
       return;
     }
     StartPull(*fill, *donor, std::min(bytes, context_.pool.RoomForCopies()), now);
   }
+}
+
+// None if it must wait.
+size_t BulkPuller::BytesForNextPull(const Tablet& lineage, NodeId donor, Instant now) {
+  const bool rests = rests_.AreNeeded() && !context_.map.IsRestoring(lineage);
+  if (rests && now < rests_.until()) {
+    Mark("fill.rested");
+    wake_at_ = std::min(wake_at_, rests_.until());
+    return 0;
+  }
+  const size_t window = pacer_.Window();
+  MaybeProbe(donor, now);
+  if (rests) {
+    if (window < Rests::kPullBytesMax) pacer_.NoteLimited();
+    return pulls_.empty() ? std::min(window, Rests::kPullBytesMax) : 0;
+  }
+  const size_t bytes = window / kPullsPerWindow;
+  if (window > 0 && BytesInFlight() + bytes <= window) return bytes;
+  pacer_.NoteLimited();
+  return 0;
 }
 
 void BulkPuller::MaybeProbe(NodeId donor, Instant now) {
@@ -95,6 +113,7 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
   Pull pull{.tablet = fill.tablet,
             .donor = donor,
             .bytes_due = static_cast<int64_t>(bytes),
+            .began_at = now,
             .heard_at = now};
   SlotPull message{.id = ++pulls_started_, .bytes = static_cast<uint32_t>(bytes)};
   while (!fill.ready.empty() && pull.tasks.size() < slots_per_pull_) {
@@ -212,6 +231,7 @@ bool BulkPuller::HasCaughtUp(Slot slot, Version donors_commit) {
 BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {
   Wake();
   Pull& pull = at->second;
+  rests_.NotePull(pull.began_at, pull.heard_at);
   answered ? donors_.OnAnswered(pull.donor) : donors_.OnTimedOut(pull.donor);
   if (Fill* fill = fills_.Find(pull.tablet)) {
     fill->allowance.Refund(pull.bytes_due);
@@ -233,6 +253,7 @@ void BulkPuller::OnEcho(const Echo& echo) {
 
 void BulkPuller::Tick(Instant now) {
   Wake();
+  rests_.Tick(now);
   const Duration patience = patience_;
   for (auto at = pulls_.begin(); at != pulls_.end();) {
     if (now - at->second.heard_at < patience && context_.map.IsLive(at->second.donor.server)) {

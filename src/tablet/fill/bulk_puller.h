@@ -8,6 +8,7 @@
 #include "tablet/fill/donor_choice.h"
 #include "tablet/fill/fill.h"
 #include "tablet/fill/pacer.h"
+#include "tablet/fill/rests.h"
 
 namespace gimbal {
 
@@ -15,11 +16,17 @@ namespace gimbal {
 // and donors.
 class BulkPuller {
  public:
-  BulkPuller(Context& context, SlotTable& slots, Fills& fills)
-      : context_(context), slots_(slots), fills_(fills), donors_(context), pacer_(context.clock) {}
+  BulkPuller(Context& context, SlotTable& slots, Fills& fills, bool has_spare_core)
+      : context_(context),
+        slots_(slots),
+        fills_(fills),
+        donors_(context),
+        pacer_(context.clock),
+        rests_(has_spare_core) {}
 
   void OnChunk(NodeId from, const SlotChunk& chunk);
   void OnEcho(const Echo& echo);
+  void NoteRequests(uint64_t count) { rests_.NoteRequests(count); }
 
   // Has the next Advance() look again: most turns change nothing, and should cost nothing.
   void Wake() { wake_at_ = Instant::min(); }
@@ -38,12 +45,14 @@ class BulkPuller {
     // Asked for and not received; negative if a large record came.
     int64_t bytes_due = 0;
     uint32_t chunks_received = 0;
+    Instant began_at;
     Instant heard_at;
   };
   using Pulls = std::map<uint64_t, Pull>;
 
   Fill* NextFill(Instant now);
   void MaybeProbe(NodeId donor, Instant now);
+  size_t BytesForNextPull(const Tablet& lineage, NodeId donor, Instant now);
   void StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now);
   size_t BytesInFlight() const;
   void GiveUp(Fill& fill, const Tablet& lineage, SlotTask task);
@@ -57,6 +66,7 @@ class BulkPuller {
   Fills& fills_;
   DonorChoice donors_;
   Pacer pacer_;
+  Rests rests_;
 
   Pulls pulls_;
   uint64_t pulls_started_ = 0;
