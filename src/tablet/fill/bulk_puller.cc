@@ -64,7 +64,8 @@ size_t BulkPuller::BytesForNextPull(const Tablet& lineage, NodeId donor, Instant
   MaybeProbe(donor, now);
   if (rests) {
     if (window < Rests::kPullBytesMax) pacer_.NoteLimited();
-    return pulls_.empty() ? std::min(window, Rests::kPullBytesMax) : 0;
+    if (window == 0 || !pulls_.empty()) return 0;
+    return std::clamp(window, Rests::kPullBytesMin, Rests::kPullBytesMax);
   }
   const size_t bytes = window / kPullsPerWindow;
   if (window > 0 && BytesInFlight() + bytes <= window) return bytes;

@@ -15,7 +15,8 @@ namespace gimbal {
 // it took. See journal/resting-between-pulls.md.
 class Rests {
  public:
-  // Large enough that packets are a small part of its cost.
+  // A smaller pull costs hardly less; a larger one holds requests up by itself.
+  static constexpr size_t kPullBytesMin = size_t{32} * 1024;
   static constexpr size_t kPullBytesMax = size_t{256} * 1024;
 
   explicit Rests(bool has_spare_core) : has_spare_core_(has_spare_core) {}
