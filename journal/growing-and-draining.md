@@ -31,7 +31,7 @@ shard with twice its share of the requests is exempt.
 
 **None of them meets 1.5x.** While such a server filled, at 40 to 55 MB/s, its one core was idle 0 to 14% of the time instead of 25 to 50%, the host took 20 to 34% of
 it, and the shard spent about half of its time waiting for the core. The pacer holds the *median* probe, and that did not move: 1.3 ms before and 1.2 to 1.4 during.
-It sends one probe at a time, so a stall of 30 ms is only one late probe to it.
+It sends one probe at a time, so a stall of 30 ms is only one late probe to it. Such a server now [rests between pulls](resting-between-pulls.md).
 
 ## A new owner's first report
 

@@ -44,7 +44,7 @@ Each of 60 servers saturated at 0.65x of each of 6. We suspected the slowest mac
 ten clusters of 6 and one of 60 on the same machines, and varied which generators talked to which servers
 ([the figures](../docs/scale.md#60-servers)). Ten small clusters lose nearly as much as the large one when every generator talks to
 every machine, and the large one gets it back when each talks to six. The network's tunnel batches packets for each pair of machines,
-and takes most of the CPU. Nothing was changed in Gimbal: its own part is 6 to 14%.
+and takes most of the CPU. Nothing was changed in Gimbal: its own part is 6 to 14%. Later its client learnt to [fill its packets](fuller-packets.md).
 
 ## Repairs that never ended
 
