@@ -64,6 +64,12 @@ simpler, but would charge every server that has no spare core. So ordinary growt
 
 With spare cores, seven helpers instead of three gave 1,174 and 1,021 MB/s against 790 and 1,050 on such memory. That is too close to call, and they stay at three.
 
+## The program's own pages
+
+A ten-minute run had one request wait 110 ms while the servers' logs showed nothing at all. We suspected code that the kernel had dropped from memory, since this machine is set to page out what has lain
+idle for a minute. An idle server then lost no page in 280 s, so **that was probably not the cause**. But a store that fills its machine invites it, and the code of a move is just what lies idle for hours. So a server now
+locks its code, which makes the whole program resident: under 5 MB, shared by all its processes.
+
 ## Limits
 
 - With no idle core, shards take their own faults, and here one can cost 4 ms. Leave the process a

@@ -2,6 +2,8 @@
 
 import os
 import random
+import re
+import resource
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -202,3 +204,13 @@ def test_impossible_moves_are_refused_with_the_reason(cluster):
     small.kill()
     wait_until(lambda: cluster.server_status(small.name)["state"] == "down", "it to be missed")
     assert_refused(cluster, "down", "5000", "--to", small.name)
+
+
+def test_the_code_of_a_move_need_not_come_from_the_disk(cluster):
+    if resource.getrlimit(resource.RLIMIT_MEMLOCK)[0] < 8 * 2**20:
+        pytest.skip("ulimit -l is too low")
+    mappings = re.split(r"\n(?=[0-9a-f]+-)", Path(f"/proc/{cluster['s1'].pid}/smaps").read_text())
+    code = next(text for text in mappings if " r-xp " in text and f"/{GIMBAL.resolve().name}\n" in text)
+    fields = dict(line.split(":") for line in code.splitlines()[1:])
+    assert fields["Rss"].split() == fields["Size"].split()
+    assert "lo" in fields["VmFlags"].split()

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "node/monitor/server_checkup.h"
+#include "node/server/locked_code.h"
 
 namespace gimbal {
 namespace {
@@ -95,6 +96,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   const bool has_spare_core = UsableCpus().size() > options.threads;
   LeaveCpusToShards(options.cpus);
   const size_t descriptors = RaiseDescriptorLimit();
+  if (!LockCodeInMemory()) spdlog::info("not all code is locked in memory: raise ulimit -l to 64M");
 
   const ServerInfo info{.id = ServerId{DrawIncarnation()},
                         .name = options.identity.name,
