@@ -51,7 +51,10 @@ on a quiet machine, in turn; the last three of each with `--touch-memory 8G`:
 | without | 152, 186, 195; 197, 211, 217 | 1.07 to 1.20 | 1.28 to 1.58 |
 | with | 166, 183, 187; 168, 214, 233 | 1.08 to 1.21 | 1.19 to 1.47 |
 
-One earlier pair had 190 and 151 MB/s, and 1.38 and 1.84 for the moving slots, the second with a control of 1.61. A lightly loaded server without a spare core, which could go much faster, was not measured, and will lose the most.
+One earlier pair had 190 and 151 MB/s, and 1.38 and 1.84 for the moving slots, the second with a control of 1.61.
+
+**A lightly loaded server pays with half its speed.** At 50,000 requests a second and 400 MB, in turn (93d3df6 and 6c1fa52): 499 and 494 MB/s without rests, and 271 and 282 with. The moving slots had 1.20 and 2.65
+without, and 1.42 and 1.34 with.
 
 ## Limits
 
