@@ -1,5 +1,7 @@
 """Every way to move slots, under writes and deletes whose answers are checked."""
 
+import contextlib
+import ctypes
 import os
 import random
 import re
@@ -73,6 +75,33 @@ def test_shards_share_the_bulk_io_when_no_core_is_spare(new_cluster):
     assert_moved(cluster, records, SLOTS, target)
     threads = Path(f"/proc/{cluster[target].pid}/task").glob("*/comm")
     assert "bulk\n" not in [name.read_text() for name in threads]
+
+
+@contextlib.contextmanager
+def pager_held(server):
+    """Stops that one thread, as a machine with no idle core does."""
+    seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
+    pager = next(int(name.parent.name) for name in Path(f"/proc/{server.pid}/task").glob("*/comm")
+                 if name.read_text() == "pager\n")
+    ptrace = ctypes.CDLL(None).ptrace
+    if ptrace(seize, pager, None, None) != 0:
+        pytest.skip("ptrace is not allowed")
+    ptrace(interrupt, pager, None, None)
+    os.waitpid(pager, any_thread)
+    try:
+        yield
+    finally:
+        ptrace(detach, pager, None, None)
+
+
+def test_a_move_ends_though_the_source_has_no_core_to_give_pages_back_on(cluster):
+    tablet = cluster.tablet(SLOTS[0])
+    source, target = cluster[tablet["owner"]], cluster.outsiders(tablet)[0]
+    load(cluster.client(), SLOTS, 600, value_bytes=100_000)
+    with pager_held(source):
+        cluster.admin("move", RANGE, "--to", target)
+        held_bytes = source.resident_bytes()
+    wait_until(lambda: source.resident_bytes() < held_bytes - 20 * 2**20)
 
 
 def test_a_move_to_a_backup_copies_nothing(cluster):

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "disk/shard_disk.h"
+#include "shard/freeing_spell.h"
 #include "shard/meters.h"
 #include "tablet/tablets.h"
 #include "wire/report_messages.h"
@@ -22,7 +23,7 @@ class Reporter {
   Instant NextDeadline() const;
 
  private:
-  bool IsFreeing() const;
+  void CheckFreeing(Instant now);
   void SendReport(Instant now);
   void SendLoad(Instant now);
   void SendLatency();
@@ -39,7 +40,7 @@ class Reporter {
   uint64_t sequence_ = 0;
   bool has_news_ = true;
   bool leaving_ = false;
-  bool said_freeing_ = false;
+  FreeingSpell freeing_;
   Instant reported_at_;
   Instant next_freeing_check_;
   Instant scanned_until_ = Instant::min();
