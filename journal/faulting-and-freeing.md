@@ -64,6 +64,13 @@ simpler, but would charge every server that has no spare core. So ordinary growt
 
 With spare cores, seven helpers instead of three gave 1,174 and 1,021 MB/s against 790 and 1,050 on such memory. That is too close to call, and they stay at three.
 
+## A move that waited for the pager
+
+A move counts as done when the former members have given their memory back. On saturated servers of one core, an independent check had one that did not end in 45 s (6c1fa52). Its last tablet had settled after 7 s,
+and it then showed `finishing`. The logs do not say what it waited for, but the pager gives pages back only on an idle core, and stopping that one thread gives the same endless wait. An earlier move of 25 s was probably the same.
+
+A shard now waits for the pager only while the bytes left keep falling (30263c1). A fixed limit would have been simpler, but would end a large move on a quiet server before its memory was back. The pages still wait for an idle moment.
+
 ## The program's own pages
 
 A ten-minute run had one request wait 110 ms while the servers' logs showed nothing at all. We suspected code that the kernel had dropped from memory, since this machine is set to page out what has lain
