@@ -41,27 +41,28 @@ void Reporter::OnScan() {
 
 Instant Reporter::NextDeadline() const {
   return std::min({reported_at_ + (has_news_ ? kNewsSpacing : kReportInterval), next_load_at_,
-                   freeing_.goes_on() ? next_freeing_check_ : Instant::max()});
+                   said_freeing_ ? next_freeing_check_ : Instant::max()});
 }
 
 void Reporter::Advance(Instant now) {
-  if (freeing_.goes_on() && now >= next_freeing_check_) {
-    CheckFreeing(now);
-    has_news_ |= !freeing_.goes_on();
+  if (said_freeing_ && now >= next_freeing_check_) {
+    next_freeing_check_ = now + kFreeingCheckInterval;
+    has_news_ |= !IsFreeing();
   }
   if (now >= reported_at_ + (has_news_ ? kNewsSpacing : kReportInterval)) SendReport(now);
   if (now >= next_load_at_) SendLoad(now);
 }
 
-void Reporter::CheckFreeing(Instant now) {
-  next_freeing_check_ = now + kFreeingCheckInterval;
-  freeing_.Note(tablets_.slots().HasFreeingWork() || context_.store.DiscardedBytesLeft() > 0,
-                context_.pool.Returning(), now);
+bool Reporter::IsFreeing() const {
+  // The cleaner also returns memory, so that alone does not begin a spell of freeing.
+  return tablets_.slots().HasFreeingWork() || context_.store.DiscardedBytesLeft() > 0 ||
+         (said_freeing_ && context_.pool.Returning() > 0);
 }
 
 void Reporter::SendReport(Instant now) {
   has_news_ = false;
-  CheckFreeing(now);
+  said_freeing_ = IsFreeing();
+  next_freeing_check_ = now + kFreeingCheckInterval;
   Report report{.sequence = ++sequence_,
                 .server = server_,
                 .cluster = context_.map.cluster(),
@@ -70,7 +71,7 @@ void Reporter::SendReport(Instant now) {
                 .replicas = tablets_.UnsettledReplicas(),
                 .memory_used = context_.pool.Used(),
                 .records = context_.store.RecordCount(),
-                .freeing = freeing_.goes_on(),
+                .freeing = said_freeing_,
                 .leaving = leaving_,
                 .interval = now - std::exchange(reported_at_, now),
                 .scanned = now < scanned_until_};

@@ -3,7 +3,6 @@
 #include <cstdint>
 
 #include "disk/shard_disk.h"
-#include "shard/freeing_spell.h"
 #include "shard/meters.h"
 #include "tablet/tablets.h"
 #include "wire/report_messages.h"
@@ -23,7 +22,7 @@ class Reporter {
   Instant NextDeadline() const;
 
  private:
-  void CheckFreeing(Instant now);
+  bool IsFreeing() const;
   void SendReport(Instant now);
   void SendLoad(Instant now);
   void SendLatency();
@@ -40,7 +39,7 @@ class Reporter {
   uint64_t sequence_ = 0;
   bool has_news_ = true;
   bool leaving_ = false;
-  FreeingSpell freeing_;
+  bool said_freeing_ = false;
   Instant reported_at_;
   Instant next_freeing_check_;
   Instant scanned_until_ = Instant::min();

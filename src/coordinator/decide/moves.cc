@@ -22,6 +22,13 @@ std::string NoteName(MoveId id) {
   return fmt::format("{}{}", kNotePrefix, static_cast<uint64_t>(id));
 }
 
+// A move is not done until its donors have their memory back. But they free it in idle time, and a
+// saturated one has none.
+Duration FreeingTimeMax(uint64_t moved_bytes) {
+  constexpr uint64_t kBytesPerMs = 500'000;
+  return 5s + std::chrono::milliseconds(moved_bytes / kBytesPerMs);
+}
+
 }  // namespace
 
 Moves::Moves(const Context& context, const Notes& notes) : context_(context) {
@@ -139,7 +146,10 @@ void Moves::Follow(Record& record, MapVersion recorded) {
     if (!HasSettled(record)) return;
     record.settled_in = context_.draft.version();
   }
-  if (recorded < record.settled_in || !HasFreed(record)) return;
+  if (recorded < record.settled_in) return;
+  const Instant now = context_.clock.Now();
+  if (!record.freed_by) record.freed_by = now + FreeingTimeMax(record.status.filled.bytes);
+  if (now < *record.freed_by && !HasFreed(record)) return;
   record.status.handed_over = true;
   Finish(record, MoveState::kDone);
 }

@@ -57,6 +57,8 @@ class Moves {
     // The first map in which the lineage has ended; 0 until then.
     MapVersion settled_in = 0;
     GIMBAL_FIELDS(status, target, began_at, pieces, donors, settled_in)
+    // Not recorded: a new coordinator waits afresh.
+    std::optional<Instant> freed_by;
   };
 
  private:

@@ -47,6 +47,16 @@ TEST_F(Move, SplitsHandsOverAtOnceAndEndsWhenTheSourceHasFreed) {
   EXPECT_EQ(EndOf(id).filled.bytes, 100 * bytes_per_slot_);
 }
 
+TEST_F(Move, EndsThoughTheSourceIsTooBusyToFree) {
+  Form(5);
+  server(TabletAt(100).owner).freeing = true;
+  const MoveId id = *StartMove({kRange, Outsider(100)});
+  Run(4s);
+  EXPECT_EQ(admin().MoveProgress(id)->state, MoveState::kRunning);
+  Run(4s);
+  EXPECT_EQ(admin().MoveProgress(id)->state, MoveState::kDone);
+}
+
 TEST_F(Move, ToABackupCopiesNothing) {
   Form(5);
   const TabletStatus old = TabletAt(100);
