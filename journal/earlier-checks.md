@@ -2,6 +2,21 @@
 
 Newest first, roughly. [promises.md](../docs/promises.md#latest-evidence) has the latest.
 
+**At `1103ac4`, every check passed.** Each was run once.
+
+| check | result |
+|---|---|
+| `./dev test`, from a fresh clone on a bare Debian | passed, with 96 fault tests; the exhaustive ones were not run |
+| A second recorder and judge, written apart from `gimbal check` and not in this repository. Nine clusters ran for 110 s each, six and then three at a time, with crossing moves, full memory, slow links, crashes, silences, old disks and overload. | 8,933,277 operations, no violation. The slowest answer took 1.53 s, and the longest gap in writes 1.51 s. |
+| the simulator: `swarm` seeds 1 to 100,000, the stories and the aimed cases | no failure in 154 M operations, 305,486 moves and 410,893 faults. Outages: median 420 ms, p99 800, longest 1,540. |
+
+- The first six clusters were run again at `76ed89c`, after a change to the recorder: 6,710,534 operations, no violation, and a longest gap of 1.39 s.
+- **That recorder failed once, at `dadd576`**, with all nine clusters at once beside other work: 200 to 400 runnable threads on 32 cores. No answer was wrong in 5.3 M operations, but 130 took over 2 s
+  (6 s at worst), and writes seemed out for up to 8 s. The recorders themselves froze for as long, and the bounds assume a core to run on, so the run was split in two, with the same limits.
+  Not every late answer was explained. A killed server kept its sockets open for 6 s there, because the pager's threads get a core only when one is idle; they [no longer share its descriptors](faulting-and-freeing.md#idle-threads-and-a-killed-process).
+- On a starved server one move of 44 MiB took 25 s, where earlier ones took at most 6. It was probably [waiting for its source to free](faulting-and-freeing.md#a-move-that-did-not-finish).
+- It does not fault etcd, clocks or disks, and runs on one machine.
+
 **On one busy machine, at `125bba2`: two checks passed and a third found a fault.** Each was run once.
 
 | check | result |

@@ -64,12 +64,17 @@ simpler, but would charge every server that has no spare core. So ordinary growt
 
 With spare cores, seven helpers instead of three gave 1,174 and 1,021 MB/s against 790 and 1,050 on such memory. That is too close to call, and they stay at three.
 
-## A move that waited for the pager
+## A move that did not finish
 
-A move counts as done when the former members have given their memory back. On saturated servers of one core, an independent check had one that did not end in 45 s (6c1fa52). Its last tablet had settled after 7 s,
-and it then showed `finishing`. The logs do not say what it waited for, but the pager gives pages back only on an idle core, and stopping that one thread gives the same endless wait. An earlier move of 25 s was probably the same.
+A move counted as done only when the former members had given their memory back. On saturated servers of one core, an independent check had one that did not end in 45 s (6c1fa52). Its last tablet had settled after 7 s,
+and it then showed `finishing`. The logs do not say what it waited for.
 
-A shard now waits for the pager only while the bytes left keep falling (30263c1). A fixed limit would have been simpler, but would end a large move on a quiet server before its memory was back. The pages still wait for an idle moment.
+| | the longest move of that check | |
+|---|---|---|
+| wait for the pager only while it gets on (30263c1) | 21 s, 17 of them finishing | Our first guess: the pager needs an idle core, and stopping that thread does give an endless wait. It was not the whole cause. Probably the shard's own compacting, which gets only a small share, could not keep up with the holes that writes made. |
+| **bound the whole wait**: 5 s, and 2 s for each GB moved (1122e76) | 9.4 s, 5.1 of them finishing | It needs no theory of the cause, and is less code. |
+
+The price is that on a saturated server "done" no longer means that the memory is back, and nothing says that the wait was given up.
 
 ## The program's own pages
 
