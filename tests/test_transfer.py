@@ -60,9 +60,7 @@ def test_a_backup_goes_into_a_cluster_of_another_size_despite_faults(new_cluster
 def test_a_flush_too_large_for_one_request_ends_despite_faults(new_cluster):
     cluster = new_cluster(servers=5)
     cluster.admin("move", "0-16383", "--to", "s2")
-    loaded = run_gimbal("bench", "--servers", cluster["s1"].address, "--load", "--duration", 0,
-                        "--keys", 1_000_000, "--value-size", 32)
-    assert loaded.returncode == 0, loaded.stderr
+    cluster.load_small_records(1_000_000)
     assert transfer(cluster, "flush").returncode == 2
     assert despite_a_move_and_a_crash(cluster, "flush", "--yes", pace=())["records"] > 990_000
     assert [cluster.connect(name).call("DBSIZE") for name in ("s1", "s3", "s4", "s5")] == [0] * 4

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness import Connection, key_in, load, run_gimbal, wait_until
+from harness import Connection, key_in, load, wait_until
 
 SLOTS = (10, 109)
 
@@ -58,9 +58,7 @@ def test_flushall_deletes_every_copy_and_versions_go_on_rising(cluster):
 def test_a_large_flush_is_answered_in_time_and_repeating_it_ends_it(new_cluster):
     cluster = new_cluster(servers=3)
     cluster.admin("move", "0-16383", "--to", "s1")
-    loaded = run_gimbal("bench", "--servers", cluster["s1"].address, "--load", "--duration", 0,
-                        "--keys", 1_500_000, "--value-size", 32)
-    assert loaded.returncode == 0, loaded.stderr
+    cluster.load_small_records(1_500_000)
     connection = cluster.connect("s1")
 
     def flush():

@@ -102,6 +102,12 @@ class Cluster:
         assert result.returncode == 0, result.stderr
         return json.loads(result.stdout)
 
+    def load_small_records(self, count):
+        """Over all slots, and far quicker than a client in Python."""
+        result = run_gimbal("bench", "--servers", self["s1"].address, "--load", "--duration", 0,
+                            "--keys", count, "--value-size", 32)
+        assert result.returncode == 0, result.stderr
+
     def http(self, path, coordinator="c1"):
         """GETs JSON from the admin API."""
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
