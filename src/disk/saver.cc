@@ -89,8 +89,10 @@ void Saver::OnDropped(const Copy& copy) {
 
 void Saver::Allow(size_t bytes) { allowance_ = static_cast<int64_t>(bytes); }
 
+// Between runs every copy is behind, even one whose saved run is 0 too.
 bool Saver::IsCatchingUp() const {
-  return !images_.empty() && Find(images_.front().copy)->saved.run != stream_.run();
+  if (images_.empty()) return false;
+  return stream_.run() == 0 || Find(images_.front().copy)->saved.run != stream_.run();
 }
 
 bool Saver::WantsToSweep() const {

@@ -79,6 +79,7 @@ class Saver final : public CopyWatcher {
   // By slot: where the stream first has a complete image of the newest copy.
   std::vector<StreamPosition> complete_from_;
   StreamPosition needed_from_ = 0;
+  // From a loss of blocks until every copy has been swept again.
   bool keeps_everything_ = false;
 
   // Each logged byte earns a byte of sweeping.

@@ -176,5 +176,21 @@ TEST_F(StreamTest, AFailureAtAnyMomentCostsNoCopyItsOlderImage) {
   }
 }
 
+// The sweeps that replace the older images are lost, and next in line is a copy that has none yet.
+TEST_F(StreamTest, AFailureWhileCatchingUpCostsNoCopyItsOlderImage) {
+  Run(50);
+  Run(300, /*disk_runs=*/false);
+  slots_.StartCopy(kSlots, Version{});
+  scribe_.WriteQueued();
+  Run(kSlots, /*disk_runs=*/false);
+  folder_.changes_left = 0;
+  scribe_.WriteQueued();
+  folder_.changes_left = MemoryFolder::kNever;
+  do {
+    Run(1);
+    ASSERT_GE(LoadFolder(folder_, {"s1"}, store_).copies.size(), kSlots);
+  } while (!saver_.IsExact());
+}
+
 }  // namespace
 }  // namespace gimbal
