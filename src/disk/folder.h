@@ -24,7 +24,8 @@ class Folder {
   using Visit = absl::FunctionRef<void(const std::string& name, absl::StatusOr<std::string_view>)>;
   virtual void ReadEach(std::span<const std::string> names, Visit visit) = 0;
 
-  // Begins the file that Append() adds to, and replaces any of that name.
+  // Begins the file that Append() adds to, and replaces any of that name. The one before may be
+  // removed, if it was never synced.
   virtual absl::Status Create(const std::string& name) = 0;
   virtual absl::Status Append(std::span<const std::string_view> pieces) = 0;
   // Until this returns, a loss of power may take any of what was appended to that file.

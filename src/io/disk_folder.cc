@@ -7,6 +7,7 @@
 #include <array>
 #include <cerrno>
 #include <future>
+#include <utility>
 
 namespace gimbal {
 namespace {
@@ -60,6 +61,8 @@ void DiskFolder::ReadEach(std::span<const std::string> names, Visit visit) {
 }
 
 absl::Status DiskFolder::Create(const std::string& name) {
+  // A disk that stays full is tried again every second, each time with a new file.
+  if (std::exchange(was_never_synced_, true)) Remove(open_name_).IgnoreError();
   open_name_ = name;
   return writer_.Create(path_ / name) ? SyncDirectory(path_) : Failure(name);
 }
@@ -68,7 +71,11 @@ absl::Status DiskFolder::Append(std::span<const std::string_view> pieces) {
   return writer_.Append(pieces) ? absl::OkStatus() : Failure(open_name_);
 }
 
-absl::Status DiskFolder::Sync() { return writer_.Sync() ? absl::OkStatus() : Failure(open_name_); }
+absl::Status DiskFolder::Sync() {
+  if (!writer_.Sync()) return Failure(open_name_);
+  was_never_synced_ = false;
+  return absl::OkStatus();
+}
 
 absl::Status DiskFolder::Remove(const std::string& name) {
   return unlink(PathOf(name).c_str()) == 0 || errno == ENOENT ? absl::OkStatus() : Failure(name);

@@ -26,6 +26,7 @@ class DiskFolder final : public Folder {
 
   const std::filesystem::path path_;
   std::string open_name_;
+  bool was_never_synced_ = false;
   DirectWriter writer_;
 };
 

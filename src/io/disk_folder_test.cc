@@ -59,6 +59,14 @@ TEST_P(DiskFolderTest, AFileIsExactlyWhatWasAppendedAtEverySync) {
   EXPECT_TRUE(read == files);
 }
 
+TEST_P(DiskFolderTest, FilesThatWereNeverSyncedDoNotPileUp) {
+  for (const std::string name : {"a", "b", "c", "d", "e"}) {
+    ASSERT_TRUE(folder_.Create(name).ok());
+    ASSERT_TRUE(name != "b" || folder_.Sync().ok());
+  }
+  EXPECT_THAT(*folder_.List(), testing::ElementsAre("b", "e"));
+}
+
 TEST_P(DiskFolderTest, AFileThatCannotBeReadIsNamedAndTheRestAreRead) {
   ASSERT_TRUE(folder_.Create("empty").ok());
   std::vector<std::string> seen;
