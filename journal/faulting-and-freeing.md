@@ -95,6 +95,6 @@ locks its code, which makes the whole program resident: under 5 MB, shared by al
 On a starved machine a killed server once kept its sockets for 6 s. Threads share one table of descriptors, which is closed by the last of them to exit, and
 a thread of the idle class needs an idle core even to do that. Peers and coordinators take a closed connection as the quick proof of a crash.
 
-The pager and its crew now leave that table as they start (`store/memory/idle_thread`). With a server and 16 busy loops on two cores, a client
+The pager and its crew now leave that table as they start (`store/paging/idle_thread`). With a server and 16 busy loops on two cores, a client
 saw its connection close 10, 11 and 15 ms after the kill. Before, in three runs of three, it was still open when we gave up after 4 s.
 The price is that a successor can now take the ports while the old process still has its memory.

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <ctime>
 
 namespace gimbal {
 
@@ -10,6 +11,9 @@ using namespace std::chrono_literals;
 using Duration = std::chrono::nanoseconds;
 
 inline double Seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+inline timespec ToTimespec(Duration duration) { return {duration / 1s, (duration % 1s).count()}; }
+inline Duration FromTimespec(const timespec& time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; }
 
 // A reading of one process's monotonic clock; it means nothing to another process.
 using Instant = std::chrono::time_point<struct MonotonicTag, Duration>;

@@ -11,8 +11,8 @@
 #include "bench/workload/values.h"
 #include "command/reply.h"
 #include "command/request_parser.h"
-#include "io/acceptor.h"
-#include "io/stream.h"
+#include "io/net/acceptor.h"
+#include "io/net/stream.h"
 
 namespace gimbal::bench {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "bench/workload/workload.h"
-#include "io/address.h"
+#include "io/net/address.h"
 
 namespace gimbal::bench {
 

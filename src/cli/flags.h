@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "io/address.h"
+#include "io/net/address.h"
 
 namespace gimbal {
 

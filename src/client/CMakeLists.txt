@@ -10,7 +10,7 @@ set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/GimbalClient)
 
 set_target_properties(gimbal_client PROPERTIES POSITION_INDEPENDENT_CODE ON)
 add_library(client_package STATIC $<TARGET_OBJECTS:gimbal_client> ../base/slot.cc ../crypto/tls.cc
-            ../io/address_lookup.cc ../io/resolver.cc)
+            ../io/net/address_lookup.cc ../io/net/resolver.cc)
 target_link_libraries(client_package PUBLIC ssl crypto pthread)
 set_target_properties(client_package PROPERTIES
                       OUTPUT_NAME gimbal-client EXPORT_NAME client POSITION_INDEPENDENT_CODE ON)

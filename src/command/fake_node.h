@@ -103,7 +103,7 @@ class FakeNode : public NodeView, private Transaction {
       const Record& record = stored.record;
       if (name.first == KeySpace::kUser && SlotOfKey(name.second) == slot_ &&
           !record.ExpiredAt(now)) {
-        by_hash.emplace(ScanOrderOf(record.key), record);
+        by_hash.emplace(IndexHashOf(record.key), record);
       }
     }
     for (auto at = by_hash.lower_bound(hash_from); at != by_hash.end(); ++at) {

@@ -15,12 +15,4 @@ std::string Sign(std::string_view secret, std::string_view text);
 // Unpredictable.
 std::string RandomBytes(size_t count);
 
-// In PEM. For trying TLS out on one machine: it names that address, and is its own authority.
-struct SelfSigned {
-  static SelfSigned For(const std::string& ip_address);
-
-  std::string certificate;
-  std::string key;
-};
-
 }  // namespace gimbal

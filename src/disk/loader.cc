@@ -61,7 +61,7 @@ Loaded Loader::Run() {
   StreamPosition past_all = 0;
   for (const std::string& name : *names) {
     const auto file = LogFileName::Parse(name);
-    if (file && file->server == owner_.server && file->stream == stream_) {
+    if (file && file->IsOf(owner_.server, stream_)) {
       ours.push_back(name);
       past_all = file->position + 1;
     } else {

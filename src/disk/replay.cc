@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "base/marks.h"
-#include "store/prefetch.h"
-#include "store/record_layout.h"
+#include "base/prefetch.h"
+#include "store/record/record_layout.h"
 #include "wire/codec.h"
 
 namespace gimbal {

@@ -81,7 +81,7 @@ absl::Status Scribe::TakeOverFolder(const BlockHead& head) {
   files_.clear();
   for (const std::string& name : *names) {
     const auto file = LogFileName::Parse(name);
-    if (file && file->server == head.owner.server && file->stream == head.stream) {
+    if (file && file->IsOf(head.owner.server, head.stream)) {
       files_.push_back(*file);
     } else if (absl::Status aside = folder_.SetAside(name); !aside.ok()) {
       return aside;

@@ -4,9 +4,9 @@
 #include <deque>
 #include <string>
 
+#include "base/prefetch.h"
 #include "disk/block_queue.h"
 #include "disk/log_format.h"
-#include "store/prefetch.h"
 #include "tablet/context.h"
 #include "wire/codec.h"
 

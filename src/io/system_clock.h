@@ -15,7 +15,7 @@ class SystemClock final : public Clock {
   static Duration Read(clockid_t clock) {
     timespec time{};
     clock_gettime(clock, &time);
-    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+    return FromTimespec(time);
   }
 };
 

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <string>
 
-#include "io/socket.h"
+#include "io/net/socket.h"
 #include "node/credentials.h"
 
 namespace gimbal {

@@ -15,7 +15,7 @@
 #include "shard/session.h"
 #include "shard/vitals.h"
 #include "shard/waitlist.h"
-#include "store/memory_pool.h"
+#include "store/memory/memory_pool.h"
 #include "tablet/tablets.h"
 #include "wire/cluster_map.h"
 #include "wire/message.h"

@@ -16,6 +16,9 @@ constexpr size_t kLinesToFind = 3;
 constexpr size_t kTombstoneShareMax = 4;
 constexpr size_t kTombstoneBytesFree = 1024;
 
+// For the cleaner, copying this much counts as one more record.
+constexpr size_t kBytesPerRecordCost = 512;
+
 bool CanOverwrite(const Record& old, const Record& record) {
   return old.version < record.version && !old.IsTombstone() && !record.IsTombstone() &&
          old.value.size() == record.value.size() &&
@@ -199,7 +202,6 @@ size_t SlotStore::Clean(WasteBar bar) {
     log_.Kill(survivor.at);
   }
   if (bar.counts_loose_bytes && !log_.InCleaningPass()) log_.SealHead();
-  constexpr size_t kBytesPerRecordCost = 512;
   return survivors.size() + victims.live_bytes / kBytesPerRecordCost;
 }
 

@@ -12,7 +12,7 @@
 #include "store/index/slot_index.h"
 #include "store/log/slot_log.h"
 #include "store/memory/account.h"
-#include "store/record.h"
+#include "store/record/record.h"
 
 namespace gimbal {
 
@@ -84,9 +84,9 @@ class SlotStore {
   // record that is current from its start to its end, but may miss any that comes meanwhile.
   LogCursor StartOfSweepByHash() const;
 
-  // Visits about `count` live records of users in the order of the top 32 bits of HashOf(), from
-  // `hash_from`. Returns where to go on, or nothing at the end. Every copy of a slot has the same
-  // order, so a scan may continue at another server.
+  // Visits about `count` live records of users in the order of IndexHashOf(), from `hash_from`.
+  // Returns where to go on, or nothing at the end. Every copy of a slot has the same order, so a
+  // scan may continue at another server.
   std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
                                absl::FunctionRef<void(const Record&)> visit) const;
 

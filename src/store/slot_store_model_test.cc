@@ -67,10 +67,6 @@ class ModelledSlot {
   int Sweeps() const { return sweeps_; }
 
  private:
-  static bool IsUsers(const Record& record) {
-    return record.key.space == KeySpace::kUser && !record.IsTombstone();
-  }
-
   Name RandomName() {
     return {random_() % 8 == 0 ? KeySpace::kOnce : KeySpace::kUser,
             std::to_string(random_() % keys_)};

@@ -20,7 +20,12 @@ constexpr double kUrgentWastePerRoom = 8;
 constexpr double kWasteShareMin = 1.0 / 256;
 
 // Cleaning takes a few segments' worth of room before it gives any back.
-constexpr size_t kWorkingBytes = 4 * SlotLog::kSegmentBytesMax;
+constexpr size_t kWorkingBytesMax = 4 * SlotLog::kSegmentBytesMax;
+constexpr size_t kWorkingBudgetShare = 64;
+
+// Waste that is never worth a slice, however small the arena.
+constexpr size_t kNegligibleBytesMax = 128 * kKiB;
+constexpr size_t kNegligibleBudgetShare = 2048;
 
 // Beyond this, resident memory no longer follows the data, even if the pool has room.
 constexpr double kBloatedShare = 1.0 / 3;
@@ -39,7 +44,9 @@ constexpr size_t kCostOfCleaningASlot = 16;
 }  // namespace
 
 Store::Store(MemoryPool& pool)
-    : pool_(pool), negligible_bytes_(std::min(pool.Budget() / 2048, 128 * kKiB)), arena_(pool) {}
+    : pool_(pool),
+      negligible_bytes_(std::min(pool.Budget() / kNegligibleBudgetShare, kNegligibleBytesMax)),
+      arena_(pool) {}
 
 std::unique_ptr<SlotStore> Store::Create() {
   std::unique_ptr<SlotStore> slot(new SlotStore(*this, Account(pool_, arena_, usage_)));
@@ -137,7 +144,8 @@ Store::Chore Store::NextChore() const {
 
 bool Store::IsCrowded(double waste_per_room) const {
   const size_t room_bytes = pool_.Room();
-  const size_t spare = room_bytes - std::min({room_bytes, kWorkingBytes, pool_.Budget() / 64});
+  const size_t working_bytes = std::min(kWorkingBytesMax, pool_.Budget() / kWorkingBudgetShare);
+  const size_t spare = room_bytes - std::min(room_bytes, working_bytes);
   const double room = static_cast<double>(spare) / static_cast<double>(pool_.Budget());
   const double tolerated = std::max(kWasteShareMin, room * waste_per_room);
   const size_t waste =

@@ -7,7 +7,7 @@
 
 #include "store/memory/account.h"
 #include "store/memory/arena.h"
-#include "store/memory_pool.h"
+#include "store/memory/memory_pool.h"
 #include "store/slot_store.h"
 
 namespace gimbal {

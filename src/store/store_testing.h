@@ -15,7 +15,7 @@
 #include <thread>
 #include <vector>
 
-#include "store/memory/resident.h"
+#include "store/paging/resident.h"
 #include "store/store.h"
 
 namespace gimbal {

@@ -5,7 +5,7 @@
 #include "base/ids.h"
 #include "base/slot.h"
 #include "base/time.h"
-#include "store/memory_pool.h"
+#include "store/memory/memory_pool.h"
 #include "store/store.h"
 #include "wire/cluster_map.h"
 #include "wire/message.h"

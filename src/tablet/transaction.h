@@ -9,7 +9,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
-#include "store/record.h"
+#include "store/record/record.h"
 
 namespace gimbal {
 
@@ -37,7 +37,7 @@ class Transaction {
   virtual std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
                                        absl::FunctionRef<void(const Record&)> visit) = 0;
 
-  // Both copy their arguments. Sizes must be within the limits in store/record.h.
+  // Both copy their arguments. Sizes must be within the limits in store/record/record.h.
   virtual void Put(const Key& key, ValueType type, std::string_view value, WallMs expires_at) = 0;
   virtual void Delete(const Key& key) = 0;
 

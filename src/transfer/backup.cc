@@ -3,7 +3,7 @@
 
 #include <fstream>
 
-#include "io/disk_folder.h"
+#include "io/file/disk_folder.h"
 #include "transfer/backup_file.h"
 #include "transfer/cluster/record_sink.h"
 #include "transfer/cluster/slot_walk.h"

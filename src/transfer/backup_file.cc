@@ -6,7 +6,7 @@
 
 #include "base/fields.h"
 #include "disk/checked_frame.h"
-#include "store/record.h"
+#include "store/record/record.h"
 #include "wire/codec.h"
 
 namespace gimbal::transfer {

@@ -2,7 +2,7 @@
 
 #include "base/check.h"
 #include "disk/checked_frame.h"
-#include "store/record.h"
+#include "store/record/record.h"
 #include "transfer/backup_file.h"
 
 // The bytes as a file and, since a fuzzer cannot guess checksums, as the payload of a sound frame.

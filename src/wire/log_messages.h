@@ -11,7 +11,7 @@
 #include "base/ids.h"
 #include "base/slot.h"
 #include "base/time.h"
-#include "store/record.h"
+#include "store/record/record.h"
 #include "wire/cluster_map.h"
 
 namespace gimbal {

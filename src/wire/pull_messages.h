@@ -9,7 +9,7 @@
 #include "base/fields.h"
 #include "base/ids.h"
 #include "base/slot.h"
-#include "store/record.h"
+#include "store/record/record.h"
 #include "store/slot_store.h"
 
 namespace gimbal {

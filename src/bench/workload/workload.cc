@@ -10,7 +10,7 @@
 
 #include "bench/workload/keys.h"
 #include "bench/workload/values.h"
-#include "store/record.h"
+#include "store/record/record.h"
 
 namespace gimbal::bench {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "client/resp_reader.h"
 #include "client/resp_writer.h"
-#include "io/stream.h"
+#include "io/net/stream.h"
 
 namespace gimbal::check {
 namespace {

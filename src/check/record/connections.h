@@ -12,8 +12,8 @@
 
 #include "check/workload/commands.h"
 #include "client/login.h"
-#include "io/address.h"
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
+#include "io/net/address.h"
 
 namespace gimbal::check {
 

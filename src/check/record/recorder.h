@@ -9,7 +9,7 @@
 #include <absl/status/status.h>
 #include "check/workload/workload.h"
 #include "gimbal/client.h"
-#include "io/address.h"
+#include "io/net/address.h"
 
 namespace gimbal::check {
 

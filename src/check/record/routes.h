@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "check/operation.h"
-#include "io/address.h"
+#include "io/net/address.h"
 
 namespace gimbal::check {
 

@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "io/http_client.h"
+#include "io/net/http_client.h"
 #include "io/system_clock.h"
 #include "node/http/http_status.h"
 

@@ -8,7 +8,7 @@
 
 #include "base/time.h"
 #include "cli/credential_flags.h"
-#include "io/address.h"
+#include "io/net/address.h"
 #include "node/coordinator/admin_json.h"
 
 namespace gimbal {

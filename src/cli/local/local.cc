@@ -10,7 +10,7 @@
 #include "cli/local/local_process.h"
 #include "cli/local/local_secrets.h"
 #include "cli/subcommand.h"
-#include "io/socket.h"
+#include "io/net/socket.h"
 #include "io/system_clock.h"
 #include "node/server/server.h"
 

@@ -7,6 +7,7 @@
 
 #include "cli/local/local_plan.h"
 #include "crypto/secrets.h"
+#include "crypto/self_signed.h"
 
 namespace gimbal {
 namespace {

@@ -8,7 +8,7 @@
 #include "cli/flags.h"
 #include "cli/measure/bench_flags.h"
 #include "cli/subcommand.h"
-#include "io/socket.h"
+#include "io/net/socket.h"
 
 namespace gimbal {
 namespace {

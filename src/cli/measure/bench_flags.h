@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "bench/run/plan.h"
-#include "io/address.h"
+#include "io/net/address.h"
 
 namespace gimbal {
 

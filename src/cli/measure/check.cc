@@ -11,7 +11,7 @@
 #include "cli/credential_flags.h"
 #include "cli/flags.h"
 #include "cli/subcommand.h"
-#include "io/socket.h"
+#include "io/net/socket.h"
 
 namespace gimbal {
 namespace {

@@ -75,7 +75,7 @@ void Reactor::Flush() {
 // epoll_wait itself only counts whole milliseconds.
 void Reactor::Sleep(Duration wait) {
   pollfd readable{.fd = epoll_, .events = POLLIN};
-  const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
+  const timespec timeout = ToTimespec(wait);
   ppoll(&readable, 1, &timeout, nullptr);
 }
 

@@ -11,7 +11,7 @@
 
 #include "client/cluster_replies.h"
 #include "client/net/pipeline.h"
-#include "io/resolver.h"
+#include "io/net/resolver.h"
 
 namespace gimbal::client {
 

@@ -31,7 +31,7 @@ void SlotDump(Args args, Transaction& transaction, Reply& reply) {
   if (!cursor) return reply.Error(kInvalidCursor);
   std::vector<std::pair<uint32_t, Record>> records;
   std::optional<uint32_t> next = transaction.Scan(*cursor, kStepRecords, [&](const Record& record) {
-    records.emplace_back(ScanOrderOf(record.key), record);
+    records.emplace_back(IndexHashOf(record.key), record);
   });
   std::ranges::sort(records, {}, &std::pair<uint32_t, Record>::first);
 

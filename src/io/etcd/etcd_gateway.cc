@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "io/etcd/etcd_replies.h"
-#include "io/http_client.h"
+#include "io/net/http_client.h"
 #include "io/system_clock.h"
 
 namespace gimbal {
@@ -18,6 +18,7 @@ namespace {
 constexpr Duration kTimeoutMin = 100ms;
 constexpr Duration kTimeoutMax = 2s;
 constexpr int kFailuresPerDoubling = 4;
+constexpr int kDoublingsMax = 5;
 constexpr Duration kTimePerByte = 200ns;
 
 // Fewer are an election, which is no news.
@@ -84,7 +85,7 @@ absl::StatusOr<nlohmann::json> EtcdGateway::Post(const std::string& path, const 
 }
 
 Duration EtcdGateway::Timeout(size_t request_bytes) const {
-  const int doublings = std::min(failures_in_a_row_ / kFailuresPerDoubling, 5);
+  const int doublings = std::min(failures_in_a_row_ / kFailuresPerDoubling, kDoublingsMax);
   const Duration usual = std::max(kTimeoutMin * (1 << doublings), 3 * recent_latency_);
   return std::min(usual, kTimeoutMax) + kTimePerByte * static_cast<int64_t>(request_bytes);
 }

@@ -10,7 +10,7 @@
 
 #include "base/time.h"
 #include "crypto/tls.h"
-#include "io/address.h"
+#include "io/net/address.h"
 
 namespace httplib {
 class Client;

@@ -6,7 +6,7 @@
 
 #include "coordinator/meta_store.h"
 #include "io/etcd/etcd_gateway.h"
-#include "io/event_loop.h"
+#include "io/loop/event_loop.h"
 
 namespace gimbal {
 

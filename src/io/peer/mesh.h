@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "io/acceptor.h"
+#include "io/net/acceptor.h"
 #include "io/peer/peer_link.h"
 #include "wire/message.h"
 
@@ -25,7 +25,8 @@ class Mesh final : public Outbox, private PeerLink::Owner {
    public:
     virtual ~Node() = default;
     virtual void OnMessage(NodeId from, const Message& message) = 0;
-    // The peer itself has closed its last connection; not one that timed out or was reset.
+    // The peer itself has closed or reset its last connection; not one that timed out. It may come
+    // in the middle of any call to the mesh, so it must not use the mesh.
     virtual void OnHangUp(NodeId /*from*/) {}
     // Where to dial a peer; nothing if that is not known, or it must dial us.
     virtual std::optional<Address> Locate(NodeId peer) = 0;

@@ -56,7 +56,7 @@ class MeshTest : public testing::Test {
     }
   }
 
-  // Whether b closes a connection that says this.
+  // A stranger says this to b.
   void ExpectClosedAfter(const std::string& bytes) {
     Socket socket = *Socket::Connect(b_->address);
     RunUntil([&] { return socket.Send(bytes) == bytes.size(); });

@@ -2,9 +2,9 @@
 
 #include <optional>
 
+#include "io/net/stream.h"
 #include "io/peer/frame.h"
 #include "io/peer/handshake.h"
-#include "io/stream.h"
 
 namespace gimbal {
 

@@ -2,7 +2,7 @@
 
 #include <stdexcept>
 
-#include "io/address.h"
+#include "io/net/address.h"
 
 namespace gimbal {
 

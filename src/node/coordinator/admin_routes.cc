@@ -1,6 +1,6 @@
 #include "node/coordinator/admin_routes.h"
 
-#include "io/address.h"
+#include "io/net/address.h"
 
 namespace gimbal {
 namespace {

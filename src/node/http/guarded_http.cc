@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include "crypto/secrets.h"
-#include "io/blocking_stream.h"
+#include "io/net/blocking_stream.h"
 #include "io/system_clock.h"
 #include "node/http/http_status.h"
 

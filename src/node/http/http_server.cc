@@ -1,7 +1,7 @@
 #include "node/http/http_server.h"
 
 #include "base/time.h"
-#include "io/socket.h"
+#include "io/net/socket.h"
 
 namespace gimbal {
 

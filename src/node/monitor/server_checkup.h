@@ -5,7 +5,7 @@
 
 #include "node/monitor/monitor.h"
 #include "shard/vitals.h"
-#include "store/memory_pool.h"
+#include "store/memory/memory_pool.h"
 
 namespace gimbal {
 

@@ -6,9 +6,9 @@
 #include <string>
 #include <thread>
 
-#include "io/conveyor.h"
+#include "io/loop/conveyor.h"
+#include "io/net/resolver.h"
 #include "io/peer/mesh.h"
-#include "io/resolver.h"
 #include "node/server/delivery.h"
 
 namespace gimbal {

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "crypto/tls.h"
-#include "io/acceptor.h"
-#include "io/stream.h"
+#include "io/net/acceptor.h"
+#include "io/net/stream.h"
 #include "node/server/strangers.h"
 #include "shard/shard.h"
 

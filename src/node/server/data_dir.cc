@@ -8,7 +8,7 @@
 #include <regex>
 
 #include "disk/checked_frame.h"
-#include "io/disk_folder.h"
+#include "io/file/disk_folder.h"
 #include "wire/format.h"
 
 namespace gimbal {

@@ -5,7 +5,7 @@
 
 #include "disk/scribe.h"
 #include "disk/shard_disk.h"
-#include "io/disk_folder.h"
+#include "io/file/disk_folder.h"
 
 namespace gimbal {
 

@@ -9,12 +9,12 @@
 #include <span>
 #include <vector>
 
-#include "io/resolver.h"
+#include "io/net/resolver.h"
 #include "node/identity.h"
 #include "node/server/bulk_relay.h"
 #include "node/server/data_dir.h"
 #include "node/server/shard_thread.h"
-#include "store/memory_pool.h"
+#include "store/memory/memory_pool.h"
 
 namespace gimbal {
 

@@ -8,8 +8,8 @@
 #include <thread>
 #include <vector>
 
+#include "io/net/resolver.h"
 #include "io/peer/mesh.h"
-#include "io/resolver.h"
 #include "node/credentials.h"
 #include "node/server/background_share.h"
 #include "node/server/bulk_port.h"

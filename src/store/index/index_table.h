@@ -6,9 +6,9 @@
 #include <memory>
 #include <span>
 
+#include "base/prefetch.h"
 #include "store/log/location.h"
 #include "store/memory/account.h"
-#include "store/prefetch.h"
 
 namespace gimbal {
 

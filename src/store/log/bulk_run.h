@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "store/memory/block.h"
-#include "store/record.h"
+#include "store/record/record.h"
 
 namespace gimbal {
 

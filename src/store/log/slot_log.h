@@ -10,12 +10,12 @@
 #include <limits>
 #include <string>
 
+#include "base/prefetch.h"
 #include "store/log/bulk_run.h"
 #include "store/log/location.h"
 #include "store/memory/account.h"
 #include "store/memory/paged_vector.h"
-#include "store/prefetch.h"
-#include "store/record_layout.h"
+#include "store/record/record_layout.h"
 
 namespace gimbal {
 

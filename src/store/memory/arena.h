@@ -5,7 +5,7 @@
 
 #include "store/memory/block.h"
 #include "store/memory/hole_lists.h"
-#include "store/memory_pool.h"
+#include "store/memory/memory_pool.h"
 
 namespace gimbal {
 

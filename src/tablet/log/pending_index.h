@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "store/record.h"
+#include "store/record/record.h"
 #include "wire/log_messages.h"
 
 namespace gimbal {

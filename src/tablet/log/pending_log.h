@@ -5,7 +5,7 @@
 #include <deque>
 #include <optional>
 
-#include "store/record.h"
+#include "store/record/record.h"
 #include "tablet/log/pending_index.h"
 #include "wire/log_messages.h"
 

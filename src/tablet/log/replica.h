@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "store/reservation.h"
+#include "store/memory/reservation.h"
 #include "tablet/context.h"
 #include "tablet/log/pending_log.h"
 #include "tablet/log/promises.h"

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "store/record.h"
+#include "store/record/record.h"
 
 namespace gimbal {
 

@@ -9,7 +9,7 @@
 #include <string_view>
 #include <utility>
 
-#include "store/record.h"
+#include "store/record/record.h"
 
 namespace gimbal {
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <utility>
 
-#include "store/prefetch.h"
+#include "base/prefetch.h"
 
 namespace gimbal {
 

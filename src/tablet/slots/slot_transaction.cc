@@ -19,8 +19,8 @@ std::optional<uint32_t> CutShort(std::vector<Key>& keys) {
   size_t bytes = 0;
   for (size_t i = 1; i < keys.size(); ++i) {
     bytes += keys[i - 1].bytes.size();
-    if (bytes < kScanKeyBytesMax || ScanOrderOf(keys[i]) == ScanOrderOf(keys[i - 1])) continue;
-    const uint32_t next = ScanOrderOf(keys[i]);
+    if (bytes < kScanKeyBytesMax || IndexHashOf(keys[i]) == IndexHashOf(keys[i - 1])) continue;
+    const uint32_t next = IndexHashOf(keys[i]);
     keys.resize(i);
     return next;
   }
@@ -122,7 +122,7 @@ void SlotTransaction::AddPendingKeys(uint64_t from, uint64_t end, std::vector<Ke
     std::string_view run = entry.records;
     while (const std::optional<Record> record = TakeRecord(run)) {
       const Key& key = record->key;
-      const uint64_t hash = ScanOrderOf(key);
+      const uint64_t hash = IndexHashOf(key);
       if (key.space != KeySpace::kUser || hash < from || hash >= end) continue;
       // The store's scan passes over a tombstone.
       const std::optional<Record> stored = copy_->records->Find(key);

@@ -8,7 +8,7 @@
 #include "base/slot.h"
 #include "client/resp_reader.h"
 #include "gimbal/client.h"
-#include "io/blocking_stream.h"
+#include "io/net/blocking_stream.h"
 
 namespace gimbal::transfer {
 

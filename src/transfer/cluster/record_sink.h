@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "store/record.h"
+#include "store/record/record.h"
 #include "transfer/transfer.h"
 
 namespace gimbal::transfer {

@@ -1,0 +1,129 @@
+#include "io/loop/event_loop.h"
+
+#include <absl/container/inlined_vector.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace gimbal {
+namespace {
+
+constexpr size_t kScratchBytes = size_t{64} * 1024;
+
+// Long enough to gather a batch; short enough that the writes in it, and the peers that are
+// waiting for an answer, are not kept long.
+constexpr Duration kTurnMax = 200us;
+
+// The kernel's wait does not count suspension, which our clock does.
+constexpr Duration kWaitMax = 1s;
+
+// By default the kernel may wake a thread 50 us late, to save power.
+void AskForPreciseWakeUps() {
+  [[maybe_unused]] static thread_local const int once = prctl(PR_SET_TIMERSLACK, 1000);
+}
+
+}  // namespace
+
+EventLoop::EventLoop()
+    : scratch_(kScratchBytes), doorbell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
+  CHECK(doorbell_.valid());
+  Watch(doorbell_.get(), *this, {.read = true}, Priority::kUrgent);
+}
+
+uint64_t EventLoop::TokenOf(int fd) const {
+  return uint64_t{watched_[fd].generation} << 32 | static_cast<uint32_t>(fd);
+}
+
+void EventLoop::Watch(int fd, Watcher& watcher, Readiness wanted, Priority priority) {
+  if (static_cast<size_t>(fd) >= watched_.size()) watched_.resize(fd + 1);
+  watched_[fd] = {&watcher, watched_[fd].generation, wanted};
+  SetPriority(fd, priority);
+  poller_.Add(fd, TokenOf(fd), wanted);
+}
+
+void EventLoop::Want(int fd, Readiness wanted) {
+  if (std::exchange(watched_[fd].wanted, wanted) != wanted) poller_.Change(fd, TokenOf(fd), wanted);
+}
+
+void EventLoop::SetPriority(int fd, Priority priority) {
+  if (watched_[fd].priority == Priority::kUrgent) std::erase(urgent_, fd);
+  if (priority == Priority::kUrgent) urgent_.push_back(fd);
+  watched_[fd].priority = priority;
+}
+
+void EventLoop::Forget(int fd) {
+  SetPriority(fd, Priority::kOrdinary);
+  watched_[fd] = {.generation = watched_[fd].generation + 1};
+  poller_.Remove(fd);
+}
+
+bool EventLoop::Poll(Instant deadline) {
+  const bool behind = Behind();
+  if (behind) {
+    ServeUrgentOutOfTurn();
+  } else {
+    AskForPreciseWakeUps();
+    events_.clear();
+    next_event_ = 0;
+    const Instant now = Now();
+    poller_.Wait(std::clamp(deadline, now, now + kWaitMax) - now, events_);
+    for (const Poller::Event& event : events_) Dispatch(event, Priority::kUrgent);
+  }
+  const Instant turn_start = Now();
+  if (!behind) woke_at_ = turn_start;
+  const Instant turn_end = turn_start + kTurnMax;
+  while (Behind()) {
+    Dispatch(events_[next_event_++], Priority::kOrdinary);
+    if (Behind() && Now() >= turn_end) break;
+  }
+  return std::ranges::any_of(events_, [&](const Poller::Event& event) {
+    return watched_[event.token & UINT32_MAX].priority != Priority::kBackground;
+  });
+}
+
+void EventLoop::Dispatch(const Poller::Event& event, Priority priority) {
+  const auto fd = static_cast<int>(event.token & UINT32_MAX);
+  const bool urgent = watched_[fd].priority == Priority::kUrgent;
+  if (TokenOf(fd) == event.token && urgent == (priority == Priority::kUrgent)) {
+    watched_[fd].watcher->OnReady(event.ready);
+  }
+}
+
+// Under overload the poller would report a heartbeat only after every waiting client.
+void EventLoop::ServeUrgentOutOfTurn() {
+  absl::InlinedVector<pollfd, 64> sockets;
+  absl::InlinedVector<uint64_t, 64> tokens;
+  for (const int fd : urgent_) {
+    if (!watched_[fd].wanted.read) continue;
+    sockets.push_back({.fd = fd, .events = POLLIN});
+    tokens.push_back(TokenOf(fd));
+  }
+  if (poll(sockets.data(), sockets.size(), 0) <= 0) return;
+  for (size_t i = 0; i < sockets.size(); ++i) {
+    if ((sockets[i].revents & POLLIN) == 0) continue;
+    Dispatch({tokens[i], {.read = true}}, Priority::kUrgent);
+  }
+}
+
+void EventLoop::Post(std::function<void()> task) {
+  const std::lock_guard lock(posted_mutex_);
+  if (posted_.empty()) eventfd_write(doorbell_.get(), 1);
+  posted_.push_back(std::move(task));
+}
+
+void EventLoop::OnReady(Readiness /*ready*/) {
+  eventfd_t rings = 0;
+  eventfd_read(doorbell_.get(), &rings);
+  std::vector<std::function<void()>> tasks;
+  {
+    const std::lock_guard lock(posted_mutex_);
+    tasks.swap(posted_);
+  }
+  for (const auto& task : tasks) task();
+}
+
+}  // namespace gimbal

@@ -1,0 +1,84 @@
+#include "io/loop/event_loop.h"
+
+#include <gtest/gtest.h>
+#include <sys/eventfd.h>
+
+#include <list>
+#include <thread>
+
+namespace gimbal {
+namespace {
+
+// A descriptor that is always readable.
+class Busy final : public Watcher {
+ public:
+  Busy(EventLoop& loop, Priority priority, std::function<void()> action)
+      : loop_(loop), action_(std::move(action)) {
+    loop_.Watch(fd_.get(), *this, {.read = true}, priority);
+  }
+  ~Busy() override { loop_.Forget(fd_.get()); }
+
+  void OnReady(Readiness /*ready*/) override {
+    ++runs;
+    action_();
+  }
+
+  int runs = 0;
+
+ private:
+  EventLoop& loop_;
+  Descriptor fd_{eventfd(1, 0)};
+  std::function<void()> action_;
+};
+
+TEST(EventLoopTest, BackgroundDescriptorsAreServedButLeaveItIdle) {
+  EventLoop loop;
+  const Busy background(loop, Priority::kBackground, [] {});
+  EXPECT_FALSE(loop.Poll(Instant{}));
+  EXPECT_EQ(background.runs, 1);
+  const Busy request(loop, Priority::kOrdinary, [] {});
+  EXPECT_TRUE(loop.Poll(Instant{}));
+}
+
+TEST(EventLoopTest, SleepsUntilTheDeadline) {
+  EventLoop loop;
+  const Instant deadline = loop.Now() + 300us;
+  loop.Poll(deadline);
+  EXPECT_GE(loop.Now(), deadline);
+}
+
+TEST(EventLoopTest, RunsTasksFromOtherThreads) {
+  EventLoop loop;
+  std::thread::id ran_on;
+  const std::jthread other([&] { loop.Post([&] { ran_on = std::this_thread::get_id(); }); });
+  while (ran_on == std::thread::id()) loop.Poll(Instant::max());
+  EXPECT_EQ(ran_on, std::this_thread::get_id());
+}
+
+TEST(EventLoopTest, UnderOverloadUrgentWatchersRunEveryTurnAndOthersTakeTurns) {
+  constexpr int kTurns = 20;
+  EventLoop loop;
+  std::list<Busy> slow;
+  for (int i = 0; i < kTurns; ++i) {
+    slow.emplace_back(loop, Priority::kOrdinary, [] { std::this_thread::sleep_for(1ms); });
+  }
+  const Busy urgent(loop, Priority::kUrgent, [] {});
+
+  for (int turn = 0; turn < kTurns; ++turn) loop.Poll(Instant{});
+
+  EXPECT_EQ(urgent.runs, kTurns);
+  for (const Busy& watcher : slow) EXPECT_EQ(watcher.runs, 1);
+}
+
+TEST(EventLoopTest, AnEventDoesNotReachTheNextHolderOfItsDescriptor) {
+  EventLoop loop;
+  std::optional<Busy> second;
+  const Busy first(loop, Priority::kUrgent,
+                   [&] { second.emplace(loop, Priority::kOrdinary, [] {}); });
+  second.emplace(loop, Priority::kOrdinary, [] {});
+  loop.Poll(Instant{});
+  EXPECT_EQ(second->runs, 0);
+}
+
+}  // namespace
+}  // namespace gimbal

@@ -1,0 +1,53 @@
+#include "io/net/address.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <netinet/in.h>
+
+namespace gimbal {
+
+absl::StatusOr<Endpoint> Endpoint::Parse(std::string_view text) {
+  const size_t colon = text.rfind(':');
+  uint32_t port = 0;
+  if (colon == 0 || colon == std::string_view::npos ||
+      !absl::SimpleAtoi(std::string(text.substr(colon + 1)), &port) || port == 0 ||
+      port > UINT16_MAX) {
+    return absl::InvalidArgumentError(fmt::format("'{}' is not HOST:PORT", text));
+  }
+  std::string_view host = text.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return Endpoint{std::string(host), static_cast<uint16_t>(port)};
+}
+
+absl::StatusOr<std::vector<Endpoint>> Endpoint::ParseList(std::string_view text) {
+  const std::vector<std::string> parts = absl::StrSplit(std::string(text), ',');
+  std::vector<Endpoint> endpoints;
+  for (const std::string& part : parts) {
+    auto endpoint = Parse(part);
+    if (!endpoint.ok()) return endpoint.status();
+    endpoints.push_back(*std::move(endpoint));
+  }
+  return endpoints;
+}
+
+std::string Endpoint::ToString() const {
+  if (host.find(':') != std::string::npos) return fmt::format("[{}]:{}", host, port);
+  return fmt::format("{}:{}", host, port);
+}
+
+absl::StatusOr<Address> Address::Resolve(const Endpoint& endpoint) {
+  std::string why;
+  if (const std::optional<Address> address = LookUp(endpoint, why)) return *address;
+  return absl::NotFoundError(why);
+}
+
+bool Address::IsLoopback() const {
+  if (storage.ss_family == AF_INET6) {
+    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6*>(&storage)->sin6_addr);
+  }
+  const uint32_t ip = ntohl(reinterpret_cast<const sockaddr_in*>(&storage)->sin_addr.s_addr);
+  return ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+}
+
+}  // namespace gimbal

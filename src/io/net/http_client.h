@@ -1,0 +1,31 @@
+#pragma once
+
+#include <httplib.h>
+
+#include <memory>
+#include <optional>
+
+#include "crypto/tls.h"
+#include "io/net/address.h"
+
+namespace gimbal {
+
+// With `tls` but no CA in it, the system's authorities are trusted.
+inline std::unique_ptr<httplib::Client> MakeHttpClient(const Endpoint& to,
+                                                       const std::optional<TlsFiles>& tls) {
+  auto client = tls ? std::make_unique<httplib::Client>("https://" + to.ToString(),
+                                                        tls->certificate, tls->key)
+                    : std::make_unique<httplib::Client>(to.host, to.port);
+  if (tls && !tls->ca.empty()) client->set_ca_cert_path(tls->ca);
+  client->set_tcp_nodelay(true);
+  return client;
+}
+
+inline const char* WhyNoAnswer(httplib::Error error) {
+  if (error == httplib::Error::SSLServerVerification) {
+    return "its certificate is not from the CA, or does not name that host";
+  }
+  return error == httplib::Error::SSLConnection ? "the TLS handshake failed" : "no answer";
+}
+
+}  // namespace gimbal

@@ -1,0 +1,82 @@
+#include "io/net/resolver.h"
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "io/system_clock.h"
+
+namespace gimbal {
+namespace {
+
+// Names are only asked for when dialling, and a restarted container often has a new address.
+constexpr Duration kFreshFor = 500ms;
+
+}  // namespace
+
+struct Resolver::Cache {
+  struct Host {
+    std::optional<Address> address;
+    // Instant::max() for a numeric address, and while a look-up is running.
+    Instant refresh_at;
+    std::optional<Instant> asked_at;
+    bool failing = false;
+  };
+
+  void LookUp(const Endpoint& endpoint) {
+    std::string why;
+    const std::optional<Address> address = Address::LookUp(endpoint, why);
+    const std::lock_guard lock(mutex);
+    Host& host = hosts[endpoint.host];
+    if (address) {
+      host.address = address;
+    } else if (!host.failing && complain != nullptr) {
+      complain(why);
+    }
+    host.failing = !address;
+    host.asked_at.reset();
+    host.refresh_at = SystemClock().Now() + kFreshFor;
+  }
+
+  Complain complain = nullptr;
+  std::mutex mutex;
+  std::map<std::string, Host> hosts;
+};
+
+Resolver::Resolver(Complain complain) : cache_(std::make_shared<Cache>()) {
+  cache_->complain = complain;
+}
+
+std::optional<Address> Resolver::Find(const Endpoint& endpoint) {
+  const std::lock_guard lock(cache_->mutex);
+  Cache::Host& host = cache_->hosts[endpoint.host];
+  if (SystemClock().Now() >= host.refresh_at) {
+    host.refresh_at = Instant::max();
+    if (const auto numeric = Address::FromNumeric(endpoint)) {
+      host.address = numeric;
+    } else {
+      host.asked_at = SystemClock().Now();
+      // A thread each, since a dead host's name can take seconds and must not delay the others.
+      std::thread([cache = cache_, endpoint] { cache->LookUp(endpoint); }).detach();
+    }
+  }
+  if (!host.address) return std::nullopt;
+  return host.address->WithPort(endpoint.port);
+}
+
+std::optional<Duration> Resolver::LookingUpFor(const Endpoint& endpoint) const {
+  const std::lock_guard lock(cache_->mutex);
+  const auto host = cache_->hosts.find(endpoint.host);
+  if (host == cache_->hosts.end() || !host->second.asked_at) return std::nullopt;
+  return SystemClock().Now() - *host->second.asked_at;
+}
+
+void Resolver::Prefetch(const Endpoint& endpoint) {
+  {
+    const std::lock_guard lock(cache_->mutex);
+    if (cache_->hosts.contains(endpoint.host)) return;
+  }
+  Find(endpoint);
+}
+
+}  // namespace gimbal

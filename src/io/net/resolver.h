@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+#include "io/net/address.h"
+
+namespace gimbal {
+
+// Turns host names into addresses without ever blocking the caller. Thread-safe. The client
+// library is built with it too, so it links no other library.
+class Resolver {
+ public:
+  // Told once when a name stops resolving, on another thread, and perhaps after this is gone.
+  using Complain = void (*)(const std::string& why);
+
+  explicit Resolver(Complain complain = nullptr);
+
+  // The last known address, if any. Unless that is fresh, the name is looked up in the background.
+  std::optional<Address> Find(const Endpoint& endpoint);
+
+  // How long the name's look-up has been running, if one is.
+  std::optional<Duration> LookingUpFor(const Endpoint& endpoint) const;
+
+  // Looks a name up ahead of need, unless it has been asked for before.
+  void Prefetch(const Endpoint& endpoint);
+
+ private:
+  struct Cache;
+
+  // Shared with look-ups, which cannot be cancelled and so may outlive this.
+  std::shared_ptr<Cache> cache_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,125 @@
+#include "io/net/socket.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/resource.h>
+
+#include <cerrno>
+#include <system_error>
+
+namespace gimbal {
+namespace {
+
+// Thousands of clients reconnect at once after a failover. The kernel caps it at somaxconn.
+constexpr int kListenBacklog = 65535;
+constexpr int kKeepAliveSeconds = 10;
+constexpr rlim_t kDescriptorsExpectedMax = 131072;
+
+absl::Status LastError(std::string_view doing) {
+  const int error = errno;
+  return {error == EADDRINUSE ? absl::StatusCode::kAlreadyExists : absl::StatusCode::kUnavailable,
+          fmt::format("cannot {}: {}", doing, std::generic_category().message(error))};
+}
+
+void SetOption(int fd, int level, int name, int value) {
+  setsockopt(fd, level, name, &value, sizeof value);
+}
+
+// Accepted sockets inherit the options of their listener.
+Descriptor Open(const Address& address) {
+  Descriptor descriptor(
+      socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (descriptor.valid()) {
+    SetOption(descriptor.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+    // On outgoing sockets too, or one that drew a stopped server's port would block its restart.
+    SetOption(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  }
+  return descriptor;
+}
+
+std::optional<size_t> NothingMoved() {
+  return errno == EAGAIN || errno == EINTR ? std::optional<size_t>(0) : std::nullopt;
+}
+
+}  // namespace
+
+absl::StatusOr<Socket> Socket::Bind(const Endpoint& endpoint) {
+  const auto address = Address::Resolve(endpoint);
+  if (!address.ok()) return address.status();
+  Descriptor descriptor = Open(*address);
+  if (!descriptor.valid() || bind(descriptor.get(), address->get(), address->size) != 0) {
+    return LastError("listen on " + endpoint.ToString());
+  }
+  return Socket(std::move(descriptor));
+}
+
+bool Socket::StartListening() { return listen(fd(), kListenBacklog) == 0; }
+
+absl::StatusOr<Socket> Socket::Listen(const Endpoint& endpoint) {
+  auto socket = Bind(endpoint);
+  if (socket.ok() && !socket->StartListening()) {
+    return LastError("listen on " + endpoint.ToString());
+  }
+  return socket;
+}
+
+absl::StatusOr<Socket> Socket::Connect(const Address& address) {
+  Descriptor descriptor = Open(address);
+  if (!descriptor.valid() ||
+      (connect(descriptor.get(), address.get(), address.size) != 0 && errno != EINPROGRESS)) {
+    return LastError("connect");
+  }
+  return Socket(std::move(descriptor));
+}
+
+std::optional<size_t> Socket::Receive(std::span<char> into) {
+  const ssize_t count = recv(fd(), into.data(), into.size(), 0);
+  if (count == 0) return std::nullopt;
+  was_reset_ |= count < 0 && errno == ECONNRESET;
+  return count > 0 ? static_cast<size_t>(count) : NothingMoved();
+}
+
+std::optional<size_t> Socket::Send(std::string_view bytes) {
+  const ssize_t count = send(fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  was_reset_ |= count < 0 && (errno == ECONNRESET || errno == EPIPE);
+  return count >= 0 ? static_cast<size_t>(count) : NothingMoved();
+}
+
+void Socket::GiveUpAfter(Duration silence) {
+  SetOption(fd(), IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(silence / 1ms));
+  SetOption(fd(), SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetOption(fd(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveSeconds);
+  SetOption(fd(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveSeconds);
+}
+
+bool Socket::HasPeerClosed() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return was_reset_ || info.tcpi_state == TCP_CLOSE_WAIT;
+}
+
+uint16_t Socket::LocalPort() const {
+  // The port lies at the same place in both families.
+  sockaddr_in6 address{};
+  socklen_t size = sizeof address;
+  getsockname(fd(), reinterpret_cast<sockaddr*>(&address), &size);
+  return ntohs(address.sin6_port);
+}
+
+size_t RaiseDescriptorLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit raised{limit.rlim_max, limit.rlim_max};
+  if (setrlimit(RLIMIT_NOFILE, &raised) == 0) limit = raised;
+
+  // Each time the kernel doubles a threaded process's table of descriptors, the thread that asked
+  // sleeps for milliseconds. It never shrinks the table, so grow it now.
+  const auto high = static_cast<int>(std::min(limit.rlim_cur, kDescriptorsExpectedMax) - 1);
+  const Descriptor placeholder(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, high));
+  return limit.rlim_cur;
+}
+
+}  // namespace gimbal

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "base/time.h"
+#include "io/descriptor.h"
+#include "io/net/address.h"
+
+namespace gimbal {
+
+// A non-blocking TCP socket with Nagle's delay off.
+class Socket {
+ public:
+  explicit Socket(Descriptor descriptor) : descriptor_(std::move(descriptor)) {}
+
+  // Port 0 takes any free one.
+  static absl::StatusOr<Socket> Listen(const Endpoint& endpoint);
+  // The same in two steps, between which connections are refused.
+  static absl::StatusOr<Socket> Bind(const Endpoint& endpoint);
+  [[nodiscard]] bool StartListening();
+  // Returns at once. Send() takes nothing until it has connected; a failure shows as a closed
+  // connection.
+  static absl::StatusOr<Socket> Connect(const Address& address);
+
+  // How many bytes moved, which is 0 if it would have to wait. Nothing if the connection is over.
+  std::optional<size_t> Receive(std::span<char> into);
+  std::optional<size_t> Send(std::string_view bytes);
+
+  // The kernel ends the connection when what was sent stays unacknowledged for this long, and
+  // probes an idle one so that a vanished host is noticed.
+  void GiveUpAfter(Duration silence);
+
+  // The other end has closed it, as its kernel does when a process ends: in good order or, with
+  // input left unread, by a reset.
+  bool HasPeerClosed() const;
+
+  int fd() const { return descriptor_.get(); }
+  uint16_t LocalPort() const;
+
+ private:
+  Descriptor descriptor_;
+  bool was_reset_ = false;
+};
+
+// Lets the process open as many sockets as its hard limit allows, and returns how many that is.
+size_t RaiseDescriptorLimit();
+
+}  // namespace gimbal

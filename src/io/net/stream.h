@@ -1,0 +1,102 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+#include <list>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "crypto/tls.h"
+#include "io/loop/event_loop.h"
+#include "io/net/socket.h"
+
+namespace gimbal {
+
+// A connection on an event loop, with its buffers. An idle one holds almost no memory: input is
+// read into the loop's scratch buffer, and only what was left unconsumed is kept.
+//
+// Its watcher calls Read() when it is readable or has failed, and Flush() when it is writable.
+// Once either has returned false the connection is over, and the stream should be destroyed.
+class Stream {
+ public:
+  // Is shown the input so far, and returns how many bytes it has finished with. It must not destroy
+  // the stream.
+  using Consumer = absl::FunctionRef<size_t(std::string_view)>;
+
+  // A stream keeps buffers of up to this size for reuse, and frees larger ones once they are empty.
+  static constexpr size_t kSpareBytesDefault = 8192;
+
+  // With `tls` its users see only plain text, and output waits for the handshake.
+  Stream(EventLoop& loop, Socket socket, std::unique_ptr<TlsSession> tls, Watcher& watcher,
+         Priority priority = Priority::kOrdinary, size_t spare_bytes = kSpareBytesDefault);
+  Stream(Stream&&) = default;
+  ~Stream();
+
+  // For a new owner. Its watcher is soon told that it may write, and should then Reoffer().
+  void PassTo(Watcher& watcher, size_t spare_bytes);
+
+  // Reads once, at most `bytes_max` from the socket.
+  [[nodiscard]] bool Read(Consumer consume, size_t bytes_max = SIZE_MAX);
+  // Offers what was left unconsumed again, without reading.
+  void Reoffer(Consumer consume);
+  std::string_view Unconsumed() const {
+    return {kept_.get() + kept_begin_, kept_end_ - kept_begin_};
+  }
+  void SetReading(bool reading);
+
+  // Takes a piece of input off the socket and sets it aside for later calls to Read(), for which
+  // the watcher is then not woken. Returns false at the end of the input.
+  [[nodiscard]] bool ReadAhead();
+  size_t BytesAhead() const { return bytes_ahead_; }
+
+  // Append here, then Flush().
+  std::string& Output() { return output_; }
+  // Sends what the socket takes, and has the watcher told when it can take the rest.
+  [[nodiscard]] bool Flush();
+  size_t Unsent() const { return output_.size() + sending_.size() - sent_; }
+  // Some bytes have gone, so the connection has come up.
+  bool HasSent() const { return has_sent_; }
+  // The last Flush() left some unsent, so another is useless until the socket is writable.
+  bool Blocked() const { return !sending_.empty(); }
+
+  Socket& socket() { return socket_; }
+  // Null without.
+  const TlsSession* tls() const { return tls_.get(); }
+
+ private:
+  std::optional<size_t> Receive(std::span<char> into);
+  bool ReadEncrypted(Consumer consume, std::span<char> scratch);
+  // Sends `bytes`, or sets the rest aside.
+  bool Send(std::string& bytes);
+  void Keep(std::string_view input);
+  std::span<char> MakeRoom(size_t bytes);
+  void Recycle(std::string& buffer) const;
+  void UpdateInterest();
+
+  EventLoop& loop_;
+  Socket socket_;
+  std::unique_ptr<TlsSession> tls_;
+  size_t spare_bytes_;
+  bool has_sent_ = false;
+  bool reading_ = true;
+
+  std::unique_ptr<char[]> kept_;
+  size_t kept_capacity_ = 0;
+  size_t kept_begin_ = 0;
+  size_t kept_end_ = 0;
+
+  // In pieces, since growing one large buffer would stall the thread.
+  std::list<std::string> ahead_;
+  size_t bytes_ahead_ = 0;
+
+  std::string output_;
+  std::string encrypted_;
+  // Output that the socket took only up to `sent_`; set aside so that it is never shifted.
+  std::string sending_;
+  size_t sent_ = 0;
+};
+
+}  // namespace gimbal

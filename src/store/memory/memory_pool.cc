@@ -1,0 +1,88 @@
+#include "store/memory/memory_pool.h"
+
+#include <sched.h>
+
+#include "store/paging/pager.h"
+#include "store/paging/resident.h"
+
+namespace gimbal {
+namespace {
+
+constexpr size_t kHeadroomShare = 64;
+constexpr size_t kCopiesHeadroomShare = 256;
+constexpr size_t kAllowancesShare = 16;
+
+// Below this, rounding each shard up to a huge page would overrun the headroom.
+constexpr size_t kHugePagesBudgetMin = 512 * kMiB;
+
+// The program alone takes 25 MiB, which a small budget cannot spare. Nor may a crowd of clients,
+// with their buffers, stop copies short of the nine tenths at which the coordinator calls a server
+// full.
+constexpr size_t kOverheadBudgetMin = 1024 * kMiB;
+constexpr size_t kOverheadShareMax = 12;
+
+// In a virtual machine whose host must find the pages too, one thread faults in only 0.5 GB/s.
+constexpr int kPagerHelpersMax = 3;
+
+// Storing never fails, so a region has addresses for well over the budget. They cost nothing.
+constexpr size_t kSpareAddresses = 1024 * kMiB;
+
+// On one CPU they would only take turns, and no page would be ready until all were.
+size_t CountPagerHelpers() {
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  return std::clamp(CPU_COUNT(&allowed) - 1, 0, kPagerHelpersMax);
+}
+
+}  // namespace
+
+MemoryPool::MemoryPool(size_t budget_bytes, Backing backing, bool has_spare_core)
+    : budget_(budget_bytes),
+      admitted_max_(budget_bytes - budget_bytes / kHeadroomShare),
+      copied_max_(budget_bytes - budget_bytes / kCopiesHeadroomShare) {
+  if (backing == Backing::kMapped) {
+    const size_t helpers = budget_ >= kHugePagesBudgetMin ? CountPagerHelpers() : 0;
+    pager_ = std::make_unique<Pager>(
+        regions_, helpers, has_spare_core, [this] { return budget_ - std::min(budget_, Taken()); },
+        [this] { MeasureOverhead(); });
+  }
+}
+
+MemoryPool::~MemoryPool() = default;
+
+void MemoryPool::MeasureOverhead() {
+  if (budget_ < kOverheadBudgetMin) return;
+  // In this order, so that a region that grows meanwhile is not taken for overhead.
+  size_t rest = ResidentBytes();
+  regions_.ForEach(
+      [&](const Region& region) { rest -= std::min(rest, region.Top() + region.BytesAhead()); });
+  overhead_ = std::min(rest, budget_ / kOverheadShareMax);
+}
+
+size_t MemoryPool::Allowance() const {
+  return Unreserved() / (kAllowancesShare * std::max<size_t>(reservations_, 1));
+}
+
+size_t MemoryPool::Returning() const {
+  size_t bytes = 0;
+  if (pager_) regions_.ForEach([&](const Region& region) { bytes += region.SurplusBytes(); });
+  return bytes;
+}
+
+bool MemoryPool::Warm(size_t bytes) const { return !pager_ || pager_->Warm(bytes); }
+
+Region& MemoryPool::AddRegion() {
+  return regions_.Add(budget_ + budget_ / 2 + kSpareAddresses,
+                      pager_ && budget_ >= kHugePagesBudgetMin);
+}
+
+size_t MemoryPool::SetTop(Region& region, size_t top) {
+  // A top within the first bytes is an empty arena's end mark, and is not worth showing.
+  const auto charge = [](size_t bytes) { return bytes - std::min(bytes, alignof(max_align_t)); };
+  used_.fetch_add(charge(top) - charge(region.Top()), std::memory_order_relaxed);
+  const size_t unusable_until = region.SetTop(top);
+  if (pager_) pager_->OnTopMoved(region);
+  return unusable_until;
+}
+
+}  // namespace gimbal

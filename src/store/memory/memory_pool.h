@@ -1,0 +1,76 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstddef>
+#include <memory>
+
+#include "store/paging/region_list.h"
+
+namespace gimbal {
+
+class Pager;
+
+// The memory of one server, shared by its shards, which it must outlive. Thread-safe.
+class MemoryPool {
+ public:
+  // kMapped keeps a thread that faults a small reserve in ahead and gives freed pages back to the
+  // kernel. kHeap is for the simulator: no thread, so pages fault in on use and are never given
+  // back.
+  enum class Backing { kMapped, kHeap };
+
+  MemoryPool(size_t budget_bytes, Backing backing, bool has_spare_core = true);
+  ~MemoryPool();
+
+  size_t Budget() const { return budget_; }
+
+  // Segments and indexes, with the dead records and the gaps between them.
+  size_t Used() const { return used_.load(std::memory_order_relaxed); }
+
+  // What else the process has resident: code, buffers, and the heap's notes on slots and segments.
+  // It counts against the budget too. Measured now and then; 0 if the budget is too small for it.
+  size_t Overhead() const { return overhead_.load(std::memory_order_relaxed); }
+
+  // How many more bytes writes may take. It reaches 0 short of the budget: the rest is for copies,
+  // the cleaner and deletions.
+  size_t Room() const { return admitted_max_ - std::min(admitted_max_, Taken()); }
+  // The part of Room() that is in no Reservation.
+  size_t Unreserved() const { return admitted_max_ - std::min(admitted_max_, Taken() + reserved_); }
+  // What the holder of a Reservation may admit without enlarging it. All of them together get so
+  // small a part of the room that the figure can be used when it is a little out of date.
+  size_t Allowance() const;
+  // For records from other servers. It goes further than writes do, so that what a full server held
+  // fits on another like it, though no two lay it out alike.
+  size_t RoomForCopies() const { return copied_max_ - std::min(copied_max_, Taken() + reserved_); }
+
+  // Freed, and on its way back to the kernel.
+  size_t Returning() const;
+
+  // Whether this much bulk data can be stored without a page fault. Asking enlarges the
+  // reserve for a while, so ask only with bulk work in hand, and if the answer is no, again soon.
+  // It also says yes when the machine is too busy to refill the reserve at all.
+  bool Warm(size_t bytes) const;
+
+ private:
+  friend class Arena;
+  friend class Reservation;
+
+  size_t Taken() const { return Used() + Overhead(); }
+  void MeasureOverhead();
+
+  Region& AddRegion();
+  // Region::SetTop(), accounted for.
+  size_t SetTop(Region& region, size_t top);
+
+  size_t budget_;
+  size_t admitted_max_;
+  size_t copied_max_;
+  std::atomic<size_t> used_ = 0;
+  std::atomic<size_t> overhead_ = 0;
+  std::atomic<size_t> reserved_ = 0;
+  std::atomic<size_t> reservations_ = 0;
+  RegionList regions_;
+  std::unique_ptr<Pager> pager_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <semaphore.h>
+
+#include <atomic>
+#include <chrono>
+#include <cstddef>
+#include <functional>
+#include <thread>
+
+#include "base/time.h"
+#include "store/paging/crew.h"
+#include "store/paging/page_size.h"
+#include "store/paging/region_list.h"
+
+namespace gimbal {
+
+// The thread that takes page faults, and gives pages back, on behalf of the shards. It runs only
+// on a core that is otherwise idle, so it shares no lock with them: should it fall behind, they
+// take their own faults. It sleeps while nothing changes. See journal/faulting-and-freeing.md.
+class Pager {
+ public:
+  // `unused_bytes` tells how much of the budget is left for reserves. `on_tick` is called on the
+  // pager's thread: every few milliseconds while memory grows, and otherwise every second.
+  Pager(const RegionList& regions, size_t helpers, bool has_spare_core,
+        std::function<size_t()> unused_bytes, std::function<void()> on_tick);
+  ~Pager();
+
+  void OnTopMoved(const Region& region);
+
+  // See MemoryPool::Warm().
+  bool Warm(size_t bytes);
+
+ private:
+  using Time = std::chrono::steady_clock::time_point;
+
+  struct Demand {
+    size_t top = 0;
+    size_t growth = 0;  // A sum that decays with each tick.
+  };
+
+  void Wake();
+  void Run();
+  void Sleep(Duration limit);
+  // Returns whether any reserve is still raised by recent demand.
+  bool SizeReserves();
+  size_t ReserveMax() const;
+
+  const RegionList& regions_;
+  const bool has_spare_core_;
+  std::function<size_t()> unused_bytes_;
+  std::function<void()> on_tick_;
+  sem_t wakeup_{};
+  std::atomic<bool> woken_ = false;
+  std::atomic<bool> stopping_ = false;
+  std::atomic<bool> bulk_asked_ = false;
+  std::atomic<Time> cold_since_ = Time{};
+
+  // The thread's own.
+  absl::flat_hash_map<const Region*, Demand> demands_;
+  Crew crew_;
+  PageSize page_size_;
+  Time next_tick_;
+  Time bulk_until_;
+
+  std::thread thread_;
+};
+
+}  // namespace gimbal

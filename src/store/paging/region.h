@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/bytes.h"
+
+namespace gimbal {
+
+class Crew;
+
+// A range of addresses that one shard uses from the bottom up, while the pager keeps the pages
+// just above present and gives back the rest. Neither thread ever waits for the other.
+//
+//   | in use | reserve | surplus | not resident
+//   0       top                 edge
+class Region {
+ public:
+  Region(size_t capacity, bool huge_pages);
+  ~Region();
+
+  Region(const Region&) = delete;
+  Region& operator=(const Region&) = delete;
+
+  // For the shard.
+
+  char* Base() const { return base_; }
+
+  // Returns 0, unless the new part holds pages that the pager is giving back at this very moment.
+  // Then it returns where those end: from the old top to there, nothing may be stored until
+  // Releasing() has been false.
+  size_t SetTop(size_t top);
+  bool Releasing() const { return releasing_.load().end != 0; }
+
+  // For both.
+
+  size_t Top() const { return top_; }
+  size_t Reserve() const { return reserve_; }
+  size_t BytesAhead() const;
+  size_t SurplusBytes() const;
+
+  // For the pager. Both return whether there was a step to take.
+
+  void SetReserve(size_t bytes) { reserve_ = bytes; }
+  bool FaultStep(Crew& crew);
+  bool ReleaseStep();
+
+ private:
+  // In the smallest steps by which the edge moves, so that both ends can be read at once.
+  struct alignas(uint64_t) Pages {
+    uint32_t first;
+    uint32_t end;
+  };
+
+  size_t RoundUpToStep(size_t offset) const;
+  size_t SurplusFrom() const;
+  void RaiseEdge(size_t edge);
+
+  size_t capacity_;
+  size_t huge_from_;
+  void* mapping_;
+  char* base_;
+  std::atomic<size_t> top_ = 0;
+  std::atomic<size_t> edge_ = 0;
+  std::atomic<size_t> reserve_ = 0;
+  std::atomic<Pages> releasing_ = Pages{};
+};
+
+}  // namespace gimbal
