@@ -4,6 +4,7 @@
 
 #include "sim/cases/suites.h"
 #include "sim/runner/campaign.h"
+#include "sim/stories/stories.h"
 #include "sim/world/failure.h"
 
 namespace gimbal::sim {
@@ -22,17 +23,24 @@ struct Options {
   std::string bugs_in;
 };
 
-std::vector<Case> SelectCases(const Options& options) {
+Case SwarmCase(std::string name, SwarmOptions options) {
+  return {std::move(name), [options](World& world) { return RunSwarm(world, options); }};
+}
+
+std::vector<Case> AllCases() {
   std::vector<Case> all = Stories();
-  all.push_back({"swarm", [](World& world) { return RunSwarm(world, {}); }});
-  all.push_back(
-      {"swarm-with-disks", [](World& world) { return RunSwarm(world, {.disks = true}); }});
-  all.push_back(
-      {"swarm-compound", [](World& world) { return RunSwarm(world, {.compound = true}); }});
-  all.push_back({"swarm-since", [](World& world) { return RunSwarm(world, {.since = true}); }});
+  all.push_back(SwarmCase("swarm", {}));
+  all.push_back(SwarmCase("swarm-with-disks", {.disks = true}));
+  all.push_back(SwarmCase("swarm-compound", {.compound = true}));
+  all.push_back(SwarmCase("swarm-since", {.since = true}));
   all.push_back({"swarm-of-restarts", RunRestartSwarm});
   std::ranges::move(AimedCrashes(), std::back_inserter(all));
-  all.push_back({"large", RunLargeCluster, 600});
+  all.push_back({.name = "large", .run = RunLargeCluster, .seconds_max = 600});
+  return all;
+}
+
+std::vector<Case> SelectCases(const Options& options) {
+  std::vector<Case> all = AllCases();
   std::erase_if(all, [&](const Case& each) {
     return std::ranges::none_of(options.cases, [&](const std::string& wanted) {
       return each.name == wanted || (wanted.ends_with('/') && each.name.starts_with(wanted));

@@ -28,12 +28,17 @@ measure() {
     awk '/^(all|moving|send_lag) / { skip = 3 } skip { skip--; next } !/^worst second/' | cat -s
 }
 
+# On the first of a few ranges of ports that is free, which it leaves in $port.
+start_cluster() {
+  for port in 17000 18000 19000; do
+    gimbal local up --dir "$dir" --port "$port" --threads 1 >/dev/null && return
+  done
+  return 1
+}
+
 cores=$(nproc)
 say "Starting etcd, three coordinators and five servers"
-for port in 17000 18000 19000 none; do
-  [[ $port != none ]] || exit 1
-  gimbal local up --dir "$dir" --port "$port" --threads 1 >/dev/null && break
-done
+start_cluster
 export GIMBAL_AT=127.0.0.1:$((port + 400))
 gimbal balancer off >/dev/null
 read -r hot owner _ < <(first_tablet)

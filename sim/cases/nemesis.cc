@@ -63,15 +63,19 @@ void Nemesis::MaybeResume(Process& process) {
   scenario_.world.scheduler.After(random_.Scale(100ms, 1500ms), [&process] { process.Resume(); });
 }
 
-void Nemesis::CrashServer() {
-  if (crashes_ == 2) return PauseServer();
+bool Nemesis::SpendCrash() {
+  if (crashes_ == kCopies - 1) return false;
   ++crashes_;
+  return true;
+}
+
+void Nemesis::CrashServer() {
+  if (!SpendCrash()) return PauseServer();
   scenario_.faults.Crash(DrawServer());
 }
 
 void Nemesis::RestartServer() {
-  if (crashes_ == 2) return PauseServer();
-  ++crashes_;
+  if (!SpendCrash()) return PauseServer();
   ServerProcess& server = DrawServer();
   scenario_.faults.Crash(server);
   StartSoon(server);
@@ -84,8 +88,7 @@ void Nemesis::StartSoon(const ServerProcess& server) {
 }
 
 void Nemesis::StopServer() {
-  if (crashes_ == 2) return PauseServer();
-  ++crashes_;
+  if (!SpendCrash()) return PauseServer();
   ServerProcess& server = DrawServer();
   scenario_.faults.Stop(server);
   scenario_.RunUntil([&] { return !server.alive(); }, 500ms);
@@ -95,8 +98,7 @@ void Nemesis::StopServer() {
 
 // Empty, damaged, or as it was at an earlier stop or fault.
 void Nemesis::RestartOnAWorseDisk() {
-  if (crashes_ == 2) return PauseServer();
-  ++crashes_;
+  if (!SpendCrash()) return PauseServer();
   ServerProcess& server = DrawServer();
   scenario_.faults.Crash(server);
   Disk& disk = scenario_.cluster.disk(server.host());
@@ -110,13 +112,11 @@ void Nemesis::RestartOnAWorseDisk() {
 
 void Nemesis::SpoilDisk() {
   const ServerNumber server = DrawServer().host();
-  old_disks_.try_emplace(server, scenario_.cluster.disk(server));
-  const auto set_health = [this, server](FakeFolder::Health health) {
-    for (FakeFolder& folder : scenario_.cluster.disk(server)) folder.health = health;
-  };
-  set_health(random_.OneOf({FakeFolder::Health::kFailing, FakeFolder::Health::kHung}));
+  Disk& disk = scenario_.cluster.disk(server);
+  old_disks_.try_emplace(server, disk);
+  SetHealth(disk, random_.OneOf({FakeFolder::Health::kFailing, FakeFolder::Health::kHung}));
   scenario_.world.scheduler.After(random_.Scale(50ms, 2s),
-                                  [=] { set_health(FakeFolder::Health::kSound); });
+                                  [&disk] { SetHealth(disk, FakeFolder::Health::kSound); });
 }
 
 void Nemesis::PauseServer() {

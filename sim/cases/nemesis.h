@@ -25,7 +25,10 @@ class Nemesis {
   void Strike(Restraint restraint);
 
   // The cluster has settled, so earlier faults no longer count against the restraint.
-  void Forgive() { crashes_ = coordinator_faults_ = 0; }
+  void Forgive() {
+    crashes_ = 0;
+    coordinator_faults_ = 0;
+  }
 
  private:
   using Kind = void (Nemesis::*)();
@@ -35,6 +38,8 @@ class Nemesis {
   CoordinatorProcess* DrawCoordinator();
   Direction DrawDirection();
   Client& DrawClient();
+  // False if one more could take a tablet's last copy.
+  bool SpendCrash();
   void MaybeResume(Process& process);
   void StartSoon(const ServerProcess& server);
 
@@ -59,7 +64,7 @@ class Nemesis {
   std::vector<Kind> kinds_;
   Restraint restraint_ = Restraint::kTolerable;
   std::map<ServerNumber, Disk> old_disks_;
-  int crashes_ = 0;
+  size_t crashes_ = 0;
   int coordinator_faults_ = 0;
 };
 

@@ -13,54 +13,62 @@ class RestartSwarm {
  public:
   explicit RestartSwarm(World& world)
       : random_(world.random),
-        s_(world, {.servers = random_.OneOf<size_t>({3, 4, 7}),
-                   .shards = random_.OneOf<uint16_t>({1, 1, 2})}) {}
+        scenario_(world, {.servers = random_.OneOf<size_t>({3, 4, 7}),
+                          .shards = random_.OneOf<uint16_t>({1, 1, 2})}) {}
 
   Tally Run() {
     const bool cuts_power = random_.Chance(0.6);
-    if (!cuts_power) s_.traffic.Start();
+    if (!cuts_power) scenario_.traffic.Start();
     for (int64_t steps = random_.Between(3, 6); steps > 0; --steps) {
-      s_.WriteSome(20, random_.OneOf<size_t>({100, 30'000}));
-      const uint64_t choice = random_.Below(5);
-      if (choice == 0) TroubleADisk();
-      if (choice == 1) RestartAServer();
-      if (choice == 2) ShutDownAndStart();
-      if (choice > 2) cuts_power ? CutPowerAndRecover() : RestartAServer();
-      s_.AwaitSettled();
-      s_.ExpectLatestState();
+      scenario_.WriteSome(20, random_.OneOf<size_t>({100, 30'000}));
+      Strike(cuts_power);
+      scenario_.AwaitSettled();
+      scenario_.ExpectLatestState();
       if (random_.Chance(0.3)) {
         const ServerNumber number = AnyServer();
-        old_disks_[number] = s_.cluster.disk(number);
+        old_disks_[number] = scenario_.cluster.disk(number);
       }
     }
-    return Conclude(s_, Losses::kBeyondPromise);
+    return Conclude(scenario_, Losses::kBeyondPromise);
   }
 
  private:
-  ServerNumber AnyServer() { return random_.Below(s_.cluster.shape().servers); }
+  ServerNumber AnyServer() { return random_.Below(scenario_.cluster.shape().servers); }
+
+  void Strike(bool may_cut_power) {
+    const uint64_t choice = random_.Below(5);
+    if (choice == 0) return TroubleADisk();
+    if (choice == 2) return ShutDownAndStart();
+    if (choice > 2 && may_cut_power) return CutPowerAndRecover();
+    RestartAServer();
+  }
 
   // Leaves it unfinished, as often as not.
   void MaybeMove() {
-    if (s_.cluster.shape().servers == kCopies || random_.Chance(0.4)) return;
-    s_.MoveSlots(random_.Chance(0.5), s_.cluster.shape().servers > 6 && random_.Chance(0.7));
-    s_.WriteSome(10);
-    s_.RunFor(random_.Scale(1ms, 1500ms));
+    if (scenario_.cluster.shape().servers == kCopies || random_.Chance(0.4)) return;
+    scenario_.MoveSlots(random_.Chance(0.5),
+                        scenario_.cluster.shape().servers > 6 && random_.Chance(0.7));
+    scenario_.WriteSome(10);
+    scenario_.RunFor(random_.Scale(1ms, 1500ms));
   }
 
   void TroubleADisk() {
     const bool hangs = random_.Chance(0.5);
-    for (FakeFolder& folder : s_.cluster.disk(AnyServer())) {
-      if (hangs) folder.health = FakeFolder::Health::kHung;
-      if (!hangs) folder.changes_left = random_.Below(100);
+    for (FakeFolder& folder : scenario_.cluster.disk(AnyServer())) {
+      if (hangs) {
+        folder.health = FakeFolder::Health::kHung;
+      } else {
+        folder.changes_left = random_.Below(100);
+      }
     }
-    s_.WriteSome(random_.OneOf({10, 100}), 200'000);
+    scenario_.WriteSome(random_.OneOf({10, 100}), 200'000);
     MaybeMove();
-    s_.MendDisks();
+    scenario_.MendDisks();
   }
 
   // Of a server that is not running.
   void MaybeSpoilDisk(ServerNumber number) {
-    Disk& disk = s_.cluster.disk(number);
+    Disk& disk = scenario_.cluster.disk(number);
     const uint64_t choice = random_.Below(5);
     if (choice == 0) disk[random_.Below(disk.size())].DamageAnywhere(random_);
     if (choice == 1) disk = old_disks_.try_emplace(number, disk.size()).first->second;
@@ -71,57 +79,61 @@ class RestartSwarm {
     MaybeMove();
     const ServerNumber number = AnyServer();
     if (random_.Chance(0.5)) {
-      s_.faults.Stop(s_.cluster.server(number));
-      s_.RunFor(random_.Scale(10ms, 600ms));
+      scenario_.faults.Stop(scenario_.cluster.server(number));
+      scenario_.RunFor(random_.Scale(10ms, 600ms));
     }
-    s_.faults.Crash(s_.cluster.server(number));
+    scenario_.faults.Crash(scenario_.cluster.server(number));
     MaybeSpoilDisk(number);
-    s_.RunFor(random_.Scale(1ms, 1s));
-    s_.faults.EndAll();
+    scenario_.RunFor(random_.Scale(1ms, 1s));
+    scenario_.faults.EndAll();
   }
 
   void StartOneByOne() {
-    for (size_t i = 0; i < s_.cluster.shape().servers; ++i) {
-      s_.cluster.StartServer(AnyServer());
-      if (random_.Chance(0.3)) s_.RunFor(random_.Scale(10ms, 1s));
+    for (size_t i = 0; i < scenario_.cluster.shape().servers; ++i) {
+      scenario_.cluster.StartServer(AnyServer());
+      if (random_.Chance(0.3)) scenario_.RunFor(random_.Scale(10ms, 1s));
     }
-    s_.faults.EndAll();
+    scenario_.faults.EndAll();
   }
 
   void ShutDownAndStart() {
     MaybeMove();
-    s_.ShutDown();
+    scenario_.ShutDown();
     for (size_t i = 1; i < kCopies; ++i) MaybeSpoilDisk(AnyServer());
     StartOneByOne();
   }
 
   void CutPowerAndRecover() {
-    s_.AwaitDisks();
+    scenario_.AwaitDisks();
     const bool spoils = random_.Chance(0.5);
     // Just after a move only one of the new members' disks is sure to have it.
-    spoils ? s_.RunFor(kDiskLag) : MaybeMove();
-    s_.WriteSome(random_.OneOf({0, 10}));
-    const Instant safe = s_.world.now() - kDiskLag;
-    s_.CutPower();
+    if (spoils) {
+      scenario_.RunFor(kDiskLag);
+    } else {
+      MaybeMove();
+    }
+    scenario_.WriteSome(random_.OneOf({0, 10}));
+    const Instant safe = scenario_.world.now() - kDiskLag;
+    scenario_.CutPower();
     for (size_t i = 1; i < kCopies && spoils; ++i) MaybeSpoilDisk(AnyServer());
     do {
       StartOneByOne();
-      s_.ExpectRefusal();
-      s_.Recover();
+      scenario_.ExpectRefusal();
+      scenario_.Recover();
     } while (!spoils && CutsAgain());
-    s_.AwaitSettled();
-    s_.ExpectStateAsOf(safe);
+    scenario_.AwaitSettled();
+    scenario_.ExpectStateAsOf(safe);
   }
 
   bool CutsAgain() {
     if (!random_.Chance(0.3)) return false;
-    s_.RunFor(random_.Scale(1ms, 2s));
-    s_.CutPower();
+    scenario_.RunFor(random_.Scale(1ms, 2s));
+    scenario_.CutPower();
     return true;
   }
 
   Random& random_;
-  DiskScenario s_;
+  DiskScenario scenario_;
   std::map<ServerNumber, Disk> old_disks_;
 };
 

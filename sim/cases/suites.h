@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <vector>
 
 #include "sim/runner/case.h"
@@ -23,9 +22,6 @@ Tally RunRestartSwarm(World& world);
 
 // Every single and every pair of crashes, at every step of every kind of move and of a recovery.
 std::vector<Case> AimedCrashes();
-
-// Scripts that each walk into one trap.
-std::vector<Case> Stories();
 
 // A thousand servers form a cluster, serve, move a tablet and recover from a crash.
 Tally RunLargeCluster(World& world);

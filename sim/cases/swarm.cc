@@ -12,6 +12,7 @@ namespace gimbal::sim {
 namespace {
 
 constexpr uint64_t kOperationsMin = 1000;
+constexpr int kCrowdsMax = 25;
 
 Shape DrawShape(Random& random, bool disks) {
   return {.servers = random.OneOf<size_t>({5, 5, 6, 6, 7, 8}),
@@ -76,7 +77,11 @@ class Swarm {
     if (random_.Chance(0.04)) BringAboutAMerge();
 
     do {
-      random_.Chance(0.3) ? Storm() : TolerableRound();
+      if (random_.Chance(0.3)) {
+        Storm();
+      } else {
+        TolerableRound();
+      }
       CalmDown();
     } while (random_.Chance(0.2) || scenario_.tally().moves == 0 || scenario_.tally().faults == 0);
 
@@ -90,7 +95,7 @@ class Swarm {
  private:
   // Puts requests into the next few round trips, where a handover is about to be.
   void Crowd() {
-    if (scenario_.cluster.IsSettled() || ++crowds_ > 25) return;
+    if (scenario_.cluster.IsSettled() || ++crowds_ > kCrowdsMax) return;
     const Duration span = 12 * scenario_.world.network.weather.latency + 500us;
     scenario_.traffic.Burst(40, span);
     if (scanner_) scanner_->ScanSoon(random_.Between(0ns, span));
@@ -106,18 +111,21 @@ class Swarm {
     scenario_.RunFor(random_.Between(0ns, 5 * scenario_.world.network.weather.latency));
   }
 
+  ServerNumber DrawTarget(const Tablet& tablet) {
+    // Back where it came from, which also lets the pieces merge.
+    if (!tablet.donors.empty() && random_.Chance(0.4)) return NumberOf(tablet.donors.front());
+    const Tablet& neighbour = scenario_.cluster.TabletOf((tablet.slots.last + 1) % kSlotCount);
+    if (random_.Chance(0.2)) return NumberOf(neighbour.Owner());
+    return random_.Below(scenario_.cluster.shape().servers);
+  }
+
   MoveRequest DrawMove() {
     const Slot slot = random_.Between(hot_.first, hot_.last);
     const Tablet& tablet = scenario_.cluster.TabletOf(slot);
     MoveRequest move{
         .slots = random_.OneOf(
             {hot_, hot_, {hot_.first, slot}, {slot, hot_.last}, {slot, slot}, tablet.slots})};
-    // Back where it came from, which also lets the pieces merge.
-    const bool back = !tablet.donors.empty() && random_.Chance(0.4);
-    const Tablet& neighbour = scenario_.cluster.TabletOf((tablet.slots.last + 1) % kSlotCount);
-    move.to = NameOf(back                  ? NumberOf(tablet.donors.front())
-                     : random_.Chance(0.2) ? NumberOf(neighbour.Owner())
-                                           : random_.Below(scenario_.cluster.shape().servers));
+    move.to = NameOf(DrawTarget(tablet));
     move.new_backups = scenario_.cluster.shape().servers >= 6 && random_.Chance(new_backups_);
     move.copy_first = random_.Chance(copy_first_);
     // Slow enough that faults and later moves find it unfinished.
@@ -160,9 +168,8 @@ class Swarm {
         scenario_.TryMove({.slots = {slot, last}, .to = NameOf(to)}).IgnoreError();
       }
     }
-    const MarkCounts& marks = scenario_.world.trace.marks();
     scenario_.RunFor(9s);
-    scenario_.RunUntil([&] { return marks.contains("coordinator.merged"); }, 3s);
+    scenario_.RunUntil([&] { return scenario_.HasReached("coordinator.merged"); }, 3s);
   }
 
   // Any two faults, which then stay: healing would hide a recovery that never comes.

@@ -22,7 +22,9 @@ struct Address {
   uint16_t shard = 0;
 
   static Address Of(NodeId node) { return {NumberOf(node), node.shard}; }
-  check::EndpointId AsEndpoint() const { return check::EndpointId{server} * 100 + shard; }
+  check::EndpointId AsEndpoint() const {
+    return check::EndpointId{server} * kPortsPerServer + shard;
+  }
   auto operator<=>(const Address&) const = default;
 };
 

@@ -8,6 +8,8 @@ namespace gimbal::sim {
 
 ServerNumber NumberOf(NodeId node) { return static_cast<uint64_t>(node.server) / kIncarnationsMax; }
 
+std::string NameOf(ServerNumber server) { return fmt::format("s{}", server); }
+
 Cluster::Cluster(World& world, const Shape& shape)
     : world_(world), shape_(shape), servers_(shape.servers), coordinators_(shape.coordinators) {
   for (size_t i = 0; i < shape.servers; ++i) world.network.AddHost();
@@ -71,7 +73,7 @@ ServerProcess& Cluster::StartNamesake(ServerNumber number) {
       last == nullptr ? 1 : (static_cast<uint64_t>(last->info().id) + kStride) % kIncarnationsMax;
   const size_t place = number % shape_.servers_per_machine;
   const ServerInfo info{.id = ServerId{number * kIncarnationsMax + incarnation},
-                        .name = fmt::format("s{}", number),
+                        .name = NameOf(number),
                         .host = fmt::format("h{}", number - place),
                         .zone = fmt::format("z{}", number % shape_.zones),
                         .port = static_cast<uint16_t>(kFirstPort + place * kPortsPerServer),

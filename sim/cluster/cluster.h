@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <ranges>
+#include <string>
 #include <vector>
 
 #include "sim/cluster/coordinator_process.h"
@@ -35,6 +36,7 @@ inline constexpr uint16_t kFirstPort = 7000;
 inline constexpr uint16_t kPortsPerServer = 100;
 
 ServerNumber NumberOf(NodeId node);
+std::string NameOf(ServerNumber server);
 
 // The processes of one cluster, and the truth about them. It must be the first to add hosts.
 class Cluster {

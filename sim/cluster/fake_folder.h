@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "disk/memory_folder.h"
 #include "sim/world/random.h"
@@ -31,5 +32,12 @@ class FakeFolder : public MemoryFolder {
 
   size_t removed_ = 0;
 };
+
+// A folder for each shard, or none.
+using Disk = std::vector<FakeFolder>;
+
+inline void SetHealth(Disk& disk, FakeFolder::Health health) {
+  for (FakeFolder& folder : disk) folder.health = health;
+}
 
 }  // namespace gimbal::sim

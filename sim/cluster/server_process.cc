@@ -3,7 +3,6 @@
 #include <algorithm>
 
 namespace gimbal::sim {
-
 namespace {
 
 // Small, so that a short run sweeps, removes files and falls behind.

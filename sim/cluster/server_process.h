@@ -47,9 +47,6 @@ class ShardLoop : public Loop {
   bool flush_wanted_ = false;
 };
 
-// A folder for each shard, or none.
-using Disk = std::vector<FakeFolder>;
-
 // One incarnation of a server.
 class ServerProcess : public Process {
  public:

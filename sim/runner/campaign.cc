@@ -17,6 +17,15 @@ std::string HowToRepeat(const Trial& trial) {
 
 std::string_view FirstLine(std::string_view text) { return text.substr(0, text.find('\n')); }
 
+void AddTo(Result& sum, const Result& result) {
+  sum.fingerprint += result.fingerprint;
+  sum.tally.operations += result.tally.operations;
+  sum.tally.moves += result.tally.moves;
+  sum.tally.faults += result.tally.faults;
+  sum.simulated += result.simulated;
+  sum.events += result.events;
+}
+
 // A run that only just passes shows a chain of waits that another seed will make too long.
 class Outages {
  public:
@@ -73,12 +82,7 @@ bool RunCampaign(std::span<const Trial> trials, size_t jobs, std::set<std::strin
     if (++finished % 5000 == 0) {
       fmt::print(stderr, "{} of {} runs, {} failed\n", finished, trials.size(), failed);
     }
-    sum.fingerprint += result.fingerprint;
-    sum.tally.operations += result.tally.operations;
-    sum.tally.moves += result.tally.moves;
-    sum.tally.faults += result.tally.faults;
-    sum.simulated += result.simulated;
-    sum.events += result.events;
+    AddTo(sum, result);
     outages.Add(trial, result.tally.longest_outage);
     for (const std::string& mark : result.marks) marks.erase(mark);
     return true;

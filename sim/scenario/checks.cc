@@ -136,7 +136,7 @@ void ExpectMark(const Scenario& scenario, std::string_view mark) {
   // A planted bug must be caught by the harm that it does, not by the path that it takes.
   if (!planted_bug.empty()) return;
 #endif
-  Expect(scenario.world.trace.marks().contains(mark), "the mark {} was not reached", mark);
+  Expect(scenario.HasReached(mark), "the mark {} was not reached", mark);
 }
 
 Tally Conclude(Scenario& scenario, Losses losses) {

@@ -83,8 +83,11 @@ void Scenario::StartMove(Admin& admin, const MoveRequest& request, Admin::Done d
                    request.new_backups ? " with new backups" : "",
                    request.copy_first ? ", copying first" : "");
   admin.StartMove(request, [this, done = std::move(done)](const absl::StatusOr<MoveId>& id) {
-    if (id.ok()) ++moves_;
-    if (!id.ok()) world.trace.Note("the move is refused: {}", id.status().ToString());
+    if (id.ok()) {
+      ++moves_;
+    } else {
+      world.trace.Note("the move is refused: {}", id.status().ToString());
+    }
     done(id.status());
   });
 }

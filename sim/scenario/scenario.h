@@ -52,6 +52,7 @@ class Scenario {
   ServerNumber Outsider(Slot slot);
   ServerProcess& ServerOf(NodeId node) { return cluster.server(NumberOf(node)); }
 
+  bool HasReached(std::string_view mark) const { return world.trace.marks().contains(mark); }
   Tally tally() const {
     return {traffic.history().size(), moves_, faults.count(), longest_outage_};
   }
@@ -68,7 +69,5 @@ class Scenario {
   uint64_t moves_ = 0;
   Duration longest_outage_{};
 };
-
-inline std::string NameOf(ServerNumber server) { return fmt::format("s{}", server); }
 
 }  // namespace gimbal::sim

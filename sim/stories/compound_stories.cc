@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sim/stories/story.h"
+#include "sim/stories/stories.h"
 
 namespace gimbal::sim {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "sim/stories/story.h"
+#include "sim/stories/stories.h"
 #include "sim/world/describe.h"
 
 namespace gimbal::sim {
@@ -97,8 +97,7 @@ void ANameStaysWithItsHolder(Story& s) {
 
 void AServerWithNoPeersIsMissed(Story& s) {
   const ServerNumber idle = s.Outsider();
-  const auto drain = [=](Admin& admin, Admin::Done done) { admin.Drain(NameOf(idle), done); };
-  Expect(s.Insist(drain).ok(), "the drain was refused");
+  s.Drain(idle);
   const auto has_a_copy = [&](const Tablet& tablet) {
     return std::ranges::count(tablet.members, idle, NumberOf) > 0;
   };
@@ -131,7 +130,7 @@ void EtcdIsEmptied(Story& s) { ExpectNothingChangesWith(s, {}, "coordinator.stor
 
 void AStandbyStartsFromASnapshot(Story& s) {
   const Nodes members = s.tablet().members;
-  for (size_t i = 1; !s.world.trace.marks().contains("coordinator.wrote_snapshot"); ++i) {
+  for (size_t i = 1; !s.HasReached("coordinator.wrote_snapshot"); ++i) {
     s.MoveTo(NumberOf(members[i % members.size()]));
   }
   s.faults.Crash(*s.cluster.ActiveCoordinator());
@@ -145,10 +144,9 @@ void AWornEpochIsRenewed(Story& s) {
   const auto doctor = s.Lose<Report>([&](const Envelope& envelope) {
     Report report = *envelope.As<Report>();
     if (envelope.from != before.Owner() || !report.replicas.empty()) return false;
-    report.replicas.push_back({{before.slots, before.epoch}, /*started=*/true, {}, /*worn=*/true});
-    s.world.scheduler.After(0ns, [&s, from = envelope.from, to = envelope.to, report] {
-      s.world.network.Send(from, to, report);
-    });
+    report.replicas.push_back(
+        {.tablet = {before.slots, before.epoch}, .started = true, .worn = true});
+    s.Forge(envelope, report);
     return true;
   });
   s.AwaitEpochAfter(before.epoch);
@@ -156,11 +154,17 @@ void AWornEpochIsRenewed(Story& s) {
   ExpectNoErrorsYet(s);
 }
 
-// The data is too new for its size to have been reported, and a chunk is lost on the way.
-void ACappedMoveUsesItsWholeCap(Story& s) {
+// Of the story's tablet.
+Slot FillLastSlot(Story& s) {
   const Slot last = s.tablet().slots.last;
   s.Ask({"SET", KeyIn(last, "k"), std::string(20'000, 'x')});
   s.Ask({"SET", KeyIn(last, "l"), std::string(20'000, 'x')});
+  return last;
+}
+
+// The data is too new for its size to have been reported, and a chunk is lost on the way.
+void ACappedMoveUsesItsWholeCap(Story& s) {
+  const Slot last = FillLastSlot(s);
   auto chunks = s.Lose<SlotChunk>();
   s.Move({.slots = {last, s.cluster.TabletOf(last + 1).slots.last},
           .to = NameOf(s.Outsider()),
@@ -172,9 +176,7 @@ void ACappedMoveUsesItsWholeCap(Story& s) {
 }
 
 void AnOvertakenCappedMoveStillEnds(Story& s) {
-  const Slot last = s.tablet().slots.last;
-  s.Ask({"SET", KeyIn(last, "k"), std::string(20'000, 'x')});
-  s.Ask({"SET", KeyIn(last, "l"), std::string(20'000, 'x')});
+  const Slot last = FillLastSlot(s);
   auto bulk = s.Lose<SlotPull>();
   const Tablet next = s.cluster.TabletOf(last + 1);
   ServerNumber target = s.Outsider();

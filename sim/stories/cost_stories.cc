@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "sim/stories/story.h"
+#include "sim/stories/stories.h"
 
 namespace gimbal::sim {
 namespace {
@@ -16,12 +16,11 @@ void PriorityPullsAreBatched(Story& s) {
   s.MoveTo(s.Outsider());
   size_t pulls = 0;
   std::set<std::string> asked;
-  const auto watch = s.Lose<KeyPull>([&](const Envelope& envelope) {
+  const auto watch = s.Watch<KeyPull>([&](const Envelope&, const KeyPull& pull) {
     ++pulls;
-    for (const KeyAsk& ask : envelope.As<KeyPull>()->asks) {
+    for (const KeyAsk& ask : pull.asks) {
       Expect(ask.slot != Story::kSlot || asked.emplace(ask.key).second, "a key was pulled twice");
     }
-    return false;
   });
   std::vector<Awaited> replies;
   for (size_t key = 0; key < kKeys; ++key) {
@@ -52,19 +51,19 @@ void NoKeyIsPulledTwiceAtOnce(Story& s) {
     Instant until;
   };
   std::map<std::string, Asked> asked;
-  const auto pulls = s.Lose<KeyPull>([&](const Envelope& envelope) {
-    for (const KeyAsk& ask : envelope.As<KeyPull>()->asks) {
+  const auto pulls = s.Watch<KeyPull>([&](const Envelope& envelope, const KeyPull& pull) {
+    for (const KeyAsk& ask : pull.asks) {
       if (envelope.from != owner || ask.slot != Story::kSlot) continue;
       Asked& last = asked[std::string(ask.key)];
       Expect(last.until <= s.world.now(), "{} is being pulled already", ask.key);
-      last = {envelope.As<KeyPull>()->id, s.world.now() + kGivenUpAfter};
+      last = {pull.id, s.world.now() + kGivenUpAfter};
     }
-    return false;
   });
   const auto slow = s.Hold<KeyReply>(kSlowness, To(owner));
   const auto lost = s.Lose<KeyReply>([&](const Envelope& envelope) {
     const uint64_t id = envelope.As<KeyReply>()->id;
-    if (envelope.to != owner || id % 5 == 0) return envelope.to == owner;
+    if (envelope.to != owner) return false;
+    if (id % 5 == 0) return true;
     for (auto& [key, last] : asked) {
       if (last.pull == id) last.until = s.world.now() + kSlowness;
     }
@@ -98,11 +97,10 @@ void AFillerIsToldOfOnceRecordsToo(Story& s) {
   constexpr uint32_t kWrites = 20;
   for (uint32_t i = 1; i <= kWrites; ++i) s.Do(fmt::format("SETV k v ONCE 7 {}", i));
   uint32_t announced = 0;
-  const auto watch = s.Lose<SlotChunk>([&](const Envelope& envelope) {
-    for (const SlotPart& part : envelope.As<SlotChunk>()->parts) {
+  const auto watch = s.Watch<SlotChunk>([&](const Envelope&, const SlotChunk& chunk) {
+    for (const SlotPart& part : chunk.parts) {
       if (part.slot == Story::kSlot) announced = part.record_count;
     }
-    return false;
   });
   s.MoveTo(s.Outsider());
   s.AwaitSettled();
@@ -122,8 +120,9 @@ void NoRequestWaitsBehindBulkData(Story& s) {
 }
 
 void WithoutASpareCoreMovesRestAndRepairsDoNot(Story& s) {
-  for (int key = 0; key < 50; ++key)
+  for (int key = 0; key < 50; ++key) {
     s.See(fmt::format("SET {} {}", key, std::string(10'000, 'x')), "+OK");
+  }
   const auto serve_until_settled = [&] {
     const auto slow = s.Hold<SlotChunk>(40ms);
     while (!s.tablet().filling.empty()) {
@@ -135,7 +134,7 @@ void WithoutASpareCoreMovesRestAndRepairsDoNot(Story& s) {
   s.AwaitEpochAfter(s.tablet().epoch);
   serve_until_settled();
   s.AwaitSettled();
-  Expect(!s.world.trace.marks().contains("fill.rested"), "a repair rested");
+  Expect(!s.HasReached("fill.rested"), "a repair rested");
   s.MoveTo(s.Outsider());
   serve_until_settled();
   s.Saw("fill.rested");

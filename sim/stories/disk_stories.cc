@@ -1,14 +1,19 @@
 // Servers that come back with what their disks have: all of it, most of it, or something else.
 
-#include "sim/stories/story.h"
+#include "sim/stories/stories.h"
 
 namespace gimbal::sim {
 namespace {
 
 void SetHealthOfEveryDisk(Story& s, FakeFolder::Health health) {
   for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
-    s.cluster.disk(server).front().health = health;
+    SetHealth(s.cluster.disk(server), health);
   }
+}
+
+void SetHealthOfMembersDisks(Story& s, FakeFolder::Health health) {
+  for (const NodeId member : s.tablet().members)
+    SetHealth(s.cluster.disk(NumberOf(member)), health);
 }
 
 void CrashEveryServer(Story& s) {
@@ -104,8 +109,7 @@ void AnEmptyServerFindsItsDiskMended(Story& s) {
   };
   FakeFolder& folder = s.cluster.disk(server).front();
   folder.health = FakeFolder::Health::kFailing;
-  const auto drain = [&](Admin& admin, Admin::Done done) { admin.Drain(NameOf(server), done); };
-  Expect(s.Insist(drain).ok(), "the drain was refused");
+  s.Drain(server);
   s.Await("the drain", [&] {
     return !s.SharesATablet(server, {s.cluster.server(server).loop(0).shard().id()});
   });
@@ -155,9 +159,7 @@ void AKeyRewrittenDuringAFillOutlivesALossOfPower(Story& s) {
   s.See("SET k value", "+OK");
   LetTheDisksCatchUp(s);
   const Tablet before = s.tablet();
-  for (const NodeId member : before.members) {
-    s.cluster.disk(NumberOf(member)).front().health = FakeFolder::Health::kFailing;
-  }
+  SetHealthOfMembersDisks(s, FakeFolder::Health::kFailing);
   auto bulk = s.Lose<SlotPull>();
   s.Crash(before.members[2]);
   s.AwaitEpochAfter(before.epoch);
@@ -209,9 +211,7 @@ void DonorsWaitForTheNewMembersDisks(Story& s) {
   s.See("SET k kept", "+OK");
   LetTheDisksCatchUp(s);
   s.Move({.slots = Story::kSlots, .to = NameOf(s.Outsider()), .new_backups = true});
-  for (const NodeId member : s.tablet().members) {
-    s.cluster.disk(NumberOf(member)).front().health = FakeFolder::Health::kHung;
-  }
+  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
   s.RunFor(500ms);
   CrashEveryServer(s);
   SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);

@@ -4,7 +4,7 @@
 #include <deque>
 #include <set>
 
-#include "sim/stories/story.h"
+#include "sim/stories/stories.h"
 
 namespace gimbal::sim {
 namespace {
@@ -152,7 +152,7 @@ void DonorsKeepTheirCopiesUntilTheLineageEnds(Story& s) {
   s.MoveTo(s.Outsider(), /*new_backups=*/true);
   s.RunFor(3s);
   const size_t held = source.Used();
-  Expect(!s.world.trace.marks().contains("donor.freed"), "a donor freed its copy mid-move");
+  Expect(!s.HasReached("donor.freed"), "a donor freed its copy mid-move");
   bulk.Lift();
   s.Await("the source's memory to go back", [&] { return source.Used() + 200'000 <= held; });
   s.See("GET k", "$200000");
@@ -290,15 +290,11 @@ void TwoSweepsOfOnePullAreNotMixed(Story& s) {
     for (int i = 0; i < 8; ++i) s.Ask({"SET", key(slot, i), std::string(50, 'x')});
   }
   std::set<uint64_t> repeated;
-  const auto repeat = s.Lose<SlotPull>([&](const Envelope& envelope) {
-    SlotPull again = *envelope.As<SlotPull>();
-    if (!repeated.insert(again.id).second) return false;
+  const auto repeat = s.Watch<SlotPull>([&](const Envelope& envelope, SlotPull again) {
+    if (!repeated.insert(again.id).second) return;
     // Begins one slot further on, so that its chunks are ahead of the first sweep's.
     if (again.asks.size() > 1) again.asks.erase(again.asks.begin());
-    s.world.scheduler.After(0ns, [&s, from = envelope.from, to = envelope.to, again] {
-      s.world.network.Send(from, to, again);
-    });
-    return false;
+    s.Forge(envelope, again);
   });
   s.MoveTo(s.Outsider());
   s.AwaitSettled();

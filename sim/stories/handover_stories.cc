@@ -1,6 +1,6 @@
 // What can go wrong with the log and with promises while the members change.
 
-#include "sim/stories/story.h"
+#include "sim/stories/stories.h"
 #include "wire/timing.h"
 
 namespace gimbal::sim {

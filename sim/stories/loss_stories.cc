@@ -1,14 +1,18 @@
 // More is lost than the promises cover: the answer is CLUSTERDOWN, there only, and never a guess.
 
-#include "sim/stories/story.h"
+#include "sim/stories/stories.h"
 
 namespace gimbal::sim {
 namespace {
 
+void BeginToMoveSlotAlone(Story& s) {
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider()), .new_backups = true});
+}
+
 // The workload's history must stay whole, so these stories lose a slot that it does not use.
 Nodes SetSlotApart(Story& s) {
   s.losses = Losses::kBeyondPromise;
-  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider()), .new_backups = true});
+  BeginToMoveSlotAlone(s);
   s.RunFor(10ms);
   s.AwaitSettled();
   return s.tablet().members;
@@ -16,7 +20,7 @@ Nodes SetSlotApart(Story& s) {
 
 void MoveSlotAlone(Story& s) {
   const Epoch before = s.tablet().epoch;
-  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider()), .new_backups = true});
+  BeginToMoveSlotAlone(s);
   s.AwaitEpochAfter(before);
 }
 

@@ -1,6 +1,6 @@
 // Servers that run out of memory.
 
-#include "sim/stories/story.h"
+#include "sim/stories/stories.h"
 
 namespace gimbal::sim {
 namespace {

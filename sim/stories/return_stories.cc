@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "sim/stories/story.h"
+#include "sim/stories/stories.h"
 
 namespace gimbal::sim {
 namespace {
@@ -49,11 +49,10 @@ void OnlyWhatWasMissedIsCopied(Story& s) {
 
   // The simulated links reorder, so some parts are sent several times.
   std::set<std::string> parts;
-  const auto meter = s.Lose<SlotChunk>([&](const Envelope& envelope) {
-    for (const SlotPart& part : envelope.As<SlotChunk>()->parts) {
+  const auto meter = s.Watch<SlotChunk>([&](const Envelope& envelope, const SlotChunk& chunk) {
+    for (const SlotPart& part : chunk.parts) {
       if (envelope.to == away && part.slot == Story::kSlot) parts.emplace(part.records);
     }
-    return false;
   });
   AwaitRecall(s, away);
   AwaitCaughtUp(s, away);
@@ -132,11 +131,9 @@ void EmptySlotsAreCaughtUpManyAtATime(Story& s) {
   const auto stalled = SendAway(s, away);
   s.AwaitEpochAfter(before.epoch);
   size_t most = 0;
-  const auto counter = s.Lose<SlotChunk>([&](const Envelope& envelope) {
-    const auto& parts = envelope.As<SlotChunk>()->parts;
+  const auto counter = s.Watch<SlotChunk>([&](const Envelope&, const SlotChunk& chunk) {
     const auto only_changes = [](const SlotPart& part) { return part.next.after != Version{}; };
-    most = std::max<size_t>(most, std::ranges::count_if(parts, only_changes));
-    return false;
+    most = std::max<size_t>(most, std::ranges::count_if(chunk.parts, only_changes));
   });
   AwaitRecall(s, away);
   AwaitCaughtUp(s, away);

@@ -3,11 +3,9 @@
 #include <absl/strings/str_split.h>
 
 #include "client/resp_reader.h"
-#include "sim/cases/suites.h"
 #include "sim/world/describe.h"
 
 namespace gimbal::sim {
-
 namespace {
 
 // Enough for a tablet to take new backups twice, and for two coordinators to fail.
@@ -85,8 +83,19 @@ NodeId Story::AwaitEpochAfter(Epoch epoch) {
   return tablet().Owner();
 }
 
+void Story::Drain(ServerNumber server) {
+  const auto drain = [=](Admin& admin, Admin::Done done) { admin.Drain(NameOf(server), done); };
+  Expect(Insist(drain).ok(), "the drain was refused");
+}
+
+void Story::Forge(const Envelope& like, Message message) {
+  world.scheduler.After(0ns, [this, from = like.from, to = like.to, message = std::move(message)] {
+    world.network.Send(from, to, message);
+  });
+}
+
 void Story::AwaitMark(std::string_view mark) {
-  RunUntil([&] { return world.trace.marks().contains(mark); }, 10s);
+  RunUntil([&] { return HasReached(mark); }, 10s);
   Saw(mark);
 }
 
@@ -95,22 +104,6 @@ int64_t IntegerIn(std::string_view reply) {
   ReadResp(reply, value);
   Expect(value.type == RespValue::Type::kInteger, "expected a number, got {}", Describe(reply));
   return value.integer;
-}
-
-std::vector<Case> Stories() {
-  std::vector<Case> cases;
-  for (const auto& scripts :
-       {FillingStories(), HandoverStories(), CoordinatorStories(), LossStories(), DiskStories(),
-        MemoryStories(), ReturnStories(), CompoundStories(), CostStories()}) {
-    for (const Script& script : scripts) {
-      cases.push_back({fmt::format("story/{}", script.name), [script](World& world) {
-                         Story story(world, script.shape);
-                         script.tell(story);
-                         return Conclude(story, story.losses);
-                       }});
-    }
-  }
-  return cases;
 }
 
 }  // namespace gimbal::sim

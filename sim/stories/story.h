@@ -4,7 +4,6 @@
 #include <source_location>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "sim/scenario/checks.h"
 
@@ -66,21 +65,34 @@ class Story : public Scenario {
   NodeId MoveTo(ServerNumber target, bool new_backups = false);
   NodeId AwaitEpochAfter(Epoch epoch);
 
+  // Only gives the order.
+  void Drain(ServerNumber server);
+
   void Crash(NodeId node) { faults.Crash(ServerOf(node)); }
   void Pause(NodeId node) { faults.Pause(ServerOf(node)); }
   void Saw(std::string_view mark) const { ExpectMark(*this, mark); }
   void AwaitMark(std::string_view mark);
 
   template <typename T>
-  Obstacle Lose(std::function<bool(const Envelope&)> which = nullptr) {
+  Obstacle Lose(Obstacle::Filter which = nullptr) {
     return Hold<T>(Duration{}, std::move(which));
   }
   template <typename T>
-  Obstacle Hold(Duration hold, std::function<bool(const Envelope&)> which = nullptr) {
+  Obstacle Hold(Duration hold, Obstacle::Filter which = nullptr) {
     return {world.network,
             [which](const Envelope& e) { return e.As<T>() != nullptr && (!which || which(e)); },
             hold};
   }
+  // Shows `see` each such message as it is sent, as (envelope, message), and hinders none.
+  template <typename T, typename Observer>
+  Obstacle Watch(Observer see) {
+    return Lose<T>([see](const Envelope& envelope) {
+      see(envelope, *envelope.As<T>());
+      return false;
+    });
+  }
+  // Sends `message` the same way as the one in the envelope, just after it.
+  void Forge(const Envelope& like, Message message);
 
   Losses losses = Losses::kTolerable;
 };
@@ -94,21 +106,5 @@ inline Obstacle::Filter From(NodeId node) {
 
 // The number in an integer reply.
 int64_t IntegerIn(std::string_view reply);
-
-struct Script {
-  std::string_view name;
-  void (*tell)(Story&);
-  Shape shape;
-};
-
-std::vector<Script> FillingStories();
-std::vector<Script> HandoverStories();
-std::vector<Script> CoordinatorStories();
-std::vector<Script> CompoundStories();
-std::vector<Script> CostStories();
-std::vector<Script> LossStories();
-std::vector<Script> DiskStories();
-std::vector<Script> MemoryStories();
-std::vector<Script> ReturnStories();
 
 }  // namespace gimbal::sim

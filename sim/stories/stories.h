@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "sim/runner/case.h"
+#include "sim/stories/story.h"
+
+namespace gimbal::sim {
+
+// Walks into one trap.
+struct Script {
+  std::string_view name;
+  void (*tell)(Story&);
+  Shape shape;
+};
+
+std::vector<Script> FillingStories();
+std::vector<Script> HandoverStories();
+std::vector<Script> CoordinatorStories();
+std::vector<Script> CompoundStories();
+std::vector<Script> CostStories();
+std::vector<Script> LossStories();
+std::vector<Script> DiskStories();
+std::vector<Script> MemoryStories();
+std::vector<Script> ReturnStories();
+
+// All of those, as story/NAME.
+std::vector<Case> Stories();
+
+}  // namespace gimbal::sim
