@@ -24,7 +24,8 @@ export async function call(path, body) {
     redirect: 'manual',
     signal: AbortSignal.timeout(PATIENCE_MS),
   }).catch(() => {
-    throw new Error(`The coordinator does not answer.${body ? ' The change may have been made.' : ''}`);
+    const doubt = body ? ' The change may have been made.' : '';
+    throw new Error(`The coordinator does not answer.${doubt}`);
   });
   if (response.type === 'opaqueredirect') throw new Standby(await activeAddress());
   if (response.status === 401) throw new NeedsToken('That is not the token.');
@@ -34,6 +35,7 @@ export async function call(path, body) {
 }
 
 async function activeAddress() {
-  const readiness = await (await fetch('readyz')).text();
+  const response = await fetch('readyz', {signal: AbortSignal.timeout(PATIENCE_MS)});
+  const readiness = await response.text();
   return readiness.match(/^standing by for \S+ at (\S+)/)?.[1];
 }

@@ -4,16 +4,22 @@ import {$, clock, micros} from './show.js';
 
 const SPAN_MIN_MS = 30_000;
 
-const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
+const colour = (name) =>
+  getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
 
-const SERIES = [['p50_us', 'median', 'ok'], ['p99_us', 'p99', 'accent'], ['p999_us', 'p99.9', 'quiet']];
+const SERIES = [
+  ['p50_us', 'median', 'ok'],
+  ['p99_us', 'p99', 'accent'],
+  ['p999_us', 'p99.9', 'quiet'],
+];
 
 let seconds = [];
 
 const shading = {
   id: 'shading',
   beforeDatasetsDraw({ctx, chartArea, scales: {x}}) {
-    const pixel = (ms) => Math.round(Math.min(Math.max(x.getPixelForValue(ms), chartArea.left), chartArea.right));
+    const pixel = (ms) =>
+      Math.round(Math.min(Math.max(x.getPixelForValue(ms), chartArea.left), chartArea.right));
     ctx.save();
     for (const second of seconds) {
       if (!second.moving && !second.repairing) continue;
@@ -37,7 +43,12 @@ const chart = new Chart($('#latency'), {
   type: 'line',
   data: {
     datasets: SERIES.map(([, label, name]) => ({
-      label, data: [], borderColor: colour(name), backgroundColor: colour(name), borderWidth: 1.6, pointRadius: 0,
+      label,
+      data: [],
+      borderColor: colour(name),
+      backgroundColor: colour(name),
+      borderWidth: 1.6,
+      pointRadius: 0,
     })),
   },
   plugins: [shading],
@@ -77,7 +88,10 @@ export function showLatency(latest) {
   seconds = latest;
   if (seconds.length === 0) return;
   SERIES.forEach(([field], index) => {
-    chart.data.datasets[index].data = seconds.map((second) => ({x: second.at_ms, y: second.requests ? second[field] : null}));
+    chart.data.datasets[index].data = seconds.map((second) => ({
+      x: second.at_ms,
+      y: second.requests ? second[field] : null,
+    }));
   });
   const max = seconds.at(-1).at_ms;
   Object.assign(chart.options.scales.x, {min: Math.min(seconds[0].at_ms, max - SPAN_MIN_MS), max});

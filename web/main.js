@@ -15,8 +15,9 @@ const REFRESH_MS = 1000;
 let status;
 
 async function refresh() {
-  const [fresh, {moves}, {seconds}, {events}] =
-      await Promise.all(['status', 'moves', 'latency', 'events'].map((path) => call(path)));
+  const [fresh, {moves}, {seconds}, {events}] = await Promise.all(
+    ['status', 'moves', 'latency', 'events'].map((path) => call(path)),
+  );
   status = fresh;
   showSummary(status, seconds);
   showStrip(status);

@@ -11,14 +11,19 @@ export function element(tagAndClasses, ...children) {
   return made;
 }
 
+function updateNode(old, fresh) {
+  if (old.isEqualNode(fresh)) return;
+  const differsOnlyInside = fresh.hasChildNodes() && old.cloneNode().isEqualNode(fresh.cloneNode());
+  if (differsOnlyInside) update(old, [...fresh.childNodes]);
+  else old.replaceWith(fresh);
+}
+
 // Changes only what differs, so that a refresh does not take away focus, or a button in mid-click.
 export function update(parent, children) {
   children.forEach((fresh, index) => {
     const old = parent.childNodes[index];
-    if (!old) parent.append(fresh);
-    else if (old.isEqualNode(fresh)) return;
-    else if (fresh.hasChildNodes() && old.cloneNode().isEqualNode(fresh.cloneNode())) update(old, [...fresh.childNodes]);
-    else old.replaceWith(fresh);
+    if (old) updateNode(old, fresh);
+    else parent.append(fresh);
   });
   while (parent.childNodes.length > children.length) parent.lastChild.remove();
 }

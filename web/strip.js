@@ -17,8 +17,14 @@ function heatColour(timesTheMean) {
 }
 
 function describe(tablet) {
-  return `Slots ${range(tablet)} · ${tablet.state} · owner ${tablet.owner}, backups ${tablet.backups.join(' and ')} · ` +
-      `epoch ${tablet.epoch} · ${count(load(tablet))} requests a second · ${count(tablet.records)} records, ${bytes(tablet.bytes)}`;
+  return [
+    `Slots ${range(tablet)}`,
+    tablet.state,
+    `owner ${tablet.owner}, backups ${tablet.backups.join(' and ')}`,
+    `epoch ${tablet.epoch}`,
+    `${count(load(tablet))} requests a second`,
+    `${count(tablet.records)} records, ${bytes(tablet.bytes)}`,
+  ].join(' · ');
 }
 
 export function showStrip(status) {
@@ -28,13 +34,16 @@ export function showStrip(status) {
   const pixelsPerSlot = strip.clientWidth / SLOTS;
   strip.classList.toggle('dense', tablets.length > DENSE_TABLETS);
   strip.style.setProperty('--tablets', tablets.length);
-  update(strip, tablets.map((tablet) => {
-    const fits = width(tablet) * pixelsPerSlot > LABEL_PIXELS_PER_LETTER * tablet.owner.length;
-    const block = element(`div.${tablet.state}`, fits && tablet.owner);
-    block.style.flexGrow = width(tablet);
-    block.style.backgroundColor = heatColour(load(tablet) / width(tablet) / meanDensity);
-    return block;
-  }));
+  update(
+    strip,
+    tablets.map((tablet) => {
+      const fits = width(tablet) * pixelsPerSlot > LABEL_PIXELS_PER_LETTER * tablet.owner.length;
+      const block = element(`div.${tablet.state}`, fits && tablet.owner);
+      block.style.flexGrow = width(tablet);
+      block.style.backgroundColor = heatColour(load(tablet) / width(tablet) / meanDensity);
+      return block;
+    }),
+  );
 }
 
 export function onTabletChosen(choose) {

@@ -4,11 +4,14 @@ import {$, bytes, count, element, micros, sum, update} from './show.js';
 
 const COPIES = 3;
 
+const isLive = ({state}) => state !== 'down';
+
 function verdict({healthy, servers, tablets}) {
   const inState = (state) => tablets.filter((tablet) => tablet.state === state).length;
   if (tablets.length === 0) return ['repairing', 'Waiting for gimbal init'];
-  if (servers.filter(({state}) => state !== 'down').length < COPIES) return ['unavailable', 'Too few servers to serve'];
-  if (inState('unavailable') > 0) return ['unavailable', `${inState('unavailable')} of ${tablets.length} tablets unavailable`];
+  if (servers.filter(isLive).length < COPIES) return ['unavailable', 'Too few servers to serve'];
+  const lost = inState('unavailable');
+  if (lost > 0) return ['unavailable', `${lost} of ${tablets.length} tablets unavailable`];
   if (inState('repairing') > 0) return ['repairing', 'Repairing'];
   if (inState('moving') > 0) return ['moving', 'Moving'];
   return healthy ? ['ok', 'Healthy'] : ['repairing', 'Waiting to hear from the servers'];
@@ -21,23 +24,30 @@ export function showVerdict(state, words) {
 
 export function showSummary(status, seconds) {
   showVerdict(...verdict(status));
-  $('#about').textContent =
-      `coordinator ${status.coordinator} · map ${status.map_version} · balancer ${status.balancer ? 'on' : 'off'}`;
+  $('#about').textContent = [
+    `coordinator ${status.coordinator}`,
+    `map ${status.map_version}`,
+    `balancer ${status.balancer ? 'on' : 'off'}`,
+  ].join(' · ');
 
   const {servers, tablets} = status;
-  const live = servers.filter((server) => server.state !== 'down');
+  const live = servers.filter(isLive);
   const missing = sum(tablets, (tablet) => tablet.copies_missing);
+  const total = (field) => sum(live, (server) => server[field]);
   const latest = seconds.at(-1);
   const figure = (label, value, state = '') =>
     element(`div.card.${state}`, element('small', label), element('b', value));
   update($('#figures'), [
-    figure('Servers up', `${live.length} of ${servers.length}`, live.length < servers.length ? 'down' : ''),
-    figure('Reads a second', count(sum(live, (server) => server.reads_per_second))),
-    figure('Writes a second', count(sum(live, (server) => server.writes_per_second))),
+    figure(
+      'Servers up',
+      `${live.length} of ${servers.length}`,
+      live.length < servers.length ? 'down' : '',
+    ),
+    figure('Reads a second', count(total('reads_per_second'))),
+    figure('Writes a second', count(total('writes_per_second'))),
     figure('p99', latest?.requests ? micros(latest.p99_us) : '–'),
     figure('Records', count(sum(tablets, (tablet) => tablet.records))),
-    figure(`Memory, of ${bytes(sum(live, (server) => server.memory_budget))}`,
-           bytes(sum(live, (server) => server.memory_used))),
+    figure(`Memory, of ${bytes(total('memory_budget'))}`, bytes(total('memory_used'))),
     figure('Copies missing', String(missing), missing > 0 ? 'repairing' : ''),
   ]);
 }
