@@ -111,7 +111,8 @@ struct MoveStatus {
   MoveId id{};
   MoveRequest request;
   MoveState state = MoveState::kRunning;
-  // For kOvertaken, what happened. For kDone it is empty, unless a later move took over.
+  // For kOvertaken, what happened. For kDone it is empty, unless a later move took over or a donor
+  // was too busy to free its memory in time.
   std::string why;
   // The target owns the whole range, and serves it.
   bool handed_over = false;

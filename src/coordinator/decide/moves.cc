@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "coordinator/decide/proposal.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -149,7 +150,12 @@ void Moves::Follow(Record& record, MapVersion recorded) {
   if (recorded < record.settled_in) return;
   const Instant now = context_.clock.Now();
   if (!record.freed_by) record.freed_by = now + FreeingTimeMax(record.status.filled.bytes);
-  if (now < *record.freed_by && !HasFreed(record)) return;
+  if (const Nodes freeing = StillFreeing(record); !freeing.empty()) {
+    if (now < *record.freed_by) return;
+    std::string& why = record.status.why;
+    why += fmt::format("{}{} had not yet given all the memory back", why.empty() ? "" : "; ",
+                       context_.List(freeing));
+  }
   record.status.handed_over = true;
   Finish(record, MoveState::kDone);
 }
@@ -198,12 +204,14 @@ bool Moves::HasSettled(const Record& record) const {
   });
 }
 
-bool Moves::HasFreed(const Record& record) const {
-  return std::ranges::all_of(context_.Live(record.donors), [&](NodeId donor) {
-    if (!context_.reports.Hears(donor.server)) return true;
+Nodes Moves::StillFreeing(const Record& record) const {
+  Nodes freeing;
+  for (const NodeId donor : context_.Live(record.donors)) {
+    if (!context_.reports.Hears(donor.server) || NodeOn(freeing, donor.server)) continue;
     const Report& report = *context_.reports.Latest(donor);
-    return report.map_version >= record.settled_in && !report.freeing;
-  });
+    if (report.map_version < record.settled_in || report.freeing) freeing.push_back(donor);
+  }
+  return freeing;
 }
 
 void Moves::Finish(Record& record, MoveState state) {

@@ -77,7 +77,8 @@ class Moves {
   std::string FindDeadEnd(const Record& record) const;
   bool HasHandedOver(const Record& record) const;
   bool HasSettled(const Record& record) const;
-  bool HasFreed(const Record& record) const;
+  // One shard for each server.
+  Nodes StillFreeing(const Record& record) const;
   void Finish(Record& record, MoveState state);
   void ForgetTheOld();
 

@@ -44,16 +44,34 @@ TEST_F(Move, SplitsHandsOverAtOnceAndEndsWhenTheSourceHasFreed) {
   EXPECT_EQ(admin().MoveProgress(id)->state, MoveState::kRunning);
   server(old.owner).freeing = false;
   EXPECT_EQ(EndOf(id).state, MoveState::kDone);
+  EXPECT_EQ(EndOf(id).why, "");
   EXPECT_EQ(EndOf(id).filled.bytes, 100 * bytes_per_slot_);
 }
 
-TEST_F(Move, EndsThoughTheSourceIsTooBusyToFree) {
+TEST_F(Move, EndsThoughTheSourceIsTooBusyToFreeAndSaysSo) {
   Form(5);
-  server(TabletAt(100).owner).freeing = true;
+  const std::string source = TabletAt(100).owner;
+  server(source).freeing = true;
   const MoveId id = *StartMove({kRange, Outsider(100)});
   Run(4s);
   EXPECT_EQ(admin().MoveProgress(id)->state, MoveState::kRunning);
   Run(4s);
+  EXPECT_EQ(admin().MoveProgress(id)->state, MoveState::kDone);
+
+  const std::string why = source + " had not yet given all the memory back";
+  EXPECT_EQ(admin().MoveProgress(id)->why, why);
+  EXPECT_THAT(Active()->coordinator->EventsAfter(0), Contains(Field(&Event::text, EndsWith(why))));
+}
+
+TEST_F(Move, WaitsTwoSecondsLongerForEachGigabyteToBeFreed) {
+  bytes_per_slot_ = 100'000'000;
+  memory_budget_ = kSlotCount * bytes_per_slot_;
+  Form(5);
+  server(TabletAt(100).owner).freeing = true;
+  const MoveId id = *StartMove({kRange, Outsider(100)});
+  Run(24s);
+  EXPECT_EQ(admin().MoveProgress(id)->state, MoveState::kRunning);
+  Run(2s);
   EXPECT_EQ(admin().MoveProgress(id)->state, MoveState::kDone);
 }
 
