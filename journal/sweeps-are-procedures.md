@@ -42,5 +42,7 @@ reports that it has been scanned in the last 10 s. The balancer then plans nothi
 up after ten minutes, or one looping client would keep a cluster uneven for good. `test_the_balancer_waits_for_a_scan`, a slow scan beside a new server, missed keys before.
 At first everything waited; but a monitor's scan must not keep a saturated shard saturated, so one with twice its share is still relieved.
 With that the test failed again: each step counted as a read, so the scan itself made its shard the overloaded one. Steps no longer count.
+A step that waited with four members still kept its slots from relief: it was not at rest, and the census counted its requests at the owner that it
+was bound for, so the overloaded one looked idle. The balancer now also watches who serves the requests at present, and lets that shard's handovers go.
 A step that is decided before the first report arrives still goes through. An error for a node that has lost a slot was weighed again and left: it would break the promise
 that a move shows clients nothing but `MOVED`, and still not see every miss.

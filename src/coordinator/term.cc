@@ -60,7 +60,7 @@ void Term::Decide() {
 
   roster_.Review();
   SeatHeirs(context_, moves_);
-  RecordProgress(context_, moves_, balancer_.WaitsForAScan());
+  RecordProgress(context_, moves_, balancer_.HandoversThatWait());
   ReleaseLoadedCopies(context_);
   if (!roster_.IsRegrouping()) repair_.Review();
   RecallAbsentees(context_);

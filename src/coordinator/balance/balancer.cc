@@ -37,9 +37,10 @@ void Balancer::Review() {
   if (repairing) calm_at_ = now + kCalmFor;
   if (now < next_round_ || context_.map().tablets().empty()) return;
   next_round_ = now + kRoundInterval;
+  overloaded_.clear();
   const bool on = (context_.map().balancer_on() || asked_) && now >= calm_at_;
   if (repairing || (!on && !AnyDraining())) {
-    memory_ = ownership_ = {};
+    memory_ = ownership_ = present_requests_ = {};
     return;
   }
 
@@ -48,6 +49,7 @@ void Balancer::Review() {
     PlanOnlyRelief(plan);
     return plan.CarryOut();
   }
+  present_requests_ = {};
   PlanDrains(plan).IgnoreError();  // Room may yet be made; the server stays draining meanwhile.
   if (on) {
     PlanSeparation(plan);
@@ -80,8 +82,15 @@ void Balancer::PlanLevels(Plan& plan) {
 
 // Late requests are worse than a scan that misses keys.
 void Balancer::PlanOnlyRelief(Plan& plan) {
+  const Instant now = context_.clock.Now();
+  const Levels present = PresentRequestLevels(plan);
+  present_requests_.Observe(present, now);
+  for (const NodeId id : present_requests_.pulled) {
+    if (IsOverloaded(plan, present, id)) overloaded_.insert(id);
+  }
+
   memory_ = {};
-  ownership_.Observe(OwnershipLevels(plan), context_.clock.Now());
+  ownership_.Observe(OwnershipLevels(plan), now);
   if (ownership_.pulled.empty()) return;
   const auto is_pulled = [&](NodeId id) { return ownership_.pulled.contains(id); };
   PlanOwnership(plan, is_pulled, Givers::kOverloaded);
@@ -148,6 +157,18 @@ absl::Status Balancer::CancelDrain(const std::string& name) {
   roster_.SetDraining(server->id, false);
   context_.events.Add("drain", "{} is not draining: an operator asked", name);
   return absl::OkStatus();
+}
+
+std::set<Slot> Balancer::HandoversThatWait() const {
+  std::set<Slot> waiting;
+  if (!WaitsForAScan()) return waiting;
+  for (const Tablet& tablet : context_.map().tablets()) {
+    if (tablet.move == kBalancerMove && !tablet.next_members.empty() &&
+        tablet.next_members.front() != tablet.Owner() && !overloaded_.contains(tablet.Owner())) {
+      waiting.insert(tablet.slots.first);
+    }
+  }
+  return waiting;
 }
 
 // An operator's orders do not wait.

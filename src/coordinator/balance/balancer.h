@@ -25,8 +25,8 @@ class Balancer {
 
   absl::StatusOr<std::vector<PlannedMove>> Rebalance(bool dry_run);
   void Switch(bool on);
-  // A client that scans one node after another would miss slots that changed owner meanwhile.
-  bool WaitsForAScan() const;
+  // The first slots of its tablets that must keep their owners for now, though they have copied.
+  std::set<Slot> HandoversThatWait() const;
   // Drains go on whether the balancer is on or off.
   absl::Status Drain(const std::string& name);
   absl::Status CancelDrain(const std::string& name);
@@ -44,6 +44,8 @@ class Balancer {
   void PlanLevels(Plan& plan);
   void PlanOnlyRelief(Plan& plan);
 
+  // A client that scans one node after another would miss slots that changed owner meanwhile.
+  bool WaitsForAScan() const;
   bool MustYieldToRepair() const;
   bool IsMoving() const;
   bool AnyDraining() const;
@@ -55,6 +57,9 @@ class Balancer {
   Instant calm_at_ = Instant::min();
   Trigger memory_;
   Trigger ownership_;
+  // Only during a scan: who is over its share with the handovers that wait, and who by too much.
+  Trigger present_requests_;
+  std::set<NodeId> overloaded_;
   // An operator has asked for a rebalance, which is not yet finished.
   bool asked_ = false;
 };

@@ -23,6 +23,10 @@ void PlanMemory(Plan& plan, Levels::Concern concern);
 // Gives each shard the same requests to answer or, in an idle cluster, slots to own.
 Levels OwnershipLevels(const Plan& plan);
 double OwnershipOf(const Plan& plan, SlotRange slots);
+// As they are served now, whatever the moves under way will change.
+Levels PresentRequestLevels(const Plan& plan);
+// So far over its share that it cannot wait.
+bool IsOverloaded(const Plan& plan, const Levels& requests, NodeId shard);
 enum class Givers { kAny, kOverloaded };
 void PlanOwnership(Plan& plan, Levels::Concern concern, Givers givers = Givers::kAny);
 

@@ -25,33 +25,36 @@ constexpr double kOutranksMemoryFrom = 1.2;
 // copy. Any other is relieved only when its successor has the records, and so needs no pulls.
 constexpr double kUrgentFrom = 2;
 
-double BusiestShard(const Plan& plan) {
-  double busiest = 0;
-  for (const ServerInfo* server : plan.willing()) {
-    for (const Share::Shard& shard : plan.census().Of(server->id).shards) {
-      busiest = std::max(busiest, shard.requests);
-    }
-  }
-  return busiest;
+bool IsBusy(const Plan& plan) {
+  return std::ranges::any_of(plan.willing(), [&](const ServerInfo* server) {
+    return std::ranges::any_of(plan.census().Of(server->id).shards, [](const Share::Shard& shard) {
+      return shard.requests >= kBusyFrom;
+    });
+  });
 }
 
 double AmountOf(const Context& context, bool busy, SlotRange slots) {
   return busy ? context.load.Of(slots).recurring_requests : static_cast<double>(slots.Size());
 }
 
-Levels LevelsOf(const Plan& plan, bool busy) {
+Levels LevelsOf(const Plan& plan, double Share::Shard::*amount) {
   std::vector<Levels::Level> levels;
   double total = 0;
   for (const ServerInfo* server : plan.willing()) {
     NodeId id{server->id};
     for (const Share::Shard& shard : plan.census().Of(server->id).shards) {
-      levels.push_back({id, busy ? shard.requests : shard.slots_owned, 1});
-      total += shard.requests;
+      levels.push_back({id, shard.*amount, 1});
+      total += shard.*amount;
       ++id.shard;
     }
   }
-  const double noise = busy ? kNoiseDeviations * std::sqrt(total / levels.size()) : 0;
+  const bool is_exact = amount == &Share::Shard::slots_owned;
+  const double noise = is_exact ? 0 : kNoiseDeviations * std::sqrt(total / levels.size());
   return Levels(std::move(levels), noise);
+}
+
+Levels LevelsOf(const Plan& plan, bool busy) {
+  return LevelsOf(plan, busy ? &Share::Shard::requests : &Share::Shard::slots_owned);
 }
 
 // Looks for one step that takes work off one shard.
@@ -178,19 +181,27 @@ class Relief {
 
 }  // namespace
 
-Levels OwnershipLevels(const Plan& plan) { return LevelsOf(plan, BusiestShard(plan) >= kBusyFrom); }
+Levels OwnershipLevels(const Plan& plan) { return LevelsOf(plan, IsBusy(plan)); }
 
 double OwnershipOf(const Plan& plan, SlotRange slots) {
-  return AmountOf(plan.context(), BusiestShard(plan) >= kBusyFrom, slots);
+  return AmountOf(plan.context(), IsBusy(plan), slots);
+}
+
+Levels PresentRequestLevels(const Plan& plan) {
+  return LevelsOf(plan, &Share::Shard::requests_now);
+}
+
+bool IsOverloaded(const Plan& plan, const Levels& requests, NodeId shard) {
+  return requests.Ratio(shard) >= kUrgentFrom && IsBusy(plan);
 }
 
 void PlanOwnership(Plan& plan, Levels::Concern concern, Givers givers) {
-  const bool busy = BusiestShard(plan) >= kBusyFrom;
+  const bool busy = IsBusy(plan);
   while (plan.MaySplit()) {
     const Levels levels = LevelsOf(plan, busy);
     const Levels memory = MemoryLevels(plan);
     const auto relieved = [&](NodeId id) {
-      const bool may_give = givers == Givers::kAny || (busy && levels.Ratio(id) >= kUrgentFrom);
+      const bool may_give = givers == Givers::kAny || (busy && IsOverloaded(plan, levels, id));
       return may_give && Relief(plan, levels, memory, concern, busy, id).TakeStep();
     };
     if (std::ranges::none_of(levels.Givers(), relieved)) return;

@@ -88,6 +88,8 @@ void Census::Count(const Tablet& tablet, int sign) {
   shard.requests += sign * usage.recurring_requests;
   owner.slots_owned += slots;
   shard.slots_owned += slots;
+  const NodeId serving = tablet.Owner();
+  shares_.at(serving.server).shards[serving.shard].requests_now += sign * usage.recurring_requests;
 }
 
 }  // namespace gimbal::coordination

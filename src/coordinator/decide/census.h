@@ -24,6 +24,8 @@ struct Share {
   struct Shard {
     double weight = 0;
     double requests = 0;
+    // With those of the tablets that it has yet to hand over, and without those yet to come to it.
+    double requests_now = 0;
     double slots_owned = 0;
     // Tablets being copied, to it or from it.
     int copying = 0;

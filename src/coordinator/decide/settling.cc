@@ -35,11 +35,6 @@ bool MaySettle(const Context& context, const Tablet& tablet) {
   });
 }
 
-bool IsBalancersHandoverNext(const Tablet& tablet) {
-  return tablet.move == kBalancerMove && !tablet.next_members.empty() &&
-         tablet.next_members.front() != tablet.Owner();
-}
-
 Tablet Settled(const Tablet& tablet) {
   const Tablet settled{.slots = tablet.slots,
                        .epoch = tablet.epoch,
@@ -82,7 +77,7 @@ void Record(const Context& context, std::vector<Tablet> changed) {
 
 }  // namespace
 
-void RecordProgress(const Context& context, Moves& moves, bool balancer_waits) {
+void RecordProgress(const Context& context, Moves& moves, const std::set<Slot>& held_back) {
   std::vector<Tablet> changed;
   for (const Tablet& tablet : context.map().tablets()) {
     if (tablet.IsSettled()) continue;
@@ -90,7 +85,7 @@ void RecordProgress(const Context& context, Moves& moves, bool balancer_waits) {
     const bool started = tablet.started || (owner != nullptr && owner->started);
     if (!started) continue;
 
-    if (MaySettle(context, tablet) && !(balancer_waits && IsBalancersHandoverNext(tablet))) {
+    if (MaySettle(context, tablet) && !held_back.contains(tablet.slots.first)) {
       moves.CloseEpoch(tablet);
       changed.push_back(Settled(tablet));
       continue;

@@ -62,6 +62,20 @@ class Balance : public Rig {
     }
   }
 
+  // Adds s5, and starts a scan while a tablet is being copied for it to own. Returns the slots.
+  SlotRange ScanDuringAStep() {
+    AddServer("s5").fills = false;
+    SwitchOn();
+    const auto is_bound_for_s5 = [&](const Tablet& tablet) {
+      return !tablet.next_members.empty() && tablet.next_members[0].server == server("s5").info.id;
+    };
+    EXPECT_TRUE(RunUntil([&] { return std::ranges::any_of(map().tablets(), is_bound_for_s5); }));
+    server("s2").scanned = true;
+    Run(200ms);
+    server("s5").fills = true;
+    return std::ranges::find_if(map().tablets(), is_bound_for_s5)->slots;
+  }
+
   bool ZonesAreApart() {
     return std::ranges::all_of(map().tablets(), [&](const Tablet& tablet) {
       std::set<std::string> zones;
@@ -102,16 +116,8 @@ TEST_F(Balance, FollowsAHotRangeAndThenRests) {
 
 TEST_F(Balance, NoSlotChangesOwnerDuringAScanUnlessThatGoesOnTooLong) {
   Form(4);
-  AddServer("s5").fills = false;
-  SwitchOn();
-  const auto is_bound_for_s5 = [&](const Tablet& tablet) {
-    return !tablet.next_members.empty() && tablet.next_members[0].server == server("s5").info.id;
-  };
-  ASSERT_TRUE(RunUntil([&] { return std::ranges::any_of(map().tablets(), is_bound_for_s5); }));
-  server("s2").scanned = true;
-  Run(200ms);
+  ScanDuringAStep();
   const ClusterMap before = map();
-  server("s5").fills = true;
   Run(1min);
   for (const Slot slot : kAllSlots.Each()) {
     ASSERT_EQ(map().FindTablet(slot)->Owner(), before.FindTablet(slot)->Owner());
@@ -134,6 +140,18 @@ TEST_F(Balance, OnlyAnOverloadedShardIsRelievedDuringAScan) {
   server("s2").scanned = false;
   Run(20s);
   EXPECT_LT(PeakRequests(), 1.2);
+}
+
+TEST_F(Balance, AStepThatWaitsForAScanDoesNotKeepItsSlotsFromBeingRelieved) {
+  requests_ = [](Slot) { return 2; };
+  Form(4);
+  const SlotRange hot = ScanDuringAStep();
+  Run(20s);
+  ASSERT_EQ(StatusOf("s5").slots_owned, 0);
+
+  requests_ = [=](Slot slot) { return hot.Contains(slot) ? 500 : 2; };
+  Run(30s);
+  EXPECT_LT(PeakRequests(), 2);
 }
 
 TEST_F(Balance, ADrainDoesNotWaitForAScan) {
