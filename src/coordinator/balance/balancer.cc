@@ -39,7 +39,7 @@ void Balancer::Review() {
   next_round_ = now + kRoundInterval;
   overloaded_.clear();
   const bool on = (context_.map().balancer_on() || asked_) && now >= calm_at_;
-  if (repairing || (!on && !AnyDraining())) {
+  if (repairing || (!on && !HasCopiesToDrain())) {
     memory_ = ownership_ = present_requests_ = {};
     return;
   }
@@ -127,8 +127,10 @@ void Balancer::Switch(bool on) {
 absl::Status Balancer::Drain(const std::string& name) {
   const ServerInfo* server = context_.FindByName(name);
   if (server == nullptr) return absl::FailedPreconditionError("unknown server " + name);
-  if (server->state == ServerState::kDown) return absl::FailedPreconditionError(name + " is down");
   if (server->state == ServerState::kDraining) return absl::OkStatus();
+  if (server->state != ServerState::kUp) {
+    return absl::FailedPreconditionError(fmt::format("{} is {}", name, NameOf(server->state)));
+  }
   const ServerId id = server->id;
   const size_t others = context_.Willing().size() - (context_.IsWilling(id) ? 1 : 0);
   if (others < kCopies && !context_.map().tablets().empty()) {
@@ -174,7 +176,7 @@ std::set<Slot> Balancer::HandoversThatWait() const {
 // An operator's orders do not wait.
 bool Balancer::WaitsForAScan() const {
   const std::optional<Duration> scanned_for = context_.reports.ScannedFor();
-  return scanned_for && *scanned_for < kScanWaitMax && !asked_ && !AnyDraining();
+  return scanned_for && *scanned_for < kScanWaitMax && !asked_ && !HasCopiesToDrain();
 }
 
 // Not to one that has to wait for lost copies, which may take days.
@@ -192,9 +194,12 @@ bool Balancer::IsMoving() const {
                              [](const Tablet& tablet) { return tablet.move == kBalancerMove; });
 }
 
-bool Balancer::AnyDraining() const {
-  return std::ranges::any_of(context_.map().servers(), [](const auto& entry) {
-    return entry.second.state == ServerState::kDraining;
+// A server stays draining until it is stopped, which may be long after it is empty.
+bool Balancer::HasCopiesToDrain() const {
+  return std::ranges::any_of(context_.map().tablets(), [&](const Tablet& tablet) {
+    return std::ranges::any_of(tablet.members, [&](NodeId member) {
+      return context_.Server(member.server).state == ServerState::kDraining;
+    });
   });
 }
 

@@ -48,7 +48,7 @@ class Balancer {
   bool WaitsForAScan() const;
   bool MustYieldToRepair() const;
   bool IsMoving() const;
-  bool AnyDraining() const;
+  bool HasCopiesToDrain() const;
 
   const Context& context_;
   Roster& roster_;

@@ -53,7 +53,7 @@ void Roster::SetDraining(ServerId id, bool draining) {
     draining_.erase(id);
   }
   context_.draft.PutNote(kDrainingNote, ToStored(draining_));
-  if (!context_.map().IsLive(id)) return;
+  if (!context_.map().IsLive(id) || context_.Server(id).state == ServerState::kStopping) return;
   ServerInfo server = context_.Server(id);
   server.state = draining ? ServerState::kDraining : ServerState::kUp;
   context_.draft.PutServer(server);

@@ -161,6 +161,25 @@ TEST_F(Balance, ADrainDoesNotWaitForAScan) {
   EXPECT_TRUE(RunUntil([&] { return StatusOf("s1").copies == 0; }, 1min));
 }
 
+TEST_F(Balance, ADrainThatIsOverDoesNotKeepItFromWaitingForAScan) {
+  Form(4);
+  ASSERT_TRUE(Drain("s1").ok());
+  ASSERT_TRUE(RunUntil([&] { return StatusOf("s1").copies == 0; }, 1min));
+  server("s2").scanned = true;
+  Run(200ms);
+  AddServer("s5");
+  SwitchOn();
+  ExpectRest();
+}
+
+TEST_F(Balance, NeitherADrainNorItsCancellingUndoesAShutdown) {
+  Form(4);
+  ASSERT_TRUE(Call([&](auto done) { admin().ShutDown(/*force=*/true, done); }).ok());
+  EXPECT_THAT(Drain("s1").ToString(), HasSubstr("s1 is stopping"));
+  ASSERT_TRUE(Call([&](auto done) { admin().CancelDrain("s1", done); }).ok());
+  EXPECT_EQ(StatusOf("s1").info.state, ServerState::kStopping);
+}
+
 TEST_F(Balance, ShiftAfterShiftDoesNotGrowTheMapAndEachEndsAtRest) {
   shards_ = 2;
   bytes_per_slot_ = 30'000;
