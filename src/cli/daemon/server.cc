@@ -4,6 +4,7 @@
 #include "cli/daemon/daemon.h"
 #include "cli/flags.h"
 #include "cli/subcommand.h"
+#include "node/server/cpus.h"
 
 namespace gimbal {
 namespace {
@@ -12,7 +13,7 @@ constexpr int kThreadsMax = 128;
 constexpr uint64_t kMemoryMin = uint64_t{16} << 20;
 
 // The other half is for the kernel's network work, which costs about as much as ours.
-uint16_t DefaultThreads() { return std::clamp<size_t>(UsableCpus().size() / 2, 1, 16); }
+uint16_t DefaultThreads() { return std::clamp<size_t>(CountCores() / 2, 1, 16); }
 
 absl::Status Run(ServerOptions options) {
   if (options.memory_bytes < kMemoryMin) {
@@ -29,7 +30,8 @@ Action Define(CLI::App& app) {
   AddIdentityFlags(app, options->identity);
   AddUsersFlag(app, options->identity.credentials);
   AddEndpointsFlag(app, "--coordinators", options->coordinators, "Every coordinator")->required();
-  app.add_option("--threads", options->threads, "Shards, one thread each [half the CPUs, up to 16]")
+  app.add_option("--threads", options->threads,
+                 "Shards, one thread each [half the cores, up to 16]")
       ->check(CLI::Range(1, kThreadsMax));
   AddCpusFlag(app, options->cpus, "Pin the shards to these CPUs, as in 2,3,4,5");
   AddSizeFlag(app, "--memory", options->memory_bytes,

@@ -12,6 +12,7 @@
 #include "cli/subcommand.h"
 #include "io/net/socket.h"
 #include "io/system_clock.h"
+#include "node/server/cpus.h"
 #include "node/server/server.h"
 
 namespace gimbal {
@@ -226,7 +227,7 @@ absl::Status Down(const Flags& flags) {
 }
 
 void AddUpFlags(CLI::App& up, LocalOptions& options) {
-  options.threads = UsableCpus().size() >= 16 ? 2 : 1;
+  options.threads = CountCores() >= 16 ? 2 : 1;
   const auto add_count = [&up](const char* name, int& count, const char* help, int low, int high) {
     up.add_option(name, count, help)->capture_default_str()->check(CLI::Range(low, high));
   };

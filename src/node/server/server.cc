@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "node/monitor/server_checkup.h"
+#include "node/server/cpus.h"
 #include "node/server/locked_code.h"
 
 namespace gimbal {
@@ -78,22 +79,13 @@ absl::StatusOr<ShardThread::Setup> PrepareShard(const ServerOptions& options,
 
 }  // namespace
 
-std::vector<int> UsableCpus() {
-  cpu_set_t allowed{};
-  sched_getaffinity(0, sizeof allowed, &allowed);
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
-  }
-  return cpus;
-}
-
 absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& options) {
   absl::Status valid = options.identity.Check(ServerPortCount(options.threads));
   valid.Update(CheckCpus(options));
   if (!valid.ok()) return valid;
   AwaitPredecessor(options);
-  const bool has_spare_core = UsableCpus().size() > options.threads;
+  const bool has_spare_core = CountCores() > options.threads;
+  if (!has_spare_core) spdlog::info("the shards leave no core to spare, so moves will be slower");
   LeaveCpusToShards(options.cpus);
   const size_t descriptors = RaiseDescriptorLimit();
   if (!LockCodeInMemory()) spdlog::info("not all code is locked in memory: raise ulimit -l to 64M");

@@ -36,9 +36,6 @@ struct ServerOptions {
 // How many ports a server may use, from its --port up.
 constexpr int ServerPortCount(int threads) { return 2 * threads + 2; }
 
-// The CPUs that this process may run on.
-std::vector<int> UsableCpus();
-
 // A running server: a new incarnation, which serves until it is destroyed.
 class Server {
  public:
