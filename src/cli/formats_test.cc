@@ -3,6 +3,7 @@
 // encodings that are made by hand are shown as bytes.
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <cxxabi.h>
 #include <fmt/format.h>
@@ -60,7 +61,10 @@ class Description {
     } else if constexpr (codec::Struct<T>) {
       const std::vector<std::string> names = absl::StrSplit(T::FieldNames(), ", ");
       std::vector<std::string> fields = Layouts(static_cast<decltype(T().Fields())*>(nullptr));
-      for (size_t i = 0; i < fields.size(); ++i) fields[i] = names.at(i) + " " + fields[i];
+      for (size_t i = 0; i < fields.size(); ++i) {
+        const char* mark = i < codec::CountRequiredFields<T>() ? "" : "added ";
+        fields[i] = fmt::format("{}{} {}", mark, names.at(i), fields[i]);
+      }
       lines_[NameOf<T>()] = fmt::to_string(fmt::join(fields, ", "));
       return NameOf<T>();
     } else if constexpr (codec::Choice<T>) {
@@ -101,8 +105,23 @@ Description Basics() {
   return description;
 }
 
+std::string PathOf(std::string_view kind, uint32_t number) {
+  return fmt::format("{}/{}-{}.txt", GIMBAL_FORMATS_FOLDER, kind, number);
+}
+
+// Each line's text, by its name.
+std::map<std::string, std::string> RecordedLines(std::string_view kind, uint32_t number) {
+  std::map<std::string, std::string> lines;
+  std::ifstream file(PathOf(kind, number));
+  for (std::string line; std::getline(file, line);) {
+    const size_t colon = line.rfind(": ");
+    lines[line.substr(0, colon)] = line.substr(colon + 2);
+  }
+  return lines;
+}
+
 void ExpectUnchanged(const Description& description, std::string_view kind, uint32_t number) {
-  const std::string path = fmt::format("{}/{}-{}.txt", GIMBAL_FORMATS_FOLDER, kind, number);
+  const std::string path = PathOf(kind, number);
   // NOLINTNEXTLINE(concurrency-mt-unsafe): there is one thread.
   if (std::getenv("GIMBAL_WRITE_FORMATS") != nullptr) std::ofstream(path) << description.Text();
   EXPECT_EQ((std::ostringstream() << std::ifstream(path).rdbuf()).str(), description.Text())
@@ -129,6 +148,35 @@ TEST(Formats, WhatPeersSendAndEtcdHoldsChangesOnlyWithItsNumber) {
   ASSERT_TRUE(Handshake("").Take(hello.substr(kFrameHeaderBytes), "", answer));
   description.AddBytes("sample: a handshake's frames", hello + answer);
   ExpectUnchanged(description, "wire", OwnFormat());
+}
+
+TEST(Formats, TheWireFormatOnlyAddsToTheOneBefore) {
+  std::map<std::string, std::string> before = RecordedLines("wire", OwnFormat() - 1);
+  std::map<std::string, std::string> now = RecordedLines("wire", OwnFormat());
+  ASSERT_EQ(before.erase("sample: a handshake's frames"), 1);  // It shows the number.
+  for (const auto& [name, line] : before) {
+    const std::string kept = absl::StrReplaceAll(line, {{"added ", ""}});
+    const std::string addition = name == "a message" ? " | " : ", added ";
+    EXPECT_TRUE(now[name] == kept || now[name].starts_with(kept + addition))
+        << name << " was\n  " << kept << "\nand is\n  " << now[name];
+  }
+}
+
+TEST(Formats, AReportMayLackTheFieldThatWasAddedAndNoOther) {
+  std::string bytes;
+  EncodeMessage(Report{.server = {.id = ServerId{1}, .shards = 1}, .interval = 1s, .scanned = true},
+                bytes);
+  EXPECT_TRUE(std::get<Report>(DecodeMessage(bytes).value()).scanned);
+
+  bytes.pop_back();
+  const Report older = std::get<Report>(DecodeMessage(bytes).value());
+  EXPECT_EQ(older.interval, 1s);
+  EXPECT_FALSE(older.scanned);
+
+  while (!bytes.empty()) {
+    bytes.pop_back();
+    EXPECT_FALSE(DecodeMessage(bytes)) << bytes.size();
+  }
 }
 
 TEST(Formats, FilesChangeOnlyWithTheirNumber) {

@@ -4,6 +4,9 @@
 // numbers, length-prefixed strings and lists, structs as their GIMBAL_FIELDS in order, and variants
 // as a tag and the value. Decoded string_views point into the input. A struct with a Valid() method
 // is checked as it is decoded.
+//
+// A struct that ends a message or a stored value may say, as kFieldsAdded, how many of its last
+// fields the previous format lacks. They keep their defaults if the input ends before them.
 
 #include <bit>
 #include <chrono>
@@ -13,6 +16,7 @@
 #include <string_view>
 #include <tuple>
 #include <type_traits>
+#include <utility>
 #include <variant>
 
 #include "base/time.h"
@@ -35,6 +39,14 @@ concept Struct = requires(T value) { value.Fields(); };
 
 template <typename T>
 concept Choice = requires(T value) { value.valueless_by_exception(); };
+
+// How many of its fields no input may lack.
+template <Struct T>
+constexpr size_t CountRequiredFields() {
+  constexpr size_t kAll = std::tuple_size_v<decltype(std::declval<T&>().Fields())>;
+  if constexpr (requires { T::kFieldsAdded; }) return kAll - T::kFieldsAdded;
+  return kAll;
+}
 
 }  // namespace codec
 
@@ -69,7 +81,11 @@ template <typename T>
     std::memcpy(static_cast<void*>(&value), in.data(), sizeof value);
     in.remove_prefix(sizeof value);
   } else if constexpr (codec::Struct<T>) {
-    if (!std::apply([&](auto&... field) { return (Decode(in, field) && ...); }, value.Fields())) {
+    size_t index = 0;
+    const auto take = [&](auto& field) {
+      return (index++ >= codec::CountRequiredFields<T>() && in.empty()) || Decode(in, field);
+    };
+    if (!std::apply([&](auto&... field) { return (take(field) && ...); }, value.Fields())) {
       return false;
     }
     if constexpr (requires { value.Valid(); }) return value.Valid();

@@ -9,8 +9,8 @@
 namespace gimbal {
 
 // Of what travels between peers and what is kept in etcd. A new format may only add a message, or a
-// field at the very end of a message or of a stored value; and it must manage without them when the
-// other side is older. Removing something takes two steps.
+// field at the very end of a message or of a stored value (see kFieldsAdded in codec.h); and it
+// must manage without them when the other side is older. Removing something takes two steps.
 uint32_t OwnFormat();
 bool WorksWithFormat(uint32_t other);
 std::string WhyFormatIsRefused(uint32_t other);
