@@ -4,29 +4,19 @@
 #include <random>
 #include <utility>
 
-#include "base/marks.h"
 #include "coordinator/decide/absentees.h"
-#include "coordinator/decide/holders.h"
 #include "coordinator/decide/layout.h"
+#include "coordinator/decide/recovery.h"
 #include "coordinator/decide/restarts.h"
 #include "coordinator/decide/settling.h"
 #include "coordinator/decide/upkeep.h"
 #include "coordinator/status.h"
+#include "coordinator/watch/amnesia.h"
 
 namespace gimbal::coordination {
 namespace {
 
 constexpr Duration kUpkeepInterval = 1s;
-
-constexpr std::string_view kWayBack =
-    "Nothing is changed meanwhile; see \"etcd has lost its data\" in docs/operations.md";
-
-bool IsAheadOf(const Reports::Server& server, const ClusterMap& map) {
-  return server.map_version > map.version() ||
-         std::ranges::any_of(server.shards, [&](const Reports::Shard& shard) {
-           return shard.report.disk.cluster == map.cluster() && IsAheadOf(shard.report.disk, map);
-         });
-}
 
 uint64_t DrawClusterId(uint64_t seed) { return std::mt19937_64(seed)() | 1; }
 
@@ -87,37 +77,13 @@ void Term::NoteUnavailable() {
 // A deposed coordinator sees the same signs, in its successor's maps. So it is not said until a
 // later write has shown that the term is still on.
 void Term::ReviewAmnesia() {
-  if (std::string amnesia = FindAmnesia(); amnesia != amnesia_) {
+  if (std::string amnesia = FindAmnesia(context_.reports, ledger_.map()); amnesia != amnesia_) {
     amnesia_ = std::move(amnesia);
     amnesia_is_certain_ = false;
     ledger_.Doubt();
   }
   if (amnesia_.empty() || ledger_.doubted() || std::exchange(amnesia_is_certain_, true)) return;
   context_.events.Add("election", "{}", amnesia_);
-}
-
-std::string Term::FindAmnesia() const {
-  if (Planted("coordinator.trusts_a_rolled_back_store")) return "";
-  const ClusterMap& map = ledger_.map();
-  for (const auto& [id, server] : context_.reports.servers()) {
-    if (IsForeign(server, map)) {
-      // Once there are tablets it is only a stray, which must not stop their repair.
-      if (!map.tablets().empty() || !context_.reports.Hears(id)) continue;
-      Mark("coordinator.store_emptied");
-      return fmt::format(
-          "{} belongs to a cluster that etcd does not know: etcd has been emptied, or is the wrong "
-          "one. {}",
-          server.info.name, kWayBack);
-    }
-    if (IsAheadOf(server, map) && !context_.reports.HasHeardRival(server.info)) {
-      Mark("coordinator.store_behind");
-      return fmt::format(
-          "{} has a newer map than this coordinator found in etcd, which may have been rolled "
-          "back. {}",
-          server.info.name, kWayBack);
-    }
-  }
-  return "";
 }
 
 void Term::Record(size_t heard) {
@@ -149,30 +115,7 @@ ClusterStatus Term::Status() const {
 }
 
 void Term::Init(size_t servers, Done done) {
-  if (servers < kCopies) {
-    return done(absl::InvalidArgumentError("a cluster needs at least three servers"));
-  }
-  const ClusterMap& map = draft_.map();
-  const bool is_new = map.tablets().empty();
-  const size_t up = is_new ? context_.Willing().size()
-                           : std::ranges::count_if(map.servers(), [&](const auto& entry) {
-                               return map.IsLive(entry.first);
-                             });
-  if (up < servers) {
-    return done(absl::UnavailableError(fmt::format("{} of {} servers are up", up, servers)));
-  }
-  if (is_new) {
-    if (const auto holders = HoldersOf(context_, kAllSlots); !holders.empty()) {
-      return done(absl::FailedPreconditionError(fmt::format(
-          "{} has data of a cluster that etcd does not know. `gimbal recover` makes a map from the "
-          "disks; to start afresh, restart the servers on empty ones",
-          context_.Server(holders.front().node.server).name)));
-    }
-    draft_.PutTablets(LayOut(context_, config_.tablets_per_shard));
-    draft_.SetBalancer(true);
-    context_.events.Add("init", "{} tablets over {} servers", draft_.map().tablets().size(), up);
-  }
-  draft_.WhenRecorded(std::move(done));
+  ConfirmWhenRecorded(InitTablets(context_, servers, config_.tablets_per_shard), std::move(done));
 }
 
 void Term::StartMove(const MoveRequest& request, Reply<MoveId> reply) {

@@ -55,7 +55,6 @@ class Term : public Admin {
 
  private:
   void ReviewAmnesia();
-  std::string FindAmnesia() const;
   void NoteUnavailable();
 
   void ConfirmWhenRecorded(const absl::Status& status, Done done);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "coordinator/balance/goals.h"
+#include "coordinator/decide/refusal.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -98,9 +99,9 @@ void Balancer::PlanOnlyRelief(Plan& plan) {
 
 absl::StatusOr<std::vector<PlannedMove>> Balancer::Rebalance(bool dry_run) {
   if (context_.map().tablets().empty()) {
-    return absl::FailedPreconditionError("there are no tablets before `gimbal init`");
+    return Refusal("there are no tablets before `gimbal init`");
   }
-  if (MustYieldToRepair()) return absl::FailedPreconditionError("tablets are being repaired");
+  if (MustYieldToRepair()) return Refusal("tablets are being repaired");
   Plan plan(context_, moves_.Pinned(), Plan::Pace::kUnlimited);
   PlanDrains(plan).IgnoreError();
   PlanSeparation(plan);
@@ -126,16 +127,15 @@ void Balancer::Switch(bool on) {
 
 absl::Status Balancer::Drain(const std::string& name) {
   const ServerInfo* server = context_.FindByName(name);
-  if (server == nullptr) return absl::FailedPreconditionError("unknown server " + name);
+  if (server == nullptr) return Refusal("unknown server {}", name);
   if (server->state == ServerState::kDraining) return absl::OkStatus();
   if (server->state != ServerState::kUp) {
-    return absl::FailedPreconditionError(fmt::format("{} is {}", name, NameOf(server->state)));
+    return Refusal("{} is {}", name, NameOf(server->state));
   }
   const ServerId id = server->id;
   const size_t others = context_.Willing().size() - (context_.IsWilling(id) ? 1 : 0);
   if (others < kCopies && !context_.map().tablets().empty()) {
-    return absl::FailedPreconditionError(
-        fmt::format("three copies need three servers, and only {} would be left", others));
+    return Refusal("three copies need three servers, and only {} would be left", others);
   }
 
   Draft trial = context_.draft;
@@ -155,7 +155,7 @@ absl::Status Balancer::Drain(const std::string& name) {
 
 absl::Status Balancer::CancelDrain(const std::string& name) {
   const ServerInfo* server = context_.FindByName(name);
-  if (server == nullptr) return absl::FailedPreconditionError("unknown server " + name);
+  if (server == nullptr) return Refusal("unknown server {}", name);
   roster_.SetDraining(server->id, false);
   context_.events.Add("drain", "{} is not draining: an operator asked", name);
   return absl::OkStatus();

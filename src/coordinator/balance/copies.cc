@@ -5,6 +5,7 @@
 
 #include "coordinator/balance/goals.h"
 #include "coordinator/decide/proposal.h"
+#include "coordinator/decide/refusal.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -129,9 +130,9 @@ absl::Status PlanDrains(Plan& plan) {
     if (leavers.empty() || !plan.MayStep()) continue;
     const std::optional<Nodes> members = Replace(plan, stock, leavers);
     if (!members) {
-      status = absl::FailedPreconditionError(fmt::format(
-          "no other server has the memory to take {} ({:.1f} MB)", Describe(stock.slots),
-          static_cast<double>(context.load.Of(stock.slots).memory_bytes) / 1e6));
+      status =
+          Refusal("no other server has the memory to take {} ({:.1f} MB)", Describe(stock.slots),
+                  static_cast<double>(context.load.Of(stock.slots).memory_bytes) / 1e6);
     } else if (plan.MayCopy(stock, stock.slots, *members, /*urgent=*/false)) {
       const bool owner_leaves = Includes(leavers, stock.tablet->Owner());
       plan.Step(stock, stock.slots, owner_leaves ? WithIdlestAsOwner(plan, *members) : *members,

@@ -27,12 +27,9 @@ struct Stray {
 
 // What would be left once every merge that is due has been made.
 size_t CountRuns(std::span<const Tablet> tablets) {
-  const auto destined = [](const Tablet& tablet) {
-    return tablet.next_members.empty() ? tablet.members : tablet.next_members;
-  };
   size_t runs = 1;
   for (size_t i = 1; i < tablets.size(); ++i) {
-    runs += destined(tablets[i]) != destined(tablets[i - 1]);
+    runs += FinalMembers(tablets[i]) != FinalMembers(tablets[i - 1]);
   }
   return runs;
 }

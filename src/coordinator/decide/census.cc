@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/decide/proposal.h"
+
 namespace gimbal::coordination {
 namespace {
 
@@ -62,7 +64,7 @@ double Census::BytesUntil(ServerId id, double fill) const {
 void Census::Count(const Tablet& tablet, int sign) {
   const Usage usage = context_.load.Of(tablet.slots);
   const double weight = sign * (usage.memory_bytes + slot_weight_ * tablet.slots.Size());
-  const Nodes& members = tablet.next_members.empty() ? tablet.members : tablet.next_members;
+  const Nodes& members = FinalMembers(tablet);
   for (const NodeId member : members) {
     Share& share = shares_.at(member.server);
     share.weight += weight;

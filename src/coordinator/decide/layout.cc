@@ -5,8 +5,10 @@
 #include <map>
 #include <tuple>
 
+#include "coordinator/decide/holders.h"
 #include "coordinator/decide/placement.h"
 #include "coordinator/decide/proposal.h"
+#include "coordinator/decide/refusal.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -71,12 +73,6 @@ std::vector<Nodes> DealMembers(const Ring& ring, size_t tablets_per_shard) {
   return dealt;
 }
 
-}  // namespace
-
-size_t CountFirstTablets(const std::vector<const ServerInfo*>& servers, size_t tablets_per_shard) {
-  return std::min(TabletsEach(servers, tablets_per_shard) * CountShards(servers), kFirstTabletsMax);
-}
-
 std::vector<Tablet> LayOut(const Context& context, size_t tablets_per_shard) {
   const Ring ring = MakeRing(context);
   const std::vector<Nodes> dealt = DealMembers(ring, tablets_per_shard);
@@ -100,6 +96,36 @@ std::vector<Tablet> LayOut(const Context& context, size_t tablets_per_shard) {
     placement.census().Add(tablet);
   }
   return tablets;
+}
+
+}  // namespace
+
+size_t CountFirstTablets(const std::vector<const ServerInfo*>& servers, size_t tablets_per_shard) {
+  return std::min(TabletsEach(servers, tablets_per_shard) * CountShards(servers), kFirstTabletsMax);
+}
+
+absl::Status InitTablets(const Context& context, size_t servers, size_t tablets_per_shard) {
+  if (servers < kCopies)
+    return absl::InvalidArgumentError("a cluster needs at least three servers");
+  const ClusterMap& map = context.map();
+  const bool is_new = map.tablets().empty();
+  const auto is_live = [&](const auto& entry) { return map.IsLive(entry.first); };
+  const size_t up =
+      is_new ? context.Willing().size() : std::ranges::count_if(map.servers(), is_live);
+  if (up < servers)
+    return absl::UnavailableError(fmt::format("{} of {} servers are up", up, servers));
+  if (!is_new) return absl::OkStatus();
+
+  if (const auto holders = HoldersOf(context, kAllSlots); !holders.empty()) {
+    return Refusal(
+        "{} has data of a cluster that etcd does not know. `gimbal recover` makes a map from the "
+        "disks; to start afresh, restart the servers on empty ones",
+        context.Server(holders.front().node.server).name);
+  }
+  context.draft.PutTablets(LayOut(context, tablets_per_shard));
+  context.draft.SetBalancer(true);
+  context.events.Add("init", "{} tablets over {} servers", map.tablets().size(), up);
+  return absl::OkStatus();
 }
 
 }  // namespace gimbal::coordination

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/status/status.h>
+
 #include <vector>
 
 #include "coordinator/decide/context.h"
@@ -11,8 +13,8 @@ inline constexpr size_t kTabletsPerShard = 4;
 
 size_t CountFirstTablets(const std::vector<const ServerInfo*>& servers, size_t tablets_per_shard);
 
-// The first tablets: equal in size, spread evenly over the willing servers, of which there must be
-// at least kCopies. Neighbours have different owners, so a hot range is spread from the start.
-std::vector<Tablet> LayOut(const Context& context, size_t tablets_per_shard);
+// See Admin::Init(). The first tablets are equal in size, and spread evenly over the willing
+// servers. Neighbours have different owners, so a hot range is spread from the start.
+absl::Status InitTablets(const Context& context, size_t servers, size_t tablets_per_shard);
 
 }  // namespace gimbal::coordination

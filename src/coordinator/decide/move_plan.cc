@@ -4,14 +4,10 @@
 
 #include "coordinator/decide/placement.h"
 #include "coordinator/decide/proposal.h"
+#include "coordinator/decide/refusal.h"
 
 namespace gimbal::coordination {
 namespace {
-
-template <typename... Args>
-absl::Status Refusal(fmt::format_string<Args...> format, Args&&... args) {
-  return absl::FailedPreconditionError(fmt::format(format, std::forward<Args>(args)...));
-}
 
 size_t DivideUp(size_t a, size_t b) { return (a + b - 1) / b; }
 

@@ -134,7 +134,7 @@ NodeId Placement::OwnerShard(ServerId server, const Tablet& old) const {
 }
 
 Nodes Placement::HandOver(const Tablet& old, NodeId owner) const {
-  const Nodes serving(old.members.begin(), old.members.begin() + kCopies);
+  const Nodes serving = ServingMembers(old);
   if (Includes(serving, owner)) return OwnedBy(owner, serving);
   const auto replacing = [&](NodeId leaver) { return OwnedBy(owner, Without(serving, leaver)); };
   return replacing(*std::ranges::min_element(

@@ -80,7 +80,7 @@ Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members) {
 Tablet ProposeCopyFirst(const Tablet& old, SlotRange slots, const Nodes& members) {
   Tablet direct = Propose(old, slots, members);
   if (direct.filling.empty()) return direct;
-  Nodes both(old.members.begin(), old.members.begin() + kCopies);
+  Nodes both = ServingMembers(old);
   for (const NodeId member : members) {
     if (!Includes(both, member)) both.push_back(member);
   }

@@ -20,6 +20,15 @@ Nodes NotIn(const Nodes& others, Nodes nodes);
 // Puts `owner` first, adding it if need be.
 Nodes OwnedBy(NodeId owner, const Nodes& nodes);
 
+// Without those that a copy-first move has added.
+inline Nodes ServingMembers(const Tablet& tablet) {
+  return {tablet.members.begin(), tablet.members.begin() + kCopies};
+}
+// Once a copy-first move has taken its second step.
+inline const Nodes& FinalMembers(const Tablet& tablet) {
+  return tablet.next_members.empty() ? tablet.members : tablet.next_members;
+}
+
 // Part `index` of `count` nearly equal ones; there must be that many slots.
 SlotRange PartOf(SlotRange slots, size_t index, size_t count);
 

@@ -2,8 +2,7 @@
 
 #include <absl/status/statusor.h>
 
-#include <optional>
-#include <string>
+#include <string_view>
 #include <vector>
 
 #include "coordinator/decide/context.h"
@@ -27,19 +26,6 @@ class Repair {
   absl::StatusOr<std::vector<SlotRange>> AcceptLoss(SlotRange slots);
 
  private:
-  // Why the tablet needs other members; empty if it does not, or if none could help.
-  std::string Diagnose(const Tablet& tablet) const;
-  // As owner, it might find nobody to ask for an earlier epoch's log, or for the older records.
-  bool IsCutOffFromThePast(const Tablet& tablet, NodeId node) const;
-  bool IsOverdue(const Tablet& tablet) const;
-  size_t CountComplete(const Tablet& tablet, const Nodes& nodes) const;
-
-  std::optional<Nodes> ChooseMembers(const Placement& placement, const Tablet& tablet) const;
-  // Those that go on without `member`, owner first.
-  Nodes KeptWithout(const Census& census, const Tablet& tablet, NodeId member) const;
-  Nodes WhereItWas(const Tablet& tablet) const;
-  std::vector<Nodes> SurvivorsByPreference(const Tablet& tablet) const;
-  NodeId ChooseOwner(const Census& census, const Tablet& tablet, const Nodes& survivors) const;
   void Replace(Placement& placement, const Tablet& old, const Tablet& next, std::string_view why);
 
   const Context& context_;

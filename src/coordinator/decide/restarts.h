@@ -1,14 +1,11 @@
 #pragma once
 
-// What follows from servers stopping and coming back with their disks. See docs/disk.md.
+// What follows from servers stopping cleanly and coming back with their disks. See docs/disk.md.
 
-#include <absl/status/statusor.h>
-
-#include <vector>
+#include <absl/status/status.h>
 
 #include "coordinator/decide/context.h"
 #include "coordinator/decide/moves.h"
-#include "coordinator/decide/repair.h"
 
 namespace gimbal::coordination {
 
@@ -21,10 +18,5 @@ void SeatHeirs(const Context& context, Moves& moves);
 
 // Lets a server free what it loaded, once all of that is served without it.
 void ReleaseLoadedCopies(const Context& context);
-
-// Accepts the loss of the last moments before a crash, and no more: it refuses while a server is
-// away, or unless the disks have all of the unavailable slots. If etcd has lost the map, it makes
-// one from the disks.
-absl::StatusOr<std::vector<SlotRange>> RecoverFromDisks(const Context& context, Repair& repair);
 
 }  // namespace gimbal::coordination

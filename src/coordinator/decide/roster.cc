@@ -11,15 +11,8 @@ namespace {
 
 const std::string kDrainingNote = "draining";
 
-// For a server that nobody speaks for or against, and for any while most are unheard.
-constexpr Duration kLongUnheard = 1s;
-// After a cut, connections come back one by one.
-constexpr Duration kReconnectTime = 2s;
+// After a cut, servers come back one by one.
 constexpr Duration kRegroupTime = 500ms;
-
-// So many silent at once are a zone that is lost, or a network that is full.
-constexpr size_t kCrowd = 10;
-constexpr Duration kGraceOfACrowd = 3s;
 
 // Servers take different times to load their disks, and replacing one means copying all its data.
 constexpr Duration kRestartTime = 30s;
@@ -29,7 +22,7 @@ constexpr Duration kRemovalInterval = 500ms;
 }  // namespace
 
 Roster::Roster(const Context& context, const Notes& notes, const Patience& patience)
-    : context_(context), patience_(patience) {
+    : context_(context), silences_(context, patience) {
   if (const auto note = notes.find(kDrainingNote); note != notes.end()) {
     const auto ids = FromStored<std::vector<ServerId>>(note->second);
     if (ids) draining_.insert(ids->begin(), ids->end());
@@ -37,8 +30,7 @@ Roster::Roster(const Context& context, const Notes& notes, const Patience& patie
 }
 
 void Roster::Review() {
-  WeighTheSilence();
-  FindTheMissing();
+  silences_.Review();
   AwaitTheStopped();
   EjectTheSilent();
   AdmitTheHeard();
@@ -59,52 +51,6 @@ void Roster::SetDraining(ServerId id, bool draining) {
   context_.draft.PutServer(server);
 }
 
-// Connections come back one by one, so the last keep the grace that their company earned them.
-void Roster::WeighTheSilence() {
-  std::set<ServerId> silent;
-  size_t accused = 0;
-  late_ = 0;
-  for (const auto& [id, server] : context_.map().servers()) {
-    const Duration unheard = context_.reports.Unheard(id);
-    if (server.state == ServerState::kDown || unheard < kLate || context_.reports.HasHungUp(id)) {
-      continue;
-    }
-    silent.insert(id);
-    if (unheard < kUnheard + kLongGrace) ++late_;
-    if (unheard >= kUnheard && context_.links.IsAccused(id)) ++accused;
-  }
-  silent_ = silent.size();
-  std::erase_if(silent_in_company_, [&](ServerId id) { return !silent.contains(id); });
-  if (accused >= kCopies || silent_ >= kCrowd) silent_in_company_ = std::move(silent);
-}
-
-// A peer that is heard, and does not complain, vouches for a server.
-void Roster::FindTheMissing() {
-  missing_.clear();
-  size_t live = 0;
-  size_t heard = 0;
-  for (const auto& [id, server] : context_.map().servers()) {
-    if (server.state == ServerState::kDown) continue;
-    ++live;
-    if (context_.reports.Hears(id)) ++heard;
-    if (context_.reports.Unheard(id) >= kLongUnheard) missing_.insert(id);
-  }
-  if (2 * heard <= live) {
-    hears_most_since_.reset();
-  } else if (!hears_most_since_) {
-    hears_most_since_ = context_.clock.Now();
-  }
-
-  std::erase_if(missing_,
-                [&](ServerId id) { return context_.reports.Unheard(id) < SilenceMax(id); });
-  if (missing_.empty()) return;
-  const auto is_heard = [&](NodeId node) { return context_.reports.Hears(node.server); };
-  for (const Tablet& tablet : context_.map().tablets()) {
-    if (std::ranges::none_of(tablet.members, is_heard)) continue;
-    for (const NodeId member : tablet.members) missing_.erase(member.server);
-  }
-}
-
 void Roster::AwaitTheStopped() {
   awaits_stopped_ = std::ranges::any_of(context_.map().servers(), [](const auto& entry) {
     return entry.second.state == ServerState::kStopping;
@@ -116,45 +62,29 @@ void Roster::AwaitTheStopped() {
   }
 }
 
-// More servers than crash together have more likely lost a switch, or their machine, for a moment.
-// If it is most of them, the rest could not take their place anyway.
-Duration Roster::Grace(ServerId id) const {
-  if (silent_ >= kCrowd) {
-    return patience_.Grace(hears_most_since_ ? kGraceOfACrowd : kGraceInCongestion);
-  }
-  const bool congested = context_.links.IsCongested();
-  if (silent_in_company_.contains(id) || (congested && patience_.AreMany())) {
-    return patience_.Grace(kLongGrace);
-  }
-  return patience_.Grace(late_ >= kCopies || congested ? kGraceInDoubt : 0ms);
-}
+std::string_view Roster::WhyDown(const ServerInfo& server) const {
+  const Duration unheard = context_.reports.Unheard(server.id);
+  if (server.state == ServerState::kDown || unheard < kUnheard) return "";
 
-Duration Roster::SilenceMax(ServerId id) const {
-  const Duration grace = context_.reports.HasHungUp(id) ? Duration{} : Grace(id);
-  return std::max(kUnheard + grace, hears_most_since_ ? Duration{} : kLongUnheard);
+  const bool restarted = context_.reports.HasHeardRival(server);
+  if (server.state == ServerState::kStopping && !restarted) {
+    const bool late =
+        restarting_since_ && context_.clock.Now() - *restarting_since_ >= kRestartTime;
+    return late ? "it has not been started again" : "";
+  }
+  if (unheard >= silences_.Limit(server.id) && context_.links.IsAccused(server.id)) {
+    return "neither its peers nor the coordinator hear it";
+  }
+  if (restarted) return "it has been restarted";
+  if (!silences_.IsInTouch() || !silences_.IsMissing(server.id)) return "";
+  Mark("coordinator.ejected_without_witness");
+  return "it has stopped reporting, and no peer vouches for it";
 }
 
 void Roster::EjectTheSilent() {
-  const Instant now = context_.clock.Now();
-  const bool in_touch = hears_most_since_ && now - *hears_most_since_ >= kReconnectTime;
-
   std::vector<std::pair<ServerId, std::string_view>> verdicts;
   for (const auto& [id, server] : context_.map().servers()) {
-    if (server.state == ServerState::kDown) continue;
-    const Duration unheard = context_.reports.Unheard(id);
-    if (unheard < kUnheard) continue;
-    if (server.state == ServerState::kStopping && !context_.reports.HasHeardRival(server)) {
-      if (restarting_since_ && now - *restarting_since_ >= kRestartTime) {
-        verdicts.emplace_back(id, "it has not been started again");
-      }
-    } else if (unheard >= SilenceMax(id) && context_.links.IsAccused(id)) {
-      verdicts.emplace_back(id, "neither its peers nor the coordinator hear it");
-    } else if (context_.reports.HasHeardRival(server)) {
-      verdicts.emplace_back(id, "it has been restarted");
-    } else if (in_touch && IsMissing(id)) {
-      Mark("coordinator.ejected_without_witness");
-      verdicts.emplace_back(id, "it has stopped reporting, and no peer vouches for it");
-    }
+    if (const std::string_view why = WhyDown(server); !why.empty()) verdicts.emplace_back(id, why);
   }
   for (const auto& [id, why] : verdicts) Eject(id, why);
 }

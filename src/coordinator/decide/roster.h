@@ -1,11 +1,11 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <set>
-#include <string>
+#include <string_view>
 
 #include "coordinator/decide/context.h"
+#include "coordinator/decide/silences.h"
 #include "coordinator/ledger/schema.h"
 
 namespace gimbal::coordination {
@@ -22,16 +22,12 @@ class Roster {
 
   // Many servers were down and are coming back, so the rest may be about to.
   bool IsRegrouping() const { return awaits_stopped_ || context_.clock.Now() < regrouping_until_; }
-  // Up in the map, with nothing to show for it: it may be this coordinator that is cut off.
-  bool IsMissing(ServerId id) const { return missing_.contains(id); }
+  bool IsMissing(ServerId id) const { return silences_.IsMissing(id); }
 
  private:
-  void WeighTheSilence();
-  void FindTheMissing();
   void AwaitTheStopped();
-  Duration Grace(ServerId id) const;
-  // How long a server may go unheard while its peers accuse it.
-  Duration SilenceMax(ServerId id) const;
+  // Empty if it is not, or not yet, to be declared so.
+  std::string_view WhyDown(const ServerInfo& server) const;
   void EjectTheSilent();
   void Eject(ServerId id, std::string_view why);
   void AdmitTheHeard();
@@ -40,18 +36,10 @@ class Roster {
   void RemoveTheForgotten();
 
   const Context& context_;
-  const Patience& patience_;
+  Silences silences_;
   std::set<ServerId> draining_;
-  std::set<ServerId> missing_;
-  // Live servers whose reports are late, with no sign of why; and those that have not been for
-  // long.
-  size_t silent_ = 0;
-  size_t late_ = 0;
-  // Those whose present silence has had more company than two crashes could explain.
-  std::set<ServerId> silent_in_company_;
   // Servers whose refusal is already logged.
   std::set<ServerId> refused_;
-  std::optional<Instant> hears_most_since_;
   Instant regrouping_until_;
   bool awaits_stopped_ = false;
   // After a shutdown: when the first server was back.

@@ -1,0 +1,90 @@
+#include "coordinator/decide/succession.h"
+
+#include <algorithm>
+#include <cmath>
+#include <tuple>
+
+#include "coordinator/decide/diagnosis.h"
+#include "coordinator/decide/holders.h"
+#include "coordinator/decide/proposal.h"
+
+namespace gimbal::coordination {
+namespace {
+
+// So that a recovery keeps the layout, and no server needs room for more than it had.
+Nodes WhereItWas(const Context& context, const Tablet& tablet) {
+  std::vector<Holder> holders = HoldersOf(context, tablet.slots);
+  const std::string& owner = context.Server(tablet.Owner().server).name;
+  std::ranges::stable_partition(holders, [&](const Holder& holder) {
+    return context.Server(holder.node.server).name == owner;
+  });
+  return WithHolders(context, {}, holders);
+}
+
+// Every set of live members that could stay together. The largest need the least copying; then, of
+// a broken link's two ends, the one with more broken links goes.
+std::vector<Nodes> SurvivorsByPreference(const Context& context, const Tablet& tablet) {
+  const Nodes live = context.Live(tablet.members);
+  if (live.empty()) return {Nodes()};
+  std::vector<Nodes> sets;
+  for (size_t mask = 1; mask < size_t{1} << live.size(); ++mask) {
+    Nodes set;
+    for (size_t i = 0; i < live.size(); ++i) {
+      if ((mask >> i & 1) != 0) set.push_back(live[i]);
+    }
+    if (set.size() <= kCopies && !context.links.AnyBroken(set)) sets.push_back(set);
+  }
+  std::ranges::stable_sort(sets, {}, [&](const Nodes& set) {
+    size_t broken = 0;
+    for (const NodeId node : set) broken += context.links.CountBroken(node.server);
+    return std::tuple(kCopies - set.size(), broken, kCopies - CountComplete(tablet, set));
+  });
+  return sets;
+}
+
+NodeId ChooseOwner(const Context& context, const Census& census, const Tablet& tablet,
+                   const Nodes& survivors) {
+  const bool stalled = IsOverdue(context, tablet);
+  return *std::ranges::min_element(survivors, {}, [&](NodeId node) {
+    const Share& share = census.Of(node.server);
+    const bool doubtful = !context.reports.Hears(node.server) ||
+                          context.links.IsAccused(node.server) ||
+                          (stalled && node == tablet.Owner());
+    // An owner that serves stays, even if it is filling: clients need not be redirected.
+    const bool serving = tablet.started && node == tablet.Owner();
+    return std::tuple(IsCutOffFromThePast(context, tablet, node), doubtful, !serving,
+                      Includes(tablet.filling, node), node != tablet.Owner(),
+                      std::round(share.requests), share.slots_owned);
+  });
+}
+
+}  // namespace
+
+size_t CountComplete(const Tablet& tablet, const Nodes& nodes) {
+  return std::ranges::count_if(nodes, [&](NodeId node) { return !Includes(tablet.filling, node); });
+}
+
+std::optional<Nodes> ChooseMembers(const Context& context, const Placement& placement,
+                                   const Tablet& tablet) {
+  for (const Nodes& survivors : SurvivorsByPreference(context, tablet)) {
+    const Nodes kept =
+        survivors.empty()
+            ? survivors
+            : OwnedBy(ChooseOwner(context, placement.census(), tablet, survivors), survivors);
+    auto members =
+        placement.Complete(tablet, tablet.slots, kept.empty() ? WhereItWas(context, tablet) : kept,
+                           Placement::Need::kVital, tablet.members);
+    if (members) return members;
+  }
+  return std::nullopt;
+}
+
+Nodes KeptWithout(const Context& context, const Census& census, const Tablet& tablet,
+                  NodeId member) {
+  Nodes kept = Without(tablet.members, member);
+  kept = OwnedBy(ChooseOwner(context, census, tablet, kept), kept);
+  kept.resize(std::min(kept.size(), kCopies));
+  return kept;
+}
+
+}  // namespace gimbal::coordination

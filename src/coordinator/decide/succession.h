@@ -1,0 +1,22 @@
+#pragma once
+
+// Which of a tablet's members go on after a fault, and which of them is to own it.
+
+#include <optional>
+
+#include "coordinator/decide/context.h"
+#include "coordinator/decide/placement.h"
+
+namespace gimbal::coordination {
+
+size_t CountComplete(const Tablet& tablet, const Nodes& nodes);
+
+// The best survivors, owner first, and then recruits; nothing if no three reach each other.
+std::optional<Nodes> ChooseMembers(const Context& context, const Placement& placement,
+                                   const Tablet& tablet);
+
+// Those that go on without `member`, owner first.
+Nodes KeptWithout(const Context& context, const Census& census, const Tablet& tablet,
+                  NodeId member);
+
+}  // namespace gimbal::coordination
