@@ -1,7 +1,6 @@
 #include "bench/floor_server.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <fmt/format.h>
 
 #include <memory>
 #include <thread>
@@ -98,7 +97,7 @@ class FloorNode {
 absl::Status FloorServer::Serve() const {
   std::vector<Socket> listeners;
   for (size_t i = 0; i < threads; ++i) {
-    if (!PrepareThread(cpus, i)) return NoSuchCpu();
+    if (absl::Status prepared = PrepareThread(cpus, i); !prepared.ok()) return prepared;
     auto listener = Socket::Listen({first.host, static_cast<uint16_t>(first.port + i)});
     if (!listener.ok()) return listener.status();
     listeners.push_back(*std::move(listener));
@@ -106,7 +105,7 @@ absl::Status FloorServer::Serve() const {
   std::vector<std::jthread> nodes;
   for (size_t i = 0; i < threads; ++i) {
     nodes.emplace_back([&, i] {
-      if (PrepareThread(cpus, i)) FloorNode(*this, std::move(listeners[i])).Run();
+      if (PrepareThread(cpus, i).ok()) FloorNode(*this, std::move(listeners[i])).Run();
     });
   }
   return absl::OkStatus();

@@ -76,6 +76,9 @@ struct Operation {
   bool IsRead() const { return verb <= Verb::kMGet; }
   bool IsPut() const { return verb >= Verb::kSet && verb <= Verb::kMSet; }
   bool IsDelete() const { return verb == Verb::kDel || verb == Verb::kDelV; }
+  // Not a read, nor a write that is known to have found its condition false.
+  bool Changes() const { return !IsRead() && outcome != Outcome::kNoEffect; }
+
   bool Answered() const { return outcome <= Outcome::kNoEffect; }
   bool Unknown() const { return outcome >= Outcome::kUncertain; }
   bool Refused() const { return !Answered() && !Unknown(); }

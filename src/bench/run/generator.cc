@@ -24,6 +24,25 @@ AnswerChecker::WriteEnd EndOf(const client::Result& result) {
   return result.outcome == Outcome::kOk ? kApplied : kNotApplied;
 }
 
+// Between auctions, writes come one by one, often enough to be their share of the keys.
+double LoneWriteChance(const Workload& workload) {
+  if (workload.auction_keys == 0) return 0;
+  const double writes = workload.write_share * static_cast<double>(workload.auction_keys);
+  return writes / (writes + 1 - workload.write_share);
+}
+
+// For one thread, on average; 0 in a closed loop.
+double GroupGapSeconds(const Plan& plan) {
+  if (plan.rate <= 0) return 0;
+  const Workload& workload = plan.workload;
+  const double keys_per_group =
+      workload.auction_keys > 0
+          ? std::lerp(static_cast<double>(workload.auction_keys), 1.0, LoneWriteChance(workload))
+          : static_cast<double>(workload.batch);
+  return keys_per_group * static_cast<double>(plan.threads) / plan.rate;
+}
+
+// Adds to `reported` what `actual` has gained on it, as far as a sample can hold that.
 uint16_t CatchUp(uint64_t& reported, uint64_t actual) {
   const auto step = static_cast<uint16_t>(std::min<uint64_t>(actual - reported, UINT16_MAX));
   reported += step;
@@ -36,18 +55,10 @@ Generator::Generator(const Plan& plan, size_t thread, AnswerChecker& checker)
     : plan_(plan),
       checker_(checker),
       concurrency_(plan.ShareOf(plan.concurrency, thread)),
+      lone_write_chance_(LoneWriteChance(plan.workload)),
+      group_gap_seconds_(GroupGapSeconds(plan)),
       random_(Random::Mix(Random::Mix(plan.seed) + thread)),
       picker_(plan.workload) {
-  // Between auctions, writes come one by one, often enough to be their share of the keys.
-  const Workload& workload = plan.workload;
-  const auto auction_keys = static_cast<double>(workload.auction_keys);
-  const double writes = workload.write_share * auction_keys;
-  lone_write_chance_ = auction_keys > 0 ? writes / (writes + 1 - workload.write_share) : 0;
-  const double keys_per_group = auction_keys > 0 ? std::lerp(auction_keys, 1.0, lone_write_chance_)
-                                                 : static_cast<double>(workload.batch);
-  if (plan.rate > 0) {
-    group_gap_seconds_ = keys_per_group * static_cast<double>(plan.threads) / plan.rate;
-  }
   for (const SlotRange range : plan.moving) {
     for (const Slot slot : range.Each()) moving_.set(slot);
   }
@@ -161,7 +172,7 @@ void Generator::OnResult(Access& access, const client::Result& result) {
       .moving = moving_[slot],
   });
   if (!served && out.failure_examples.size() < kExamplesPerPostMax) {
-    out.failure_examples.emplace_back(result.error.empty() ? "no answer in time" : result.error);
+    out.failure_examples.emplace_back(WhyFailed(result));
   }
   if (access.is_write) {
     checker_.EndWrite(access.key, EndOf(result));

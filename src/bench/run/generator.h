@@ -61,8 +61,8 @@ class Generator {
   const Plan& plan_;
   AnswerChecker& checker_;
   const size_t concurrency_;
-  double lone_write_chance_;
-  double group_gap_seconds_ = 0;
+  const double lone_write_chance_;
+  const double group_gap_seconds_;
   std::bitset<kSlotCount> moving_;
 
   Random random_;

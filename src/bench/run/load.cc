@@ -1,11 +1,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <future>
+#include <atomic>
 #include <vector>
 
 #include "base/check.h"
 #include "bench/run/run.h"
+#include "bench/run/samples.h"
 #include "bench/run/threads.h"
 #include "bench/workload/keys.h"
 #include "bench/workload/values.h"
@@ -31,61 +32,70 @@ std::vector<Key> BlockOfKeys(const KeyRange& range, uint64_t first, uint64_t ste
   return keys;
 }
 
-absl::StatusOr<uint64_t> LoadShare(const Plan& plan, size_t thread) {
-  if (!PrepareThread(plan.cpus, thread)) return NoSuchCpu();
-  client::Options options = plan.client;
+client::Options WithStockPolicy(client::Options options) {
   options.policy = client::Policy::kStock;
-  client::Client client(options);
-  struct {
-    uint64_t sent = 0;
-    uint64_t finished = 0;
-    absl::Status status;
-  } bytes;
+  return options;
+}
 
-  Random random(thread);
-  std::string value;
-  const auto write = [&](const Key& key) {
-    MakeValue({.key_id = key.id()}, plan.workload.value_sizes.Draw(random), value);
-    const size_t size = key.text().size() + value.size();
-    const auto done = [&bytes, size](const client::Result& result) {
-      bytes.finished += size;
-      if (result.outcome == client::Outcome::kOk) return;
-      bytes.status.Update(absl::UnavailableError(fmt::format(
-          "a write failed: {}", result.error.empty() ? "no answer in time" : result.error)));
-    };
-    CHECK(client.Set(key.text(), value, done));
-    bytes.sent += size;
-    while (bytes.sent - bytes.finished > kBytesInFlightMax) client.Poll(1s);
-  };
+// Writes one thread's share of the keys.
+class Loader {
+ public:
+  Loader(const Plan& plan, size_t thread)
+      : plan_(plan), thread_(thread), random_(thread), client_(WithStockPolicy(plan.client)) {}
 
-  for (const KeyRange& range : plan.workload.ranges) {
-    Random starts(Key(range.slots, thread).id());
-    for (uint64_t first = thread; first < range.keys; first += kKeysPerBlock * plan.threads) {
-      for (const Key& key : BlockOfKeys(range, first, plan.threads, starts)) {
-        if (!bytes.status.ok()) return bytes.status;
-        write(key);
+  absl::Status Run() {
+    for (const KeyRange& range : plan_.workload.ranges) WriteRange(range);
+    while (status_.ok() && client_.unfinished() > 0) client_.Poll(1s);
+    return status_;
+  }
+
+  uint64_t bytes_sent() const { return bytes_sent_; }
+
+ private:
+  void WriteRange(const KeyRange& range) {
+    Random starts(Key(range.slots, thread_).id());
+    for (uint64_t first = thread_; first < range.keys; first += kKeysPerBlock * plan_.threads) {
+      for (const Key& key : BlockOfKeys(range, first, plan_.threads, starts)) {
+        if (!status_.ok()) return;
+        Write(key);
       }
     }
   }
-  while (client.unfinished() > 0) client.Poll(1s);
-  if (!bytes.status.ok()) return bytes.status;
-  return bytes.sent;
-}
+
+  void Write(const Key& key) {
+    MakeValue({.key_id = key.id()}, plan_.workload.value_sizes.Draw(random_), value_);
+    const size_t size = key.text().size() + value_.size();
+    CHECK(client_.Set(key.text(), value_, [this, size](const client::Result& result) {
+      bytes_finished_ += size;
+      if (result.outcome == client::Outcome::kOk) return;
+      status_.Update(absl::UnavailableError(fmt::format("a write failed: {}", WhyFailed(result))));
+    }));
+    bytes_sent_ += size;
+    while (bytes_sent_ - bytes_finished_ > kBytesInFlightMax) client_.Poll(1s);
+  }
+
+  const Plan& plan_;
+  const size_t thread_;
+  Random random_;
+  std::string value_;
+  uint64_t bytes_sent_ = 0;
+  uint64_t bytes_finished_ = 0;
+  absl::Status status_;
+  client::Client client_;
+};
 
 }  // namespace
 
 absl::StatusOr<uint64_t> Load(const Plan& plan) {
-  std::vector<std::future<absl::StatusOr<uint64_t>>> shares;
-  for (size_t thread = 0; thread < plan.threads; ++thread) {
-    shares.push_back(std::async(std::launch::async, LoadShare, std::cref(plan), thread));
-  }
-  uint64_t total = 0;
-  for (auto& share : shares) {
-    const absl::StatusOr<uint64_t> bytes = share.get();
-    if (!bytes.ok()) return bytes;
-    total += *bytes;
-  }
-  return total;
+  std::atomic<uint64_t> bytes = 0;
+  const absl::Status loaded = Join(OnEachThread(plan, [&](size_t thread) {
+    Loader loader(plan, thread);
+    absl::Status status = loader.Run();
+    bytes += loader.bytes_sent();
+    return status;
+  }));
+  if (!loaded.ok()) return loaded;
+  return bytes.load();
 }
 
 }  // namespace gimbal::bench

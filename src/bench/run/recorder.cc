@@ -12,8 +12,9 @@ constexpr size_t kExamplesMax = 5;
 
 void AddTo(Tally& tally, const Sample& sample) {
   tally.series[sample.series].Record(sample.latency);
-  if (sample.series == kReads || sample.series == kWrites)
+  if (sample.series == kReads || sample.series == kWrites) {
     tally.series[kAll].Record(sample.latency);
+  }
   if (sample.moving) tally.series[kMoving].Record(sample.latency);
   for (size_t i = 0; i < kCountCount; ++i) tally.counts[i] += sample.counts[i];
   tally.outage = std::max(tally.outage, sample.outage);

@@ -1,6 +1,5 @@
 #include "bench/run/run.h"
 
-#include <future>
 #include <thread>
 
 #include "bench/run/generator.h"
@@ -13,30 +12,39 @@ namespace {
 
 constexpr Duration kCollectInterval = 5ms;
 
-// Calls `work` for each generator on a thread of its own, on that generator's CPU.
-template <typename Work>
-std::vector<std::future<absl::Status>> OnEach(const Plan& plan, Work work) {
-  std::vector<std::future<absl::Status>> results;
-  for (size_t thread = 0; thread < plan.threads; ++thread) {
-    results.push_back(std::async(std::launch::async, [&plan, work, thread] {
-      return PrepareThread(plan.cpus, thread) ? work(thread) : NoSuchCpu();
-    }));
-  }
-  return results;
+using Generators = std::vector<std::unique_ptr<Generator>>;
+
+// Until it is stopped, and once more then.
+void Collect(const std::stop_token& stop, const Generators& generators, Recorder& recorder) {
+  const auto collect = [&] {
+    for (const auto& generator : generators) {
+      generator->mailbox().Collect([&](const Samples& samples) { recorder.Add(samples); });
+    }
+  };
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(kCollectInterval)) collect();
+  collect();
 }
 
-absl::Status Join(std::vector<std::future<absl::Status>> results) {
-  absl::Status status;
-  for (auto& result : results) status.Update(result.get());
-  return status;
+absl::Status SendTraffic(const Plan& plan, const Generators& generators, Instant start,
+                         Recorder& recorder) {
+  const std::jthread collector(Collect, std::cref(generators), std::ref(recorder));
+  std::stop_source traffic;
+  auto running = OnEachThread(plan, [&](size_t thread) {
+    generators[thread]->Run(start, traffic.get_token());
+    return absl::OkStatus();
+  });
+  std::this_thread::sleep_for(start - client::Reactor::Now());
+  Follow(plan.schedule, recorder);
+  traffic.request_stop();
+  return Join(std::move(running));
 }
 
 }  // namespace
 
 absl::StatusOr<Recording> Run(const Plan& plan) {
   AnswerChecker checker(KeyPicker(plan.workload).key_count(), plan.other_writers);
-  std::vector<std::unique_ptr<Generator>> generators(plan.threads);
-  const absl::Status connected = Join(OnEach(plan, [&](size_t thread) {
+  Generators generators(plan.threads);
+  const absl::Status connected = Join(OnEachThread(plan, [&](size_t thread) {
     generators[thread] = std::make_unique<Generator>(plan, thread, checker);
     return generators[thread]->Connect();
   }));
@@ -49,27 +57,7 @@ absl::StatusOr<Recording> Run(const Plan& plan) {
   const Instant start = client::Reactor::Now() + warmup;
   Recorder recorder(start, wall_now + warmup / 1ms, plan.window);
 
-  const auto collect = [&] {
-    for (const auto& generator : generators) {
-      generator->mailbox().Collect([&](const Samples& samples) { recorder.Add(samples); });
-    }
-  };
-  std::jthread collector([&](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); std::this_thread::sleep_for(kCollectInterval)) collect();
-    collect();
-  });
-  std::stop_source traffic;
-  auto running = OnEach(plan, [&](size_t thread) {
-    generators[thread]->Run(start, traffic.get_token());
-    return absl::OkStatus();
-  });
-
-  std::this_thread::sleep_for(start - client::Reactor::Now());
-  Follow(plan.schedule, recorder);
-  traffic.request_stop();
-  const absl::Status finished = Join(std::move(running));
-  collector.request_stop();
-  collector.join();
+  const absl::Status finished = SendTraffic(plan, generators, start, recorder);
   if (!finished.ok()) return finished;
   return recorder.Finish();
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "bench/report/recording.h"
+#include "gimbal/client.h"
 
 namespace gimbal::bench {
 
@@ -25,6 +26,10 @@ struct Samples {
   std::vector<std::string> wrong_examples;
   std::vector<std::string> failure_examples;
 };
+
+inline std::string_view WhyFailed(const client::Result& result) {
+  return result.error.empty() ? "no answer in time" : result.error;
+}
 
 // Passes samples from a generator to the recorder, so that the generator never waits, allocates or
 // touches a histogram. The two swap buffers whenever the recorder has emptied its own.

@@ -1,25 +1,24 @@
 #pragma once
 
 #include <absl/status/status.h>
-#include <pthread.h>
-#include <sys/prctl.h>
 
+#include <functional>
+#include <future>
 #include <span>
+#include <vector>
+
+#include "bench/run/plan.h"
 
 namespace gimbal::bench {
 
 // Pins the calling thread to its CPU, if there are any, and makes its sleeps end on time.
-[[nodiscard]] inline bool PrepareThread(std::span<const int> cpus, size_t thread) {
-  prctl(PR_SET_TIMERSLACK, 1);
-  if (cpus.empty()) return true;
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  CPU_SET(cpus[thread % cpus.size()], &set);
-  return pthread_setaffinity_np(pthread_self(), sizeof set, &set) == 0;
-}
+absl::Status PrepareThread(std::span<const int> cpus, size_t thread);
 
-inline absl::Status NoSuchCpu() {
-  return absl::InvalidArgumentError("--cpus names a CPU that this process may not use");
-}
+using Threads = std::vector<std::future<absl::Status>>;
+
+// Starts each of the plan's threads on its CPU, and there calls `work` with its number.
+Threads OnEachThread(const Plan& plan, const std::function<absl::Status(size_t)>& work);
+// Waits for all, and gives the first failure.
+absl::Status Join(Threads threads);
 
 }  // namespace gimbal::bench

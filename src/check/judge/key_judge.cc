@@ -1,10 +1,9 @@
 #include "check/judge/key_judge.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-
-#include <absl/container/flat_hash_map.h>
 #include "check/judge/linearizability.h"
 
 namespace gimbal::check {
@@ -118,9 +117,8 @@ class KeyJudge {
         culprit = op;  // As it was recorded, not as the search simplified it.
         continue;
       }
-      const bool write = !op.IsRead() && op.outcome != Outcome::kNoEffect;
       const bool seen = op.IsPut() && stuck.IsRead() && op.value == stuck.value;
-      if (seen || (write ? writes_left-- > 0 : op.Answered() && others_left-- > 0)) {
+      if (seen || (op.Changes() ? writes_left-- > 0 : op.Answered() && others_left-- > 0)) {
         shown.push_back(op);
       }
     }

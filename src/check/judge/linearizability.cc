@@ -1,10 +1,10 @@
 #include "check/judge/linearizability.h"
 
-#include <algorithm>
-#include <tuple>
-
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <tuple>
 #include "check/judge/timeline.h"
 
 namespace gimbal::check {
@@ -122,8 +122,7 @@ class Search {
     for (uint32_t i = point.next; i < index; ++i) {
       if (IsOrdered(point, i)) continue;
       const Operation& other = entries_[i].op;
-      const bool writes = !other.IsRead() && other.outcome != Outcome::kNoEffect;
-      if (writes && other.completed < entry.last_read) return true;
+      if (other.Changes() && other.completed < entry.last_read) return true;
       if (model_.versions && other.version != 0 && other.version < entry.op.version) return true;
     }
     return false;
@@ -174,7 +173,7 @@ class Search {
 
   // Nothing is lost by ordering at once an entry that only shows what is there.
   bool OrderIfHarmless(Point& point, const Timeline::Entry& entry) const {
-    if (!entry.op.IsRead() && entry.op.outcome != Outcome::kNoEffect) return false;
+    if (entry.op.Changes()) return false;
     const std::optional<KeyState> state = model_.Step(point.state, entry.op);
     if (!state || (*state != point.state && entry.writer == Timeline::kNoWriter)) return false;
     point.state = *state;

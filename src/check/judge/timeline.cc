@@ -3,19 +3,11 @@
 #include <algorithm>
 #include <numeric>
 
-#include <absl/container/flat_hash_map.h>
-
 namespace gimbal::check {
 namespace {
 
 // Replaces every value that nobody read, since nothing tells those apart.
 constexpr ValueId kUnread = ~ValueId{0};
-
-struct ValueUse {
-  uint32_t writers = 0;
-  uint32_t entry = Timeline::kNoWriter;
-  Instant first_read = Instant::max();
-};
 
 }  // namespace
 
@@ -26,41 +18,52 @@ bool SameEffect(const Operation& a, const Operation& b) {
 }
 
 Timeline::Timeline(std::span<const Operation> history) {
-  absl::flat_hash_map<ValueId, ValueUse> values;
-  bool counter = false;  // INCR both makes and shows values, so none can be traced to its write.
+  // INCR both makes and shows values, so none can be traced to its write.
+  const bool traceable = std::ranges::count(history, Verb::kIncr, &Operation::verb) == 0;
+  ValueUses values = FindValueUses(history);
+
+  entries_.reserve(history.size());
   for (const Operation& op : history) {
-    counter |= op.verb == Verb::kIncr;
+    if (op.Refused() || (op.IsRead() && op.Unknown())) continue;
+    if (traceable && op.IsPut() && op.Changes()) {
+      AddPut(op, values[op.value]);
+    } else {
+      Add(op);
+    }
+  }
+  std::ranges::sort(entries_, {}, [](const Entry& entry) { return entry.op.completed; });
+  for (Alike& alike : unknowns_) std::ranges::sort(alike, {}, &Operation::invoked);
+  AssignLanes();
+  if (traceable) LinkReadsToWriters(values);
+}
+
+Timeline::ValueUses Timeline::FindValueUses(std::span<const Operation> history) {
+  ValueUses values;
+  for (const Operation& op : history) {
     if (op.IsPut() && (op.outcome == Outcome::kOk || op.Unknown())) ++values[op.value].writers;
     if (op.IsRead() && op.Answered() && op.value != kAbsent) {
       Instant& first_read = values[op.value].first_read;
       first_read = std::min(first_read, op.completed);
     }
   }
+  return values;
+}
 
-  entries_.reserve(history.size());
-  for (Operation op : history) {
-    if (op.Refused() || (op.IsRead() && op.Unknown())) continue;
-    if (op.IsPut() && op.outcome != Outcome::kNoEffect && !counter) {
-      const ValueUse& use = values[op.value];
-      if (use.first_read == Instant::max()) {
-        op.value = kUnread;
-      } else if (op.Unknown() && use.writers == 1 && use.first_read >= op.invoked) {
-        // Somebody read it, so it did take effect, before that read ended.
-        op.completed = use.first_read;
-        entries_.push_back({op});
-        continue;
-      }
-    }
-    op.Unknown() ? AddUnknown(op) : entries_.push_back({op});
+void Timeline::AddPut(Operation op, const ValueUse& use) {
+  if (use.first_read == Instant::max()) {
+    op.value = kUnread;
+  } else if (op.Unknown() && use.writers == 1 && use.first_read >= op.invoked) {
+    // Somebody read it, so it did take effect, before that read ended.
+    op.completed = use.first_read;
+    return entries_.push_back({op});
   }
-  std::ranges::sort(entries_, {}, [](const Entry& entry) { return entry.op.completed; });
-  for (Alike& alike : unknowns_) std::ranges::sort(alike, {}, &Operation::invoked);
-  AssignLanes();
-  if (counter) return;
+  Add(op);
+}
 
+void Timeline::LinkReadsToWriters(ValueUses& values) {
   for (uint32_t i = 0; i < entries_.size(); ++i) {
     const Operation& op = entries_[i].op;
-    if (op.IsPut() && op.outcome != Outcome::kNoEffect) values[op.value].entry = i;
+    if (op.IsPut() && op.Changes()) values[op.value].entry = i;
   }
   for (Entry& entry : entries_) {
     if (!entry.op.IsRead() || entry.op.value == kAbsent) continue;
@@ -71,7 +74,8 @@ Timeline::Timeline(std::span<const Operation> history) {
   }
 }
 
-void Timeline::AddUnknown(const Operation& op) {
+void Timeline::Add(const Operation& op) {
+  if (!op.Unknown()) return entries_.push_back({op});
   const auto alike = std::ranges::find_if(
       unknowns_, [&](const Alike& a) { return op.ttl_ms == 0 && SameEffect(a.front(), op); });
   (alike == unknowns_.end() ? unknowns_.emplace_back() : *alike).push_back(op);

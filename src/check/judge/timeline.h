@@ -2,10 +2,11 @@
 
 // One key's history, arranged for the search in linearizability.cc.
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/numeric/int128.h>
+
 #include <span>
 #include <vector>
-
-#include <absl/numeric/int128.h>
 #include "check/operation.h"
 
 namespace gimbal::check {
@@ -44,8 +45,18 @@ class Timeline {
   }
 
  private:
-  void AddUnknown(const Operation& op);
+  struct ValueUse {
+    uint32_t writers = 0;
+    uint32_t entry = kNoWriter;
+    Instant first_read = Instant::max();
+  };
+  using ValueUses = absl::flat_hash_map<ValueId, ValueUse>;
+
+  static ValueUses FindValueUses(std::span<const Operation> history);
+  void Add(const Operation& op);
+  void AddPut(Operation op, const ValueUse& use);
   void AssignLanes();
+  void LinkReadsToWriters(ValueUses& values);
 
   std::vector<Entry> entries_;
   std::vector<Alike> unknowns_;

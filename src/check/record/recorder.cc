@@ -16,6 +16,7 @@ constexpr Duration kTurn = 2ms;
 constexpr Duration kBacklogMax = 50ms;
 constexpr size_t kReadBackInFlightMax = 256;
 constexpr Duration kReadBackStallMax = 10s;
+constexpr int kOdditiesShownMax = 5;
 
 class Recorder {
  public:
@@ -134,7 +135,7 @@ class Recorder {
   Duration clock_offset_{0};
   Instant refresh_at_{};
   size_t in_flight_ = 0;
-  int oddities_left_ = 5;
+  int oddities_left_ = kOdditiesShownMax;
 };
 
 }  // namespace

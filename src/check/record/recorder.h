@@ -2,11 +2,11 @@
 
 // Runs the workload against a real cluster.
 
+#include <absl/status/status.h>
+
 #include <functional>
 #include <string>
 #include <vector>
-
-#include <absl/status/status.h>
 #include "check/workload/workload.h"
 #include "gimbal/client.h"
 #include "io/net/address.h"

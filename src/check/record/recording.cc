@@ -1,11 +1,10 @@
 #include "check/record/recording.h"
 
+#include <absl/functional/function_ref.h>
 #include <fmt/format.h>
 
 #include <set>
 #include <type_traits>
-
-#include <absl/functional/function_ref.h>
 
 namespace gimbal::check {
 namespace {

@@ -2,11 +2,11 @@
 
 // A history in a file: a header, then Operations as they lie in memory.
 
+#include <absl/status/statusor.h>
+
 #include <fstream>
 #include <span>
 #include <string>
-
-#include <absl/status/statusor.h>
 #include "check/judge/judge.h"
 #include "check/workload/workload.h"
 

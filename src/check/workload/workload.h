@@ -7,14 +7,14 @@
 // that end it. It never resends: it only corrects its map. Refused requests and ONCE repeats come
 // out of Next() again.
 
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <random>
 #include <string>
 #include <string_view>
 #include <vector>
-
-#include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 #include "check/operation.h"
 #include "check/workload/commands.h"
 
