@@ -3,16 +3,11 @@
 Every answer is checked throughout, and at the end there must be three copies of every record.
 """
 
-import sys
-from pathlib import Path
-
-from harness import GIMBAL
+from harness import COPIES, GIMBAL
 
 from .rig.cores import Cores
 from .rig.generator import RECORD_BYTES, Generator, shell, size
-from .rig.gimbal import Shuttle, await_command, budget_for, gimbal_cluster
-
-COPIES = 3
+from .rig.gimbal import Shuttle, await_command, await_records_command, budget_for, gimbal_cluster
 
 
 def define(parser):
@@ -32,8 +27,7 @@ def run(args, folder):
         generator.load()
         event = " && ".join([
             shell(GIMBAL, "move", shuttle.slots, "--to", shuttle.target, *cluster.admin_flags, "--no-wait"),
-            shell(sys.executable, Path(__file__).with_name("rig") / "await_records.py", GIMBAL, cluster.at,
-                  shuttle.target, keys // 2),
+            await_records_command(cluster, shuttle.target, keys // 2),
             shell("kill", "-KILL", *(victim.pid for victim in victims)),
             await_command(cluster, *(victim.name for victim in victims))])
         phases = generator.run("broken", "--rate", args.rate, "--maps", 28, "--before", 1, "--event", event,

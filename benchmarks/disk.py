@@ -4,7 +4,6 @@ Two clusters, one with a --data-dir and one without, take turns on the same CPUs
 every record. Figures are medians of the rounds.
 """
 
-import argparse
 import re
 import statistics
 from operator import itemgetter
@@ -13,7 +12,7 @@ from harness import wait_until
 
 from .rig.cores import Cores, confined_to
 from .rig.generator import RECORD_BYTES, Generator
-from .rig.gimbal import budget_for, gimbal_cluster
+from .rig.gimbal import budget_for, gimbal_cluster, with_disks
 from .rig.turns import compare, in_turns, spread
 
 SHAPES = {"1 write in 9": [], "half writes": ["--writes", 0.5], "40-key batches": ["--batch", 40]}
@@ -68,11 +67,10 @@ def measure_shape(args, generators, shape):
 def run(args, folder):
     cores = Cores(args)
 
-    def start(no_disk):
-        own = argparse.Namespace(**{**vars(args), "no_disk": no_disk})
-        return gimbal_cluster(own, cores, folder, budget_for(args.keys * RECORD_BYTES))
+    def start(disks):
+        return gimbal_cluster(with_disks(args, disks), cores, folder, budget_for(args.keys * RECORD_BYTES))
 
-    with start(no_disk=True) as memory, start(no_disk=False) as disk:
+    with start(disks=False) as memory, start(disks=True) as disk:
         generators = {case: Generator(args, cores, folder, cluster["s1"].address, "--keys", args.keys, connections=64)
                       for case, cluster in {"memory": memory, "disk": disk}.items()}
         generators["disk"].load()

@@ -8,12 +8,12 @@ Each case gets a fresh cluster.
 
 import itertools
 
+from harness import COPIES
+
 from .rig import floors
 from .rig.cores import Cores
 from .rig.generator import RECORD_BYTES, WORKLOADS, Generator, shell, size
 from .rig.gimbal import await_command, budget_for, gimbal_cluster
-
-COPIES = 3
 
 
 def define(parser):

@@ -4,14 +4,14 @@ Keys are spread evenly, so what is copied is counted in slots. The least possibl
 copies when growing, and what the new servers hold when draining.
 """
 
-from harness import GIMBAL
+from harness import COPIES, GIMBAL, SLOTS
 
 from .rig.balancing import peak, peak_requests, steps
 from .rig.cores import Cores
 from .rig.generator import RECORD_BYTES, Generator, shell
 from .rig.gimbal import add_server, budget_for, gimbal_cluster
 
-SLOT_COPIES = 3 * 16384
+SLOT_COPIES = COPIES * SLOTS
 
 
 def define(parser):
@@ -43,7 +43,7 @@ def measure(args, cluster, generator, name, commands, least_share):
 def run(args, folder):
     cores = Cores(args)
     first = args.servers // 2
-    memory = budget_for(3 * args.keys * RECORD_BYTES / first)
+    memory = budget_for(COPIES * args.keys * RECORD_BYTES / first)
     with gimbal_cluster(args, cores, folder, memory, servers=first) as cluster:
         generator = Generator(args, cores, folder, cluster.servers[0].address, "--keys", args.keys)
         generator.load()

@@ -18,7 +18,7 @@ def define(parser):
     parser.set_defaults(generators=4, background_cpus=1)
 
 
-def spread(values):
+def median_and_worst(values):
     values = list(values)
     return statistics.median(values), max(values)
 
@@ -37,15 +37,16 @@ def measure(args, cores, folder, range_bytes):
             "--repeat", (args.moves + 1) // 2)["events"]
 
     def longest_ms(phase):
-        return spread(event["phases"][phase]["all"]["max_us"] / 1e3 for event in events)
+        return median_and_worst(event["phases"][phase]["all"]["max_us"] / 1e3 for event in events)
 
     return {
         "range, MB": range_bytes // 10**6,
         "longest wait of a client, ms, median / worst": longest_ms("during"),
         "the same in the control": longest_ms("control"),
         "the same while filling": longest_ms("after"),
-        "the servers' own handover, ms": spread(float(event["output"]["handover_ms"]) for event in events),
-        "from the command to ownership, ms": spread(event["seconds"] * 1e3 for event in events),
+        "the servers' own handover, ms": median_and_worst(
+            float(event["output"]["handover_ms"]) for event in events),
+        "from the command to ownership, ms": median_and_worst(event["seconds"] * 1e3 for event in events),
     }
 
 

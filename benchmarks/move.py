@@ -11,7 +11,7 @@ import shlex
 import statistics
 from collections.abc import Callable
 
-from harness import Cluster, SecureCluster
+from harness import SLOTS, Cluster, SecureCluster
 
 from .rig import floors, redis
 from .rig.cores import Cores
@@ -19,7 +19,6 @@ from .rig.generator import RECORD_BYTES, UNEVEN_VALUES, WORKLOADS, Generator, as
 from .rig.gimbal import Shuttle, budget_for, gimbal_cluster
 
 MODES = {"default": [], "new-backups": ["--new-backups"], "copy-first": ["--copy-first"]}
-SLOTS = 16384
 
 
 def define(parser):

@@ -5,10 +5,8 @@ whichever of them dialled it, goes through a proxy that delays it; the reads' me
 """
 
 import contextlib
-import json
 import sys
 import time
-import urllib.request
 from pathlib import Path
 
 from harness import Process
@@ -63,8 +61,7 @@ def run(args, folder):
         summary = generator.run("reads", "--rate", args.rate, "--writes", 0, "--warmup", 0,
                                 "--duration", args.seconds)
         time.sleep(REPORT_SECONDS)
-        with urllib.request.urlopen(f"http://{cluster.at}/v1/moves/{move['id']}") as reply:
-            move = json.load(reply)
+        move = cluster.http(f"/v1/moves/{move['id']}")
 
     reads = summary["phases"]["before"]["reads"]
     return [{

@@ -5,14 +5,13 @@ nothing. The floor has no store, no copies and no writes, so it shows what the k
 store. The systems take turns, and figures are medians of the rounds.
 """
 
-import argparse
 import contextlib
 import statistics
 
 from .rig import floors
 from .rig.cores import Cores
 from .rig.generator import RECORD_BYTES, Generator
-from .rig.gimbal import budget_for, gimbal_cluster
+from .rig.gimbal import budget_for, gimbal_cluster, with_disks
 from .rig.redis import redis_cluster
 from .rig.turns import in_turns, spread
 
@@ -44,7 +43,7 @@ def serving(system, args, cores, folder):
         with floors.floor_server(args, cores, folder) as server:
             yield server.address
     else:
-        own = argparse.Namespace(**{**vars(args), "no_disk": args.no_disk or system == "diskless"})
+        own = with_disks(args, system == "gimbal" and not args.no_disk)
         with gimbal_cluster(own, cores, folder, budget_for(args.keys * RECORD_BYTES)) as cluster:
             yield cluster["s1"].address
 

@@ -1,7 +1,6 @@
-"""await_cluster.py GIMBAL AT [SERVER...]: a command for `gimbal bench` to run.
+"""await_cluster.py GIMBAL AT CONDITION [ARGUMENT...]: a command for `gimbal bench` to run.
 
-Ends when every tablet serves without those servers or, if none are named, when the cluster is
-healthy and nothing is moving.
+Ends when the condition, one of the functions below, holds of the cluster's status.
 """
 
 import json
@@ -12,21 +11,29 @@ import time
 PATIENCE = 600
 
 
-def reached(status, gone):
-    tablets = status["tablets"]
-    if gone:
-        return all(t["started"] and gone.isdisjoint([t["owner"], *t["backups"]]) for t in tablets)
-    return status["healthy"] and all(tablet["state"] == "ok" for tablet in tablets)
+def settled(status):
+    return status["healthy"] and all(tablet["state"] == "ok" for tablet in status["tablets"])
 
 
-def main(gimbal, at, *gone):
+def serves_without(status, *gone):
+    return all(t["started"] and set(gone).isdisjoint([t["owner"], *t["backups"]]) for t in status["tablets"])
+
+
+def holds_records(status, name, count):
+    return any(server["name"] == name and server["records"] >= int(count) for server in status["servers"])
+
+
+CONDITIONS = {condition.__name__: condition for condition in (settled, serves_without, holds_records)}
+
+
+def main(gimbal, at, condition, *arguments):
     deadline = time.monotonic() + PATIENCE
     while time.monotonic() < deadline:
         result = subprocess.run([gimbal, "status", "--json", "--at", at], capture_output=True)
-        if result.returncode == 0 and reached(json.loads(result.stdout), set(gone)):
+        if result.returncode == 0 and CONDITIONS[condition](json.loads(result.stdout), *arguments):
             return
         time.sleep(0.02)
-    sys.exit("the cluster did not recover")
+    sys.exit(f"waited {PATIENCE} s for {condition}{arguments}")
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """A Gimbal cluster on pinned CPUs."""
 
+import argparse
 import contextlib
 import dataclasses
 import shlex
@@ -44,9 +45,22 @@ def gimbal_cluster(args, cores, folder, memory, flags_of=lambda name: [], before
             shutil.rmtree(cluster.folder / process.name, ignore_errors=True)
 
 
+def _await(cluster, *condition):
+    return shell(sys.executable, Path(__file__).with_name("await_cluster.py"), GIMBAL, cluster.at, *condition)
+
+
 def await_command(cluster, *gone):
     """A shell command that waits until these servers are replaced or, with none, all is settled."""
-    return shell(sys.executable, Path(__file__).with_name("await_cluster.py"), GIMBAL, cluster.at, *gone)
+    return _await(cluster, "serves_without" if gone else "settled", *gone)
+
+
+def await_records_command(cluster, server, count):
+    return _await(cluster, "holds_records", server, count)
+
+
+def with_disks(args, disks):
+    """The same flags, but for --no-disk."""
+    return argparse.Namespace(**{**vars(args), "no_disk": not disks})
 
 
 @dataclasses.dataclass

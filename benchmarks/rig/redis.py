@@ -7,12 +7,11 @@ shards owns some tablets and backs others up.
 import contextlib
 import subprocess
 
-from harness import Connection, PortBlock, Process, wait_until
+from harness import COPIES, Connection, PortBlock, Process, wait_until
 
 from .cores import confined_to
 from .generator import shell
 
-COPIES = 3
 # Fewer round trips than redis-cli's default of 10.
 KEYS_PER_MIGRATE = 100
 

@@ -1,14 +1,14 @@
 """Runs real Gimbal processes for tests; see docs/testing.md."""
 
-from .cluster import Cluster
+from .cluster import COPIES, Cluster
 from .ports import PortBlock
 from .process import GIMBAL, Process, run_gimbal, wait_until
-from .resp import Client, Connection, Error, encode, key_in, slot_of
+from .resp import SLOTS, Client, Connection, Error, encode, key_in, slot_of
 from .secure import Secrets, SecureCluster
 from .traffic import Traffic, assert_holds, load
 
 __all__ = [
-    "GIMBAL", "Client", "Cluster", "Connection", "Error", "PortBlock", "Process", "Secrets",
-    "SecureCluster", "Traffic", "assert_holds", "encode", "key_in", "load",
+    "COPIES", "GIMBAL", "SLOTS", "Client", "Cluster", "Connection", "Error", "PortBlock", "Process",
+    "Secrets", "SecureCluster", "Traffic", "assert_holds", "encode", "key_in", "load",
     "run_gimbal", "slot_of", "wait_until",
 ]

@@ -5,7 +5,9 @@ import urllib.request
 
 from .ports import PortBlock
 from .process import GIMBAL, PATIENCE, Process, run_gimbal, wait_until
-from .resp import Client, Connection
+from .resp import SLOTS, Client, Connection
+
+COPIES = 3
 
 
 class Cluster:
@@ -109,7 +111,7 @@ class Cluster:
         assert result.returncode == 0, result.stderr
 
     def http(self, path, coordinator="c1"):
-        """GETs JSON from the admin API."""
+        """GETs JSON from the admin API, following a standby's redirect."""
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with direct.open(f"http://{self[coordinator].address}{path}", timeout=PATIENCE) as response:
             return json.load(response)
@@ -146,7 +148,7 @@ class Cluster:
         holders = {tablet["owner"], *tablet["backups"], *tablet["donors"]}
         return [server.name for server in self.servers if server.name not in holders]
 
-    def assert_copies_identical(self, first=0, last=16383):
+    def assert_copies_identical(self, first=0, last=SLOTS - 1):
         """Each slot has the same complete copy on its three members, and on no other server."""
         self.wait_settled()
         wait_until(lambda: not self._slots_that_differ(first, last), "identical copies")
@@ -163,7 +165,7 @@ class Cluster:
                    for tablet in self.tablets(first, last)
                    for slot in range(tablet["slots"][0], tablet["slots"][1] + 1)}
         return [slot for slot, copies in digests.items()
-                if set(copies) != members[slot] or len(copies) != 3 or len(set(copies.values())) != 1]
+                if set(copies) != members[slot] or len(copies) != COPIES or len(set(copies.values())) != 1]
 
     def client(self, server="s1"):
         self._to_close.append(Client(self[server].port))

@@ -43,8 +43,10 @@ class Traffic:
         return self
 
     def __exit__(self, *_):
-        self.let_run()
-        self._stopping = True
+        try:
+            self.let_run()
+        finally:
+            self._stopping = True
         self._thread.join()
         if self._failure:
             raise self._failure
