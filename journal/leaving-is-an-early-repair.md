@@ -25,5 +25,11 @@ would judge servers that it has not had time to hear.
 the head in etcd for real; that unknown messages and added fields are passed over is tested with hand-made frames. It cannot show that a
 future format keeps the rules.
 
+Nor did the first change keep them. `Report` gained `scanned` (5fb6dd2), the test of formats failed as it should, and format 1 was simply recorded anew.
+Giving the field format 2 showed that the rule could not have been kept: a reader passed over a field that it did not know, but refused a message
+that lacked one, so a new coordinator would have heard no old server. A struct now says how many of its last fields may be missing. The alternative, to
+let any message end early, would take a truncated one for whole. A test compares each format with the one before, and the rolling test passed
+against the real format 1 of 911733a.
+
 **Measured.** Two runs of the rolling upgrade's test without TLS (five servers, 20,000 keys, 3,000 requests a second, load average
 over 40 on 32 CPUs): no request failed, and the slowest took 69 ms and 40 ms. In the second run the generator's control period had one of 37 ms.
