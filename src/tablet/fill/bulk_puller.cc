@@ -86,20 +86,13 @@ size_t BulkPuller::BytesInFlight() const {
   return bytes;
 }
 
-// Requests wait only for what the owner lacks, so it has the donors to itself first. A capped move
-// does not strain them, and each filler has only its part of the cap.
-bool BulkPuller::YieldsToOwner(const Tablet& tablet) const {
-  return tablet.Owner() != context_.self && Includes(tablet.filling, tablet.Owner()) &&
-         !context_.map.IsRestoring(tablet) && context_.map.RateMaxOf(tablet) == 0;
-}
-
 // Repairs before moves; among them the fewest complete copies first, then in turn.
 Fill* BulkPuller::NextFill(Instant now) {
   Fill* best = nullptr;
   std::tuple<bool, ptrdiff_t, Instant> best_rank;
   for (auto& [ref, fill] : fills_.all()) {
     const Tablet* tablet = fill.ready.empty() ? nullptr : fills_.Lineage(fill);
-    if (tablet == nullptr || YieldsToOwner(*tablet)) continue;
+    if (tablet == nullptr) continue;
     const Instant allowed = fill.allowance.NextPullAt(context_.map.RateMaxOf(*tablet), now);
     if (allowed > now) {
       wake_at_ = std::min(wake_at_, allowed);

@@ -50,7 +50,6 @@ class BulkPuller {
   };
   using Pulls = std::map<uint64_t, Pull>;
 
-  bool YieldsToOwner(const Tablet& tablet) const;
   Fill* NextFill(Instant now);
   void MaybeProbe(NodeId donor, Instant now);
   size_t BytesForNextPull(const Tablet& lineage, NodeId donor, Instant now);
