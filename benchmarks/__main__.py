@@ -10,8 +10,8 @@ from pathlib import Path
 
 from harness import GIMBAL
 
-from . import (broken_move, connections, day, disk, failover, grow, handover, memory, move, priority_pulls, saturation,
-               share, tls)
+from . import (broken_move, connections, crowd, day, disk, failover, grow, handover, memory, move, priority_pulls,
+               saturation, share, tls)
 from .rig import table
 from .rig.generator import size
 from .rig.touch_memory import touch_memory
@@ -27,6 +27,7 @@ BENCHMARKS = {
     "failover": failover,
     "day": day,
     "grow": grow,
+    "crowd": crowd,
     "memory": memory,
     "disk": disk,
     "priority-pulls": priority_pulls,

@@ -10,12 +10,15 @@ SPARE_LEAST = 3
 
 
 class Cores:
-    """Lists of CPUs, which are empty if nothing is pinned."""
+    """Lists of CPUs, which are empty if nothing is pinned. `crowded` servers may share theirs."""
 
-    def __init__(self, args):
+    def __init__(self, args, crowded=False):
         self.threads = args.threads
         self.per_server = args.threads + args.background_cpus
         wanted = args.servers * self.per_server
+        if crowded:
+            room = (len(USABLE) - args.generators - SPARE_LEAST) // self.per_server
+            wanted = min(args.servers, max(1, room)) * self.per_server
         generators = min(args.generators, len(USABLE) - wanted - SPARE_LEAST)
         self.servers, self.generators = [], []
         if args.no_pin or generators < 1:
@@ -34,7 +37,8 @@ class Cores:
 
     def of_server(self, index):
         """One for each shard, and then those for background threads."""
-        return self.servers[index * self.per_server:(index + 1) * self.per_server]
+        first = index * self.per_server % max(1, len(self.servers))
+        return self.servers[first:first + self.per_server]
 
 
 def cpus_flag(cpus):

@@ -14,6 +14,9 @@ from harness import GIMBAL, Cluster
 from .cores import confined_to, cpus_flag
 from .generator import as_events, shell
 
+# For etcd and the coordinator.
+CONTROL_PORTS = 4
+
 
 def budget_for(held_bytes):
     """A --memory with room for this much in keys and values, and for the garbage of overwrites."""
@@ -30,7 +33,9 @@ def add_server(args, cores, cluster, *flags):
 def gimbal_cluster(args, cores, folder, memory, flags_of=lambda name: [], before_init=None, servers=None,
                    kind=Cluster):
     """Yields a harness.Cluster that serves, with the balancer off."""
-    cluster = kind(Path(tempfile.mkdtemp(prefix="cluster-", dir=folder)), args.threads, memory, not args.no_disk)
+    port_count = args.servers * (2 * args.threads + 2) + CONTROL_PORTS
+    cluster = kind(Path(tempfile.mkdtemp(prefix="cluster-", dir=folder)), args.threads, memory, not args.no_disk,
+                   port_count)
     try:
         cluster.start(servers=0, init=False)
         for index in range(servers or args.servers):

@@ -13,9 +13,9 @@ COPIES = 3
 class Cluster:
     """Processes are found by name: cluster["s1"], cluster["c1"], cluster["etcd1"]."""
 
-    def __init__(self, folder, threads=1, memory="256M", disks=True):
+    def __init__(self, folder, threads=1, memory="256M", disks=True, port_count=100):
         self.folder, self.threads, self.memory, self.disks = folder, threads, memory, disks
-        self.ports = PortBlock()
+        self.ports = PortBlock(port_count)
         self.etcd, self.coordinators, self.servers, self.watchers = [], [], [], []
         self._to_close = []
 
