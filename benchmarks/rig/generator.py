@@ -11,6 +11,8 @@ from harness import GIMBAL
 RECORD_BYTES = 22 + 200
 # The same on average. A write that keeps a record's size leaves the cleaner nothing to do.
 UNEVEN_VALUES = ["--value-size", "180-220"]
+# To all shards together: most of the descriptors that a process is commonly allowed.
+CONNECTIONS_MAX = 15_000
 
 WORKLOADS = {
     "zipf": ["--zipf", 0.99],
@@ -72,7 +74,7 @@ class Generator:
             # With fewer connections than that, requests would be pipelined.
             summary = self.run(f"{name}-saturation-{depth}", *flags, "--concurrency", concurrency,
                                "--warmup", 0.5, "--duration", seconds, quiet=True,
-                               connections=max(self.connections, concurrency))
+                               connections=max(self.connections, min(concurrency, CONNECTIONS_MAX // self.shards)))
             return summary["phases"]["before"]["served_per_second"]
 
         best = max(at(depth) for depth in (8, 32) * tries)
