@@ -137,3 +137,13 @@ that the disk limits anyway.
 Writing the test of a rollback showed that a file of any other format counted as damage. A server would have started empty, and its new
 stream would then have removed those files, so starting the wrong program after `gimbal shutdown` could destroy every copy. Files one
 format away are now read, and further ones stop the server before it has told anyone that it exists.
+
+## What reading found
+
+- **A second failure could take the older images.** After a failed write the files are kept until every copy has been swept again,
+  which was judged by comparing the oldest copy's run with the stream's. But 0 means both "no whole image" and "between runs". So if the disk
+  failed while catching up, with such a copy next in line, the files went although the sweeps that replaced them had been lost. In the
+  test that now guards it, one copy of five was left on the disk until they had been swept again. The simulator did not fail on it; it takes two faults of one disk, and then a power cut that finds no other copy.
+  Our first test passed without the fix, because it never swept far enough for that copy to be next.
+- **A full disk got a new file every second**, one for each retry, and each retry listed them all. A file that was never synced is now
+  removed when the next is begun.
