@@ -1,6 +1,4 @@
-# Builds against an installed Gimbal:
-#   cmake --install build --component client --prefix /tmp/gimbal
-#   cmake -S examples/bidder -B /tmp/bidder -DCMAKE_PREFIX_PATH=/tmp/gimbal && cmake --build /tmp/bidder
+# Builds against an installed Gimbal; docs/client.md has the commands.
 cmake_minimum_required(VERSION 3.16)
 project(Bidder LANGUAGES CXX)
 
