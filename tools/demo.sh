@@ -22,10 +22,14 @@ traffic() {
     --auction 40 --writes 0.1 --rate $((cores >= 8 ? 40000 : 10000)) "$@"
 }
 
-# Of the full report, shows the reads, writes and auctions before, during and after the event.
+# Of the full report, shows the reads, writes and auctions before, during and after the event. The
+# first table lumps them together, and the ratios' last two columns are for repeated events.
 measure() {
   traffic --moving "$hot" --before 3 --after 2 --no-control --event "$1" |
-    awk '/^(all|moving|send_lag) / { skip = 3 } skip { skip--; next } !/^worst second/' | cat -s
+    awk '/^ +at +took/ { skip = 3 } /^(all|moving|send_lag) / { skip = 3 } skip { skip--; next }
+         sub(/p99 pooled.*/, " p99 ratio") { width = length }
+         /^(reads|writes|auctions| +during| +after) .*s / { $0 = substr($0, 1, width) }
+         !/^worst second/' | cat -s
 }
 
 # On the first of a few ranges of ports that is free, which it leaves in $port.
@@ -49,6 +53,7 @@ traffic --load --duration 0
 target=$(outsider)
 say "Moving that hot tablet from $owner to $target, under auctions of 40 lookups with a 10 ms budget"
 measure "gimbal move $hot --to $target"
+echo "A ratio is the p99 over that before the move. Other work on this machine spoils it."
 
 victim=$target
 target=$(outsider)

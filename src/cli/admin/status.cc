@@ -64,7 +64,12 @@ std::string ShowDisks(const Json& status) {
 }
 
 std::string Verdict(const Json& status) {
-  if (status["tablets"].empty()) return "Not initialised: run `gimbal init --servers N`";
+  if (status["tablets"].empty()) {
+    const bool has_data = std::ranges::any_of(
+        status["servers"], [](const Json& server) { return server["records"] != 0; });
+    return has_data ? "There is data but no map: when all servers are up, run `gimbal recover`"
+                    : "Not initialised: run `gimbal init --servers N`";
+  }
   std::map<std::string, int> states;
   for (const Json& tablet : status["tablets"]) ++states[tablet["state"]];
   std::vector<std::string> counts;

@@ -140,7 +140,7 @@ void DefineRecording(CLI::App& app, Flags& flags) {
   app.option_defaults()->group("Recording");
   AddEndpointsFlag(app, "--cluster", recorder.cluster, "Servers of the cluster to load");
   AddLoginFlags(app, recorder.login);
-  AddTimeFlag(app, "--seconds", 1s, recorder.length, "How long; 10, or until interrupted");
+  AddTimeFlag(app, "--seconds", 1s, recorder.length, "How long; an interrupt ends it early [10]");
   app.add_option("--rate", recorder.rate, "Requests a second")->check(CLI::Range(1.0, 1e6));
   app.add_flag("--plain", workload.plain, "Use only commands that Redis has");
   app.add_flag("--compound", workload.compound, "Use hashes, MULTI and WATCH")->excludes("--plain");
@@ -172,9 +172,10 @@ void DefineJudging(CLI::App& app, Flags& flags) {
       ->check(CLI::ExistingFile)
       ->excludes("--cluster");
   app.add_option(
-      "--outages", flags.outages,
-      "When servers could not be reached, by the recorders' clock: a JSON file of "
-      "[{host, from_ns, to_ns, first_port, last_port, recorder}], the last four optional");
+         "--outages", flags.outages,
+         "When servers could not be reached, by the recorders' clock: a JSON file of "
+         "[{host, from_ns, to_ns, first_port, last_port, recorder}], the last four optional")
+      ->check(CLI::ExistingFile);
   AddTimeFlag(app, "--clock-uncertainty-ms", 1ms, judge.clock_uncertainty,
               "The most that the recorders' clocks differ");
   AddTimeFlag(app, "--expiry-slack-ms", 1ms, judge.expiry_slack,
