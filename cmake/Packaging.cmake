@@ -31,5 +31,6 @@ file(GLOB CPACK_DEBIAN_SERVER_PACKAGE_CONTROL_EXTRA ${packaging}/debian/*)
 
 set(CPACK_DEBIAN_CLIENT_PACKAGE_NAME libgimbal-client-dev)
 set(CPACK_DEBIAN_CLIENT_PACKAGE_SECTION libdevel)
+set(CPACK_DEBIAN_CLIENT_PACKAGE_DEPENDS libssl-dev)
 set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The C++ client library, with its CMake package.")
 include(CPack)

@@ -24,6 +24,7 @@ def test_the_package_has_units_and_settings_that_start_a_cluster(tmp_path, new_c
     [package], root = tmp_path.glob("gimbal_*.deb"), tmp_path / "root"
     run("dpkg-deb", "--raw-extract", package, root)
     assert "libc6" in run("dpkg-deb", "--field", package, "Depends")
+    assert "libssl-dev" in run("dpkg-deb", "--field", *tmp_path.glob("libgimbal-client-dev_*.deb"), "Depends")
     assert {str(root) + name for name in (root / "DEBIAN/conffiles").read_text().split()} == \
         set(map(str, root.glob("etc/gimbal/*")))
 
