@@ -56,9 +56,12 @@ One earlier pair had 190 and 151 MB/s, and 1.38 and 1.84 for the moving slots, t
 **A lightly loaded server pays with half its speed.** At 50,000 requests a second and 400 MB, in turn (93d3df6 and 6c1fa52): 499 and 494 MB/s without rests, and 271 and 282 with. The moving slots had 1.20 and 2.65
 without, and 1.42 and 1.34 with.
 
+**Drains, to their end** (3ff2705). On seven such servers, each with 3 M records, one took 94 s at half of saturation and another 51 s at a fifth, with 1.32 and 1.20 times the steady p99. So a server
+of one core is drained at 7 to 13 MB/s. [docs/scale.md](../docs/scale.md#60-servers) has those runs.
+
 ## Limits
 
 - Between machines a move takes about three times as long. Repairs never rest, nor does a shard with a spare core, or with under 100 requests a second.
 - Only the filler rests. A donor without a spare core is not spared by a filler that has one.
-- A container whose quota is smaller than its set of CPUs looks as if it had a spare core.
+- A container's quota counts as its cores, but a quota on a whole virtual machine cannot be seen from inside.
 - On an overloaded machine a repair's window can still fall to the floor, where it costs as much and achieves less.

@@ -32,5 +32,8 @@ neighbours too. Where that matters, use Gimbal's client or `--copy-first`, which
 **Tried, and not kept.** A saturated shard gives background work a sixteenth of its time after 50 ms, which must prolong such a spell. Waiting a second instead gave 1.98, 1.83 and 3.37 on the moving slots, against 2.53, 2.47, 2.27
 and 2.30: no clear gain, and the two slowest moves of the comparison.
 
+**The machine also has a pulse.** In ten-minute days, slow seconds came two minutes apart and just as shifts began, and we suspected the balancer. But they came with the balancer off too, at the even shifts instead of the odd.
+Four or five in each of three runs, made over four and a half hours, fall within a second or two of one clock with a period of 120.03 s. So it was chance that two runs began in step with it. We did not find what runs then: a thread that watched three of the CPUs saw no pause, and a fourth day had no slow second at all.
+
 **Other shapes of data**, one run each, turned up nothing new: values of 24 to 32 bytes gave 1.13 on the moving slots, and a mix of up to 200 KB 1.11. Values of 20 to 100 KB gave 4.07 in a run in which the generator stalled too, and
 0.78 in a second one, whose moves were less than half as fast.

@@ -66,6 +66,25 @@ Whatever raises saturation by batching better raises the offered load more than 
 
 Pulls over a 1 ms round trip took 3,379 messages a second for 48,703 keys, as before.
 
+## Letting the owner fill first
+
+With `--new-backups` three members pull from the same donors, and only the owner's gaps hold requests up. So we had the backups wait until it was complete (7123df2; undone in 14c9e5a).
+
+It looked like a cure. In turn, at 350,000 uniform keys a second, the moving slots' ratio went from 1.42 and 1.50 to 0.85 and 0.80. **But that was dilution.** The move took nearly twice as long, its second half has no misses, and
+the owner pulled as many keys as before, so it was complete no sooner. At 480,000 two more pairs gave 7.2 and 8.2 against 8.7 and 1.3, the last overloaded when steady too.
+
+So a throwaway build changed its rule every second move, and we also looked at just the first second of each. Eight moves of 400 MB for each row; µs, of the moving slots:
+
+| | seconds a move | steady p99 | p99: best / median / worst move | p99 of the median tenth in the first second |
+|---|---|---|---|---|
+| uniform, 420,000 a second: together | 2.0 | 562 | 488 / 1,612 / 11,539 | 756 |
+| the owner first | 2.9 | 627 | 352 / 1,252 / 10,090 | 717 |
+| auctions, 850,000: together | 2.0 | 669 | 552 / 650 / 1,050 | 631 |
+| the owner first | 2.9 | 615 | 587 / 670 / 824 | 691 |
+
+Moves are 45% longer, and requests no quicker. Here each filler is limited by its own page faults, not by the donors; where the donors' links are the limit it might pay, and we have not tried that. It would also have needed a time limit: the backups learn
+from the map that the owner is complete, and an owner that the coordinator cannot hear never says so.
+
 ## Not built, or not cured
 
 - **Leaving a pipeline unparsed until its keys have come** would spare the first run and the held request, which we put at 1% of the shard. It would also stop
