@@ -1,8 +1,9 @@
+import contextlib
 import shutil
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, Connection, PortBlock, Process, wait_until
 
 
 @pytest.fixture
@@ -28,6 +29,23 @@ def new_cluster(tmp_path):
 def cluster(new_cluster):
     """Five servers of two threads, serving, with the balancer off."""
     return new_cluster(threads=2)
+
+
+@pytest.fixture
+def new_redis(tmp_path):
+    """new_redis(*flags) starts a real Redis, and returns its address and a connection to it."""
+    with contextlib.ExitStack() as stack:
+        def start(*flags):
+            ports = PortBlock()
+            stack.callback(ports.release)
+            command = ["redis-server", "--bind", "127.0.0.1", "--port", ports.first, "--cluster-port", ports.first + 1,
+                       "--save", "", "--dir", tmp_path, *flags]
+            server = Process("redis", ports.first, command, tmp_path).start()
+            stack.callback(server.kill)
+            wait_until(lambda: "Ready to accept connections" in server.log(), "Redis to start")
+            return server.address, stack.enter_context(Connection(server.port))
+
+        yield start
 
 
 @pytest.hookimpl(hookwrapper=True)

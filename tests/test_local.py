@@ -73,6 +73,7 @@ def test_up_after_a_crash_leaves_the_recovery_to_the_operator(tmp_path, port):
     assert up(tmp_path, port).returncode == 0
     assert run_gimbal("local", "down", "--dir", tmp_path).returncode == 0
     assert "--servers 3" in run_gimbal("local", "up", "--dir", tmp_path, "--servers", 4).stderr
+    assert "has disks" in run_gimbal("local", "up", "--dir", tmp_path, "--no-disk").stderr
     assert up(tmp_path, port).returncode == 0
     pids = [int(file.read_text()) for file in tmp_path.glob("*/pid")]
     for how in (signal.SIGSTOP, signal.SIGKILL):

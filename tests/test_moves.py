@@ -1,7 +1,5 @@
 """Every way to move slots, under writes and deletes whose answers are checked."""
 
-import contextlib
-import ctypes
 import os
 import random
 import re
@@ -77,28 +75,11 @@ def test_shards_share_the_bulk_io_when_no_core_is_spare(new_cluster):
     assert "bulk\n" not in [name.read_text() for name in threads]
 
 
-@contextlib.contextmanager
-def pager_held(server):
-    """Stops that one thread, as a machine with no idle core does."""
-    seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
-    pager = next(int(name.parent.name) for name in Path(f"/proc/{server.pid}/task").glob("*/comm")
-                 if name.read_text() == "pager\n")
-    ptrace = ctypes.CDLL(None).ptrace
-    if ptrace(seize, pager, None, None) != 0:
-        pytest.skip("ptrace is not allowed")
-    ptrace(interrupt, pager, None, None)
-    os.waitpid(pager, any_thread)
-    try:
-        yield
-    finally:
-        ptrace(detach, pager, None, None)
-
-
 def test_a_move_ends_though_the_source_has_no_core_to_give_pages_back_on(cluster):
     tablet = cluster.tablet(SLOTS[0])
     source, target = cluster[tablet["owner"]], cluster.outsiders(tablet)[0]
     load(cluster.client(), SLOTS, 600, value_bytes=100_000)
-    with pager_held(source):
+    with source.thread_stopped("pager"):
         cluster.admin("move", RANGE, "--to", target)
         held_bytes = source.resident_bytes()
     wait_until(lambda: source.resident_bytes() < held_bytes - 20 * 2**20)
@@ -222,6 +203,7 @@ def assert_refused(cluster, reason, *args):
 
 def test_impossible_moves_are_refused_with_the_reason(cluster):
     assert_refused(cluster, "nowhere", RANGE, "--to", "nowhere")
+    assert_refused(cluster, "nowhere", RANGE, "--to", os.fsdecode(b"nowhere\xff"))
     assert_refused(cluster, "six", RANGE, "--to", cluster.outsiders(cluster.tablet(SLOTS[0]))[0],
                    "--new-backups")
 

@@ -1,14 +1,17 @@
 """gimbal backup, restore and import."""
 
 import json
+import os
 import re
+import signal
 import subprocess
 
 import pytest
 
-from harness import GIMBAL, Connection, Process, encode, run_gimbal, wait_until
+from harness import GIMBAL, encode, load, run_gimbal, wait_until
 
 KEYS = 20_000
+NOWHERE = ("--servers", "127.0.0.1:1")
 
 
 def transfer(cluster, *args):
@@ -91,26 +94,62 @@ def test_every_transfer_keeps_to_its_rate_and_shows_progress(new_cluster, tmp_pa
         assert re.search(r"\[#*\.+\] +\d\d?%", result.stderr), args
 
 
-@pytest.fixture
-def redis(new_cluster, tmp_path):
-    cluster = new_cluster(servers=3)
-    port = cluster.ports.take(1)
-    server = Process("redis", port, ["redis-server", "--port", port, "--bind", "127.0.0.1", "--save", "",
-                                     "--dir", tmp_path], tmp_path).start()
-    wait_until(lambda: "Ready to accept" in server.log(), "Redis")
-    with Connection(port) as connection:
-        yield cluster, server.address, connection
-    server.kill()
+def test_a_backup_outlasts_a_server_of_many_shards_that_goes_silent(new_cluster, tmp_path):
+    cluster = new_cluster(servers=4, threads=6)
+    count = fill(cluster.client().pipeline)
+    cluster.admin("move", "0-16383", "--to", "s1")
+    command = [GIMBAL, "backup", tmp_path / "backup", "--servers", cluster["s1"].address, "--max-rate", "1M", "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as running:
+        assert "%" in running.stderr.readline()
+        cluster["s1"].pause()
+        output, errors = running.communicate()
+    assert running.returncode == 0, errors
+    assert json.loads(output)["records"] == count
 
 
-def test_import_from_redis_says_what_it_left_out(redis):
-    cluster, address, source = redis
+def test_a_backup_replaces_no_pipe_or_device_and_is_restored_from_none(tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+    for result, complaint in ((run_gimbal("backup", tmp_path / "pipe", *NOWHERE), "not an ordinary file"),
+                              (run_gimbal("restore", "/dev/stdin", *NOWHERE, input=""), "cannot be a pipe")):
+        assert result.returncode == 1 and complaint in result.stderr
+
+
+def test_import_from_redis_says_what_it_left_out(new_cluster, new_redis):
+    cluster, (address, source) = new_cluster(servers=3), new_redis()
     count = fill(source.pipeline)
     source.pipeline([("LPUSH", "list", 1), ("SET", "huge", "x" * (2 << 20))])
     result = transfer(cluster, "import", "--redis", address)
     assert result.returncode == 1 and "2 keys were left out" in result.stderr
     assert json.loads(result.stdout)["records"] == count
     assert_filled(cluster)
+
+
+@pytest.mark.parametrize("clustered, exit_code", [("no", 0), ("yes", 1)])
+def test_import_does_not_take_one_node_for_a_whole_cluster(new_redis, clustered, exit_code):
+    address, source = new_redis("--cluster-enabled", clustered)
+    assert source.call("ACL", "SETUSER", "default", "-@all", "+@read", "+@connection") == "OK"
+    result = run_gimbal("import", "--redis", address, *NOWHERE)
+    assert result.returncode == exit_code and ("CLUSTER SLOTS" in result.stderr) == bool(exit_code)
+
+
+def test_import_says_when_the_sources_slots_moved_under_its_scan(new_cluster):
+    source, target = new_cluster(servers=3), new_cluster(servers=3)
+    load(source.client(), (0, 16383), 12_000, value_bytes=1000)
+    watcher = target.connect("s1")
+    source.add_server()
+    source.wait_for(lambda status: len(status["servers"]) == 4, "s4 to join")
+    command = [GIMBAL, "import", "--redis", source["s1"].address, "--servers", target["s1"].address,
+               "--max-rate", "4M"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as running:
+        # It is then storing the first 8 MiB, and has no request at the source.
+        wait_until(lambda: watcher.call("DBSIZE") > 0, "the first records")
+        running.send_signal(signal.SIGSTOP)
+        try:
+            source.admin("move", "0-16383", "--to", "s4")
+        finally:
+            running.send_signal(signal.SIGCONT)
+        errors = running.communicate()[1]
+    assert running.returncode == 1, errors
 
 
 def test_import_from_every_node_of_a_cluster(new_cluster):

@@ -42,6 +42,12 @@ absl::StatusOr<Tally> DumpAll(const Options& options, const fs::path& file) {
 }  // namespace
 
 absl::StatusOr<Tally> Backup(const Options& options, const fs::path& file) {
+  std::error_code error;
+  // The rename would put a file in the place of a device or a pipe.
+  if (const fs::file_status old = fs::symlink_status(file, error);
+      fs::exists(old) && !fs::is_regular_file(old)) {
+    return absl::FailedPreconditionError(file.string() + " exists, and is not an ordinary file");
+  }
   const fs::path partial = file.string() + ".partial";
   absl::StatusOr<Tally> tally = DumpAll(options, partial);
   if (tally.ok() && rename(partial.c_str(), file.c_str()) != 0) tally = FileFailure(file);
@@ -56,6 +62,9 @@ absl::StatusOr<Tally> Backup(const Options& options, const fs::path& file) {
 absl::StatusOr<Tally> Restore(const Options& options, const fs::path& file) {
   std::ifstream in(file, std::ios::binary);
   if (!in) return FileFailure(file);
+  if (!in.seekg(0)) {
+    return absl::FailedPreconditionError(file.string() + " is read twice, so it cannot be a pipe");
+  }
   double total = 0;
   const absl::Status sound = ReadBackup(in, [&](std::string_view run) {
     total += static_cast<double>(run.size());

@@ -1,7 +1,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
+#include <bitset>
+#include <map>
 
 #include "client/resp_writer.h"
 #include "command/data/hash_value.h"
@@ -104,43 +105,79 @@ absl::Status Source::Copy(const std::string& key) {
                     .expires_at = lives_for < 0 ? 0 : SystemClock().WallNow() + lives_for});
 }
 
-absl::StatusOr<std::vector<Source>> OpenSources(const Endpoint& seed, const client::Login& login,
-                                                RecordSink& sink) {
-  auto first = Link::Open(seed, login);
-  const auto owners = first.ok() ? first->AskForOwners() : first.status();
-  if (!owners.ok()) return owners.status();
-  std::set<Endpoint> endpoints;
-  for (const Link::Owner& owner : *owners) endpoints.insert(owner.endpoint);
-  if (endpoints.empty()) endpoints.insert(seed);
+// Unlike CLUSTER and INFO, HELLO is allowed to every user.
+absl::StatusOr<bool> IsInACluster(Link& link) {
+  const auto hello = link.Call({"HELLO", "2"});
+  if (!hello.ok()) return hello.status();
+  const std::vector<RespValue>& words = (*hello)->elements;
+  return std::ranges::adjacent_find(words, [](const RespValue& name, const RespValue& value) {
+           return name.text == "mode" && value.text == "cluster";
+         }) != words.end();
+}
+
+// The slots of each server that has keys.
+using Layout = std::map<Endpoint, std::bitset<kSlotCount>>;
+
+absl::StatusOr<Layout> AskForLayout(const Endpoint& seed, const client::Login& login) {
+  auto link = Link::Open(seed, login);
+  const auto holders = link.ok() ? link->AskForHolders() : link.status();
+  if (!holders.ok()) return holders.status();
+  Layout layout;
+  for (const auto& [slots, nodes] : *holders) {
+    for (const Slot slot : slots.Each()) layout[nodes.front()].set(slot);
+  }
+  if (!layout.empty()) return layout;
+
+  const absl::StatusOr<bool> has_others = IsInACluster(*link);
+  if (!has_others.ok()) return has_others.status();
+  if (*has_others) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} is one node of a cluster, and names no others: is this user allowed CLUSTER SLOTS?",
+        seed.ToString()));
+  }
+  layout[seed].set();
+  return layout;
+}
+
+absl::Status CopyAll(const Layout& layout, const client::Login& login, const Options& options,
+                     RecordSink& sink) {
   std::vector<Source> sources;
-  for (const Endpoint& endpoint : endpoints) {
+  double total = 1;
+  for (const auto& [endpoint, slots] : layout) {
     auto link = Link::Open(endpoint, login);
     if (!link.ok()) return link.status();
     sources.emplace_back(*std::move(link), sink);
+    total += static_cast<double>(sources.back().CountKeys().value_or(0));
   }
-  return sources;
-}
-
-}  // namespace
-
-absl::StatusOr<Tally> ImportRedis(const Options& options, const Endpoint& source,
-                                  const client::Login& login) {
-  RecordSink sink(options);
-  auto sources = OpenSources(source, login, sink);
-  if (!sources.ok()) return sources.status();
-  double total = 1;
-  for (Source& each : *sources) total += static_cast<double>(each.CountKeys().value_or(0));
 
   // By turns, so that the load is spread at both ends.
-  while (!std::ranges::all_of(*sources, &Source::finished)) {
-    for (Source& each : *sources) {
+  while (!std::ranges::all_of(sources, &Source::finished)) {
+    for (Source& each : sources) {
       if (each.finished()) continue;
       if (absl::Status copied = each.CopySome(); !copied.ok()) return copied;
     }
     options.on_progress(std::min(1.0, static_cast<double>(sink.tally().records) / total),
                         sink.tally());
   }
-  if (absl::Status flushed = sink.Flush(); !flushed.ok()) return flushed;
+  return sink.Flush();
+}
+
+}  // namespace
+
+absl::StatusOr<Tally> ImportRedis(const Options& options, const Endpoint& source,
+                                  const client::Login& login) {
+  const absl::StatusOr<Layout> before = AskForLayout(source, login);
+  if (!before.ok()) return before.status();
+  RecordSink sink(options);
+  if (absl::Status copied = CopyAll(*before, login, options, sink); !copied.ok()) return copied;
+
+  // A scan of every node misses a slot that goes to a node which it has passed, or does not know.
+  const absl::StatusOr<Layout> after = AskForLayout(source, login);
+  if (!after.ok()) return after.status();
+  if (*after != *before) {
+    return absl::AbortedError(
+        "slots of the source changed owner meanwhile, so keys may be missing: import again");
+  }
   return sink.tally();
 }
 

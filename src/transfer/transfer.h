@@ -38,7 +38,8 @@ absl::StatusOr<Tally> Restore(const Options& options, const std::filesystem::pat
 // Deletes every key that existed when it began. One that is written meanwhile may stay or go.
 absl::StatusOr<Tally> Flush(const Options& options);
 
-// The strings and hashes of database 0 of a Redis, or of all of a Redis Cluster.
+// The strings and hashes of database 0 of a Redis, or of all of a Redis Cluster. Fails if that
+// cluster's slots have other owners at the end.
 absl::StatusOr<Tally> ImportRedis(const Options& options, const Endpoint& source,
                                   const client::Login& login);
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import Connection, Error, PortBlock, Process, slot_of, wait_until
+from harness import Error, slot_of
 
 from .random_commands import CLOCK_READERS, KEYS, RandomCommands
 
@@ -12,15 +12,8 @@ CLOCK_TOLERANCE_SECONDS = 600
 
 
 @pytest.fixture
-def redis(tmp_path):
-    ports = PortBlock()
-    command = ["redis-server", "--bind", "127.0.0.1", "--port", ports.first, "--save", ""]
-    server = Process("redis", ports.first, command, tmp_path).start()
-    wait_until(lambda: "Ready to accept connections" in server.log(), "Redis to start")
-    with Connection(server.port) as connection:
-        yield connection
-    server.kill()
-    ports.release()
+def redis(new_redis):
+    return new_redis()[1]
 
 
 def typed(reply):

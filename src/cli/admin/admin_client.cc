@@ -18,6 +18,11 @@ constexpr Duration kQueryTimeout = 700ms;
 constexpr Duration kChangeTimeout = 6s;
 constexpr Duration kRetryGap = 20ms;
 
+// A name from the command line need not be UTF-8.
+std::string TextOf(const Json& body) {
+  return body.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
 }  // namespace
 
 absl::StatusOr<Json> AdminClient::Get(const std::string& path, Duration patience) {
@@ -66,7 +71,7 @@ absl::StatusOr<Json> AdminClient::Attempt(const std::string& path, const Json* b
   http.set_connection_timeout(std::min(timeout, kQueryTimeout));
   http.set_read_timeout(timeout);
   const httplib::Result result =
-      body != nullptr ? http.Post(path, body->dump(), "application/json") : http.Get(path);
+      body != nullptr ? http.Post(path, TextOf(*body), "application/json") : http.Get(path);
   if (result.error() == httplib::Error::SSLServerVerification) {
     last_refusal_ = fmt::format("{}: {}", at.ToString(), WhyNoAnswer(result.error()));
   }

@@ -78,6 +78,10 @@ absl::StatusOr<LocalOptions> ShapeToResume(const fs::path& dir, const CLI::App& 
     return absl::FailedPreconditionError(
         "the cluster there is not --secure; remove the folder to start a new one");
   }
+  if (given.no_disk) {
+    return absl::FailedPreconditionError(
+        "the cluster there has disks; remove the folder to start one with --no-disk");
+  }
   if (up.count("--memory") > 0) shape->memory_bytes = given.memory_bytes;
   return *shape;
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <random>
 #include <thread>
 
 #include "io/system_clock.h"
@@ -17,7 +18,10 @@ constexpr size_t kJobCostMin = 512;
 
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kRestMax = 100ms;
+// It gives up when both have passed without progress. The rounds count too, because each that asks
+// a silent server for the map takes seconds.
 constexpr Duration kPatience = 15s;
+constexpr int kFruitlessRoundsMax = 8;
 
 bool WasNotRun(std::string_view error) {
   return error.starts_with("MOVED") || error.starts_with("TRYAGAIN");
@@ -37,6 +41,7 @@ void Courier::Add(Slot slot, Job job) {
 
 absl::Status Courier::Deliver() {
   const SystemClock clock;
+  int fruitless_rounds = 0;
   for (Instant progressed_at = clock.Now(); !jobs_.empty();) {
     const Instant began = clock.Now();
     done_bytes_ = 0;
@@ -45,7 +50,8 @@ absl::Status Courier::Deliver() {
     if (absl::Status ran = setback_.ok() ? RunRound() : absl::OkStatus(); !ran.ok()) return ran;
 
     const Instant now = clock.Now();
-    if (done_bytes_ == 0 && now - progressed_at > kPatience) return setback_;
+    fruitless_rounds = done_bytes_ == 0 ? fruitless_rounds + 1 : 0;
+    if (fruitless_rounds > kFruitlessRoundsMax && now - progressed_at > kPatience) return setback_;
     Duration rest = setback_.ok() ? std::min(now - began, kRestMax) : kRetryInterval;
     if (options_.rate_max > 0) {
       rest =
@@ -77,8 +83,9 @@ absl::Status Courier::RunRound() {
   for (const auto& [to, slots] : batches) {
     const absl::StatusOr<Link*> link = LinkTo(to);
     if (!link.ok()) {
+      // Its server's other shards would each take as long to fail.
       setback_ = link.status();
-      continue;
+      break;
     }
     std::string commands;
     for (const Slot slot : slots) commands += jobs_[slot].front().command;
@@ -124,21 +131,32 @@ absl::Status Courier::LearnOwners() {
   std::ranges::rotate(options_.seeds, options_.seeds.begin() + 1);
   const Endpoint seed = options_.seeds.front();
   const absl::StatusOr<Link*> link = LinkTo(seed);
-  const auto owners = link.ok() ? (*link)->AskForOwners() : link.status();
-  if (!owners.ok()) links_.erase(seed);
-  if (!owners.ok()) return owners.status();
-  if (owners->empty()) return absl::UnavailableError(seed.ToString() + " knows of no tablets");
+  const auto holders = link.ok() ? (*link)->AskForHolders() : link.status();
+  if (!holders.ok()) {
+    links_.erase(seed);
+    return holders.status();
+  }
+  if (holders->empty()) return absl::UnavailableError(seed.ToString() + " knows of no tablets");
 
   owner_of_.assign(kSlotCount, 0);
-  for (const auto& [slots, endpoint] : *owners) {
-    const size_t index = std::ranges::find(owners_, endpoint) - owners_.begin();
-    if (index == owners_.size()) owners_.push_back(endpoint);
+  for (const auto& [slots, nodes] : *holders) {
+    const size_t index = std::ranges::find(owners_, nodes.front()) - owners_.begin();
+    if (index == owners_.size()) owners_.push_back(nodes.front());
     for (const Slot slot : slots.Each()) owner_of_[slot] = index;
-    if (std::ranges::count(options_.seeds, endpoint) == 0) options_.seeds.push_back(endpoint);
+    for (const Endpoint& node : nodes) AddSeed(node);
   }
   waiting_.assign(owners_.size(), {});
   for (const auto& [slot, queue] : jobs_) waiting_[owner_of_[slot]].push_back(slot);
   return absl::OkStatus();
+}
+
+// Anywhere among the others, so that the shards of one silent server are not asked in a row.
+void Courier::AddSeed(const Endpoint& endpoint) {
+  std::vector<Endpoint>& seeds = options_.seeds;
+  if (std::ranges::find(seeds, endpoint) != seeds.end()) return;
+  std::random_device random;
+  const auto place = std::uniform_int_distribution<ptrdiff_t>(1, std::ssize(seeds))(random);
+  seeds.insert(seeds.begin() + place, endpoint);
 }
 
 absl::StatusOr<Link*> Courier::LinkTo(const Endpoint& endpoint) {

@@ -48,6 +48,7 @@ class Courier {
   Batches PickBatches();
   absl::Status Collect(const Endpoint& from, const std::vector<Slot>& slots, absl::Status sent);
   absl::Status LearnOwners();
+  void AddSeed(const Endpoint& endpoint);
   absl::StatusOr<Link*> LinkTo(const Endpoint& endpoint);
 
   CourierOptions options_;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "client/cluster_replies.h"
 #include "client/login.h"
 #include "client/resp_writer.h"
@@ -12,6 +14,8 @@ namespace {
 
 // A server answers within 2 s.
 constexpr Duration kPatience = 5s;
+// For a reply that is overdue before it is looked for, and so should be in the socket.
+constexpr Duration kLastChance = 20ms;
 
 }  // namespace
 
@@ -38,7 +42,9 @@ absl::Status Link::Broken() const {
 }
 
 absl::Status Link::Send(std::string_view commands) {
-  return stream_.Send(std::string(commands), kPatience) ? absl::OkStatus() : Broken();
+  if (!stream_.Send(std::string(commands), kPatience)) return Broken();
+  due_ = SystemClock().Now() + kPatience;
+  return absl::OkStatus();
 }
 
 absl::StatusOr<const RespValue*> Link::Receive() {
@@ -50,7 +56,8 @@ absl::StatusOr<const RespValue*> Link::Receive() {
       return &reply_;
     }
     stream_.input().erase(0, std::exchange(consumed_, 0));
-    if (!stream_.Receive(SystemClock().Now() + kPatience)) return Broken();
+    if (!stream_.Receive(std::max(due_, SystemClock().Now() + kLastChance))) return Broken();
+    due_ = SystemClock().Now() + kPatience;
   }
 }
 
@@ -61,15 +68,17 @@ absl::StatusOr<const RespValue*> Link::Call(std::initializer_list<std::string_vi
   return Receive();
 }
 
-absl::StatusOr<std::vector<Link::Owner>> Link::AskForOwners() {
+absl::StatusOr<std::vector<Link::Holders>> Link::AskForHolders() {
   const auto reply = Call({"CLUSTER", "SLOTS"});
   if (!reply.ok()) return reply.status();
-  std::vector<Owner> owners;
+  std::vector<Holders> ranges;
   for (const auto& [slots, nodes] : ReadClusterSlots(**reply)) {
-    const auto [host, port] = nodes.front();
-    owners.push_back({slots, {host.empty() ? to_.host : std::string(host), port}});
+    ranges.push_back({slots});
+    for (const auto& [host, port] : nodes) {
+      ranges.back().nodes.push_back({host.empty() ? to_.host : std::string(host), port});
+    }
   }
-  return owners;
+  return ranges;
 }
 
 }  // namespace gimbal::transfer

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/slot.h"
+#include "base/time.h"
 #include "client/resp_reader.h"
 #include "gimbal/client.h"
 #include "io/net/blocking_stream.h"
@@ -22,12 +23,12 @@ class Link {
   absl::StatusOr<const RespValue*> Receive();
   absl::StatusOr<const RespValue*> Call(std::initializer_list<std::string_view> command);
 
-  struct Owner {
+  struct Holders {
     SlotRange slots;
-    Endpoint endpoint;
+    std::vector<Endpoint> nodes;  // The owner, then any replicas.
   };
-  // Empty if the server is not part of a cluster, or has no map yet.
-  absl::StatusOr<std::vector<Owner>> AskForOwners();
+  // Empty if the server is not part of a cluster, has no map yet, or will not tell.
+  absl::StatusOr<std::vector<Holders>> AskForHolders();
 
  private:
   Link(Endpoint to, BlockingStream stream) : to_(std::move(to)), stream_(std::move(stream)) {}
@@ -36,6 +37,8 @@ class Link {
 
   Endpoint to_;
   BlockingStream stream_;
+  // From the last sending or arrival, so that waits for several silent links do not add up.
+  Instant due_;
   size_t consumed_ = 0;
   RespValue reply_;
 };
