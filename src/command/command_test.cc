@@ -103,12 +103,30 @@ TEST(Hashes, ManyFieldsBehaveLikeFew) {
 TEST(Glob, MatchesAsRedisDoes) {
   using namespace std::string_view_literals;
   for (const auto pattern : {"*"sv, "a*c"sv, "a?[a-c]*"sv, "a[^x]\\b*"sv, "**\0*c"sv, "*[c-a"sv}) {
-    EXPECT_TRUE(GlobMatches(pattern, "a\0bbc"sv)) << pattern;
+    EXPECT_TRUE(GlobMatcher().Matches(pattern, "a\0bbc"sv)) << pattern;
   }
   for (const auto pattern : {""sv, "a*b"sv, "a\\*"sv, "[^a]*"sv, "*c?"sv, "[]*"sv}) {
-    EXPECT_FALSE(GlobMatches(pattern, "a\0bbc"sv)) << pattern;
+    EXPECT_FALSE(GlobMatcher().Matches(pattern, "a\0bbc"sv)) << pattern;
   }
-  EXPECT_FALSE(GlobMatches("a*a*a*a*a*a*a*a*a*a*a*a*b", std::string(1000, 'a')));
+  EXPECT_FALSE(GlobMatcher().Matches("a*a*a*a*a*a*a*a*a*a*a*a*b", std::string(1000, 'a')));
+}
+
+TEST(Glob, NoRequestMatchesForLong) {
+  FakeNode node;
+  const std::string costly = "*" + std::string(1000, 'a') + "b";
+  const std::string name = "{" + std::string(60'000, 'a') + "}";
+  node.Run(Request{"hset", name, name, "v"});
+  CHECK(node.map.Apply({.cluster = 9,
+                        .to = 1,
+                        .servers = {node.server},
+                        .tablets = {{.slots = kAllSlots, .members = {{node.server.id, 0}}}}}));
+  const std::string cursor = std::to_string((uint64_t{SlotOfKey(name)} << 32) + 1);
+
+  const std::string refusal = fmt::format("-{}\r\n", kPatternTooCostly);
+  EXPECT_EQ(node.Run(Request{"hscan", name, "0", "match", costly}), refusal);
+  EXPECT_EQ(node.Run(Request{"scan", cursor, "match", costly}), refusal);
+  EXPECT_THAT(node.Run(Request{"scan", cursor, "match", "*aaaa}"}), HasSubstr(name));
+  EXPECT_THAT(node.Run(Request{"config", "get", costly, costly}), StartsWith("-ERR a pattern"));
 }
 
 TEST(Connection, HelloSwitchesProtocolOnlyIfAllOfItIsGood) {

@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "command/arguments.h"
+#include "command/glob.h"
 
 namespace gimbal {
 namespace {
 
-// Other requests wait while one scan runs, and these bound its work.
+// Other requests wait while one scan runs, and this bounds its work.
 constexpr size_t kScanKeysMax = 1000;
-constexpr size_t kPatternBytesMax = 1024;
 
 }  // namespace
 
@@ -17,7 +17,7 @@ std::string_view ParseScanOptions(Args words, ScanOptions& options) {
   if (words.size() % 2 != 0) return kSyntaxError;
   for (size_t i = 0; i < words.size(); i += 2) {
     if (IsWord(words[i], "match")) {
-      if (words[i + 1].size() > kPatternBytesMax) return "ERR a pattern may have 1024 bytes";
+      if (words[i + 1].size() > kPatternBytesMax) return kPatternTooLong;
       options.pattern = words[i + 1];
     } else if (IsWord(words[i], "type")) {
       options.type = words[i + 1];

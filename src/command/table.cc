@@ -136,7 +136,7 @@ constexpr Command kHashes[] = {
     Read("hstrlen key field", 3, kOneKey, h::HStrlen, "Returns the length of a field's value."),
     Read("hscan key cursor [MATCH pattern] [COUNT n]", -3, kOneKey, h::HScan,
          "Returns the fields that match, with their values.",
-         "All at once, as Redis does for a small hash."),
+         "All at once, as Redis does for a small hash. Patterns are limited as for SCAN."),
     Read("hkeys key", 2, kOneKey, h::HKeys, "Returns every field's name."),
     Read("hvals key", 2, kOneKey, h::HVals, "Returns every field's value."),
     Write("hset key field value...", -4, kOneKey, h::HSet, "Sets fields and counts the new ones.",
@@ -254,7 +254,8 @@ constexpr Command kServer[] = {
     Node("scan cursor [MATCH pattern] [COUNT n] [TYPE type]", -2, h::Scan,
          "Lists the keys in the slots that this node owns. Waits for a slot that is filling, and "
          "misses nothing in it.",
-         "COUNT stops at 1,000 and a pattern at 1 KiB. As in Redis, a scan of every node can miss "
+         "COUNT stops at 1,000 and a pattern at 1 KiB; one that needs more than 10 million steps "
+         "of backtracking is refused. As in Redis, a scan of every node can miss "
          "a slot that changes owner during it; the balancer's routine steps wait. A replica "
          "owns none, and after READONLY refuses."),
     Needing(Rights::kReadWrite,
@@ -277,7 +278,7 @@ constexpr Command kServer[] = {
          "Cannot be switched on; use SLOWLOG."),
     Family("config", "Shows settings."),
     Node("config|get pattern...", -3, h::ConfigGet, "Returns settings.",
-         "Only the few that tools ask for."),
+         "Only the few that tools ask for. The patterns may have 1 KiB in all."),
     Node("command", -1, h::CommandInfo, "Describes every command.",
          "No tips or key specifications, and only the read and write flags."),
     Node("command|info [name...]", -2, h::CommandInfo, "Describes commands."),

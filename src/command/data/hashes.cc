@@ -193,8 +193,10 @@ void HScan(Args args, Transaction& transaction, Reply& reply) {
   // As in Redis, the options of an absent key are not looked at.
   const std::string_view error = fields.empty() ? "" : ParseScanOptions(args.subspan(3), options);
   if (!error.empty() || options.type) return reply.Error(error.empty() ? kSyntaxError : error);
+  GlobMatcher glob;
   const auto unwanted = std::ranges::remove_if(
-      fields, [&](const auto& field) { return !GlobMatches(options.pattern, field.name); });
+      fields, [&](const auto& field) { return !glob.Matches(options.pattern, field.name); });
+  if (glob.gave_up()) return reply.Error(kPatternTooCostly);
   fields.erase(unwanted.begin(), unwanted.end());
   reply.Array(2);
   reply.Bulk("0");

@@ -89,10 +89,16 @@ void Info(NodeCall& call) {
 }
 
 void ConfigGet(NodeCall& call) {
+  const Args patterns = call.args.subspan(2);
+  size_t bytes = 0;
+  for (const std::string_view pattern : patterns) bytes += pattern.size();
+  if (bytes > kPatternBytesMax) return call.reply.Error(kPatternTooLong);
+
+  GlobMatcher glob;  // The names are too short for it to give up.
   Settings settings = ConfigSettings(call);
   std::erase_if(settings, [&](const auto& setting) {
-    return std::ranges::none_of(call.args.subspan(2), [&](std::string_view pattern) {
-      return GlobMatches(absl::AsciiStrToLower(std::string(pattern)), setting.first);
+    return std::ranges::none_of(patterns, [&](std::string_view pattern) {
+      return glob.Matches(absl::AsciiStrToLower(std::string(pattern)), setting.first);
     });
   });
   call.reply.Map(settings.size());

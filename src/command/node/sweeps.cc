@@ -49,6 +49,10 @@ class ScanKeys final : public Procedure {
       reply.Raw(last.error);
       return {};
     }
+    if (glob_.gave_up()) {
+      reply.Error(kPatternTooCostly);
+      return {};
+    }
     if (steps_ > 0 && last.error.empty()) AcceptStep();
     const size_t slot = NextOwnedSlot(node_, place_ >> 32);
     place_ = std::max(place_, uint64_t{slot} << 32);
@@ -77,9 +81,9 @@ class ScanKeys final : public Procedure {
     uint64_t next_place = 0;
   };
 
-  bool Wants(const Record& record) const {
+  bool Wants(const Record& record) {
     return (!options_.type || IsWord(*options_.type, TypeName(record.type))) &&
-           GlobMatches(options_.pattern, record.key.bytes);
+           glob_.Matches(options_.pattern, record.key.bytes);
   }
 
   void AcceptStep() {
@@ -90,6 +94,7 @@ class ScanKeys final : public Procedure {
 
   const NodeView& node_;
   ScanOptions options_;
+  GlobMatcher glob_;
   uint64_t place_;
   std::vector<std::string> keys_;
   size_t visited_ = 0;
