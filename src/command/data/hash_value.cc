@@ -71,6 +71,14 @@ std::string HashValue::Encode() const {
   return encoded;
 }
 
+std::optional<std::string_view> HashValue::FindIn(std::string_view encoded, std::string_view name) {
+  while (!encoded.empty()) {
+    const Field field{TakeSized(encoded), TakeSized(encoded)};
+    if (field.name == name) return field.value;
+  }
+  return std::nullopt;
+}
+
 void HashValue::AppendField(const Field& field, std::string& out) {
   AppendSized(field.name, out);
   AppendSized(field.value, out);

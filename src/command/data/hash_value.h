@@ -30,6 +30,8 @@ class HashValue {
   bool Set(std::string_view name, std::string_view value);
 
   std::string Encode() const;
+  // For one who wants a single field: it stops there, and allocates nothing.
+  static std::optional<std::string_view> FindIn(std::string_view encoded, std::string_view name);
   static void AppendField(const Field& field, std::string& out);
 
  private:

@@ -70,6 +70,13 @@ void ReplyField(std::optional<std::string_view> value, Reply& reply) {
   value ? reply.Bulk(*value) : reply.Nil();
 }
 
+// Gives `answer` the field that the command names, unless the key holds another type.
+template <typename Answer>
+void WithField(Args args, Transaction& transaction, Reply& reply, Answer answer) {
+  const Found found = Find(args[1], ValueType::kHash, transaction, reply);
+  if (!found.refused) answer(HashValue::FindIn(found.ValueOr(""), args[2]));
+}
+
 void ReplyPairs(const HashValue::Fields& fields, Reply& reply) {
   for (const auto& [name, value] : fields) {
     reply.Bulk(name);
@@ -148,8 +155,7 @@ void HIncrByFloat(Args args, Transaction& transaction, Reply& reply) {
 }
 
 void HGet(Args args, Transaction& transaction, Reply& reply) {
-  OpenHash hash(args, transaction, reply);
-  if (!hash.refused()) ReplyField(hash->Find(args[2]), reply);
+  WithField(args, transaction, reply, [&](auto value) { ReplyField(value, reply); });
 }
 
 void HMGet(Args args, Transaction& transaction, Reply& reply) {
@@ -170,8 +176,7 @@ void HGetAll(Args args, Transaction& transaction, Reply& reply) {
 }
 
 void HExists(Args args, Transaction& transaction, Reply& reply) {
-  OpenHash hash(args, transaction, reply);
-  if (!hash.refused()) reply.Integer(hash->Find(args[2]) ? 1 : 0);
+  WithField(args, transaction, reply, [&](auto value) { reply.Integer(value ? 1 : 0); });
 }
 
 void HLen(Args args, Transaction& transaction, Reply& reply) {
@@ -180,8 +185,8 @@ void HLen(Args args, Transaction& transaction, Reply& reply) {
 }
 
 void HStrlen(Args args, Transaction& transaction, Reply& reply) {
-  OpenHash hash(args, transaction, reply);
-  if (!hash.refused()) reply.Integer(std::ssize(hash->Find(args[2]).value_or("")));
+  WithField(args, transaction, reply,
+            [&](auto value) { reply.Integer(std::ssize(value.value_or(""))); });
 }
 
 void HScan(Args args, Transaction& transaction, Reply& reply) {
