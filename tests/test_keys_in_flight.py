@@ -124,3 +124,17 @@ def test_expiry(move):
     assert 800 < call("TTL", kept) <= 1000
     wait_until(lambda: call("GET", brief) is None, "the key to expire")
     move.finish({lasting: "old", kept: "new", brief: None}, pulled=2)
+
+
+def test_a_read_of_very_many_keys_neither_stalls_nor_swells_the_target(move):
+    keys = [key_in(SLOT, f"k{number}") for number in range(60_000)]
+    move.client.call("SET", keys[-1], "last")
+    move.begin()
+    assert move.client.call("GET", keys[0]) is None
+    target = move.cluster[move.target]
+    before = target.resident_bytes()
+    expected = [None] * (len(keys) - 1) + ["last"]
+    wait_until(lambda: move.client.call("MGET", *keys) == expected, "the keys to arrive")
+    assert move.cluster.http(f"/v1/moves/{move.id}")["state"] == "running"
+    assert target.resident_bytes() - before < 150 * 2**20
+    move.finish({keys[-1]: "last"}, pulled=len(keys))

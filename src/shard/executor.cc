@@ -46,6 +46,11 @@ void ReplyTryAgain(Reply& reply, std::string_view why) {
   reply.Error(fmt::format("TRYAGAIN {} {}", kRetryHintMs, why));
 }
 
+Executor::Result Executor::ReplyOverloaded(Reply& reply) {
+  ReplyTryAgain(reply, "too many requests are waiting");
+  return {};
+}
+
 Executor::Result Executor::Run(const Call& call, Args args, bool follows_pending,
                                std::string& out) {
   const Replica* replica = tablets_.slots()[*call.route.slot].replica;
@@ -53,15 +58,12 @@ Executor::Result Executor::Run(const Call& call, Args args, bool follows_pending
   Reply reply(out, call.protocol);
   const bool serves =
       replica != nullptr && (replica->IsOwner() || (call.backups_may_read && !call.route.writes));
-  Result result = serves ? RunAtMember(call, args, follows_pending, out) : Redirect(call, reply);
+  const Result result =
+      serves ? RunAtMember(call, args, follows_pending, out) : Redirect(call, reply);
   if (result.wait.what == Wait::For::kNothing || result.ordered) return result;
 
   if (HasNotRun(result.wait) || waitlist_.IsFull()) out.resize(begin);
-  if (waitlist_.IsFull()) {
-    ReplyTryAgain(reply, "too many requests are waiting");
-    result = {};
-  }
-  return result;
+  return waitlist_.IsFull() ? ReplyOverloaded(reply) : result;
 }
 
 SlotRange Executor::TabletAround(Slot slot) const {
@@ -100,7 +102,10 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
     Execute(call, args, View::kLatest, out);
   }
   if (transaction_.missed_slot()) return Hold(slot);
-  if (!transaction_.missed().empty()) return PullMissedKeys(call.route);
+  if (!transaction_.missed().empty()) {
+    out.resize(begin);
+    return PullMissedKeys(call.route, reply);
+  }
   // A sweep makes one shard after another look hot, and the balancer must not chase it.
   if (call.route.procedure == nullptr) ++(transaction_.wrote() ? state.writes : state.reads);
   if (!transaction_.wrote()) return FinishRead(replica, slot);
@@ -111,10 +116,7 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
     return RedirectTo(replica.members().front(), slot, reply);
   }
   auto& owner = static_cast<Owner&>(replica);
-  if (!owner.CanOrder() || waitlist_.IsFull()) return Hold(slot);
-  tablets_.replicas().Touch(owner);
-  const auto verdict = transaction_.OnlyDeletes() ? Admission::Verdict::kNow
-                                                  : owner.Admit(transaction_.WrittenBytes());
+  const Admission::Verdict verdict = Admit(owner);
   if (verdict == Admission::Verdict::kNow) return Order(owner, slot);
   if (verdict == Admission::Verdict::kLater) return Hold(slot);
   out.resize(begin);
@@ -122,15 +124,21 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
   return {};
 }
 
-Executor::Result Executor::PullMissedKeys(const Route& route) {
+Admission::Verdict Executor::Admit(Owner& owner) {
+  if (!owner.CanOrder() || waitlist_.IsFull()) return Admission::Verdict::kLater;
+  tablets_.replicas().Touch(owner);
+  if (transaction_.OnlyDeletes()) return Admission::Verdict::kNow;
+  return owner.Admit(transaction_.WrittenBytes());
+}
+
+Executor::Result Executor::PullMissedKeys(const Route& route, Reply& reply) {
+  if (waitlist_.IsFull() || tablets_.key_puller().IsFull()) return ReplyOverloaded(reply);
   const Slot slot = *route.slot;
   const auto& missed = transaction_.missed();
   // Several keys may come in different turns, and a write may yet have to wait for room.
   const auto use =
       missed.size() == 1 && !route.writes ? KeyPuller::Use::kOnce : KeyPuller::Use::kLasting;
-  if (!waitlist_.IsFull()) {
-    for (const MissedKey& key : missed) tablets_.key_puller().Want(slot, key, use);
-  }
+  for (const MissedKey& key : missed) tablets_.key_puller().Want(slot, key, use);
   return {{Wait::For::kKey, slot, missed.back().hash()}};
 }
 

@@ -32,13 +32,16 @@ class Executor {
   // see an older state than that did.
   Result Run(const Call& call, Args args, bool follows_pending, std::string& out);
 
+  static Result ReplyOverloaded(Reply& reply);
+
   // The slots that share this one's fate.
   SlotRange TabletAround(Slot slot) const;
 
  private:
   Result RunAtMember(const Call& call, Args args, bool follows_pending, std::string& out);
   void Execute(const Call& call, Args args, SlotTransaction::View view, std::string& out);
-  Result PullMissedKeys(const Route& route);
+  Admission::Verdict Admit(Owner& owner);
+  Result PullMissedKeys(const Route& route, Reply& reply);
   Result Order(Owner& owner, Slot slot);
   Result FinishRead(Replica& replica, Slot slot);
   Result Redirect(const Call& call, Reply& reply);

@@ -88,7 +88,7 @@ void Session::Dispatch(Args args) {
   if (held_ > 0 && MustFollowHeld(call, nullptr)) {
     Mark("request.followed_a_held_one");
     if (!services_.waitlist.IsFull()) return QueueWaiting(call, args, {}, {});
-    ReplyTryAgain(reply, "too many requests are waiting");
+    Executor::ReplyOverloaded(reply);
     return CountNextReply();
   }
   const auto result = RunFirst(call, args, awaiting_commit_ > 0, out);

@@ -1,7 +1,6 @@
 #include "tablet/fill/key_puller.h"
 
 #include <algorithm>
-#include <iterator>
 #include <span>
 
 #include "base/marks.h"
@@ -17,6 +16,8 @@ constexpr int kBatchesPerRoundTrip = 4;
 constexpr size_t kBatchesInFlightMax = 64;
 // About 100 microseconds of a donor's time.
 constexpr size_t kKeysPerBatchMax = 256;
+// Some 300,000 ordinary keys: several for each request that may wait.
+constexpr size_t kWantedBytesMax = size_t{64} * 1024 * 1024;
 
 // About a second of a busy shard's misses.
 constexpr size_t kMissedLatelyMax = 64 * 1024;
@@ -47,10 +48,18 @@ void KeyPuller::Want(Slot slot, const MissedKey& key, Use use) {
   const SlotState& state = slots_[slot];
   // A capped fill is in no hurry, so the key is likelier to be read again before it comes.
   const Tablet* tablet = context_.map.FindTablet(slot);
-  if (WasMissedLately(key) || tablet == nullptr || context_.map.RateMaxOf(*tablet) != 0) {
-    use = Use::kLasting;
-  }
-  queued_.push_back({state.replica->ref(), slot, key, use, state.copy->since});
+  const bool worth_storing = WasMissedLately(key) || use == Use::kLasting || tablet == nullptr ||
+                             context_.map.RateMaxOf(*tablet) != 0;
+  Wanted wanted{state.replica->ref(), slot, key, use, worth_storing, state.copy->since};
+  wanted_bytes_ += wanted.MemoryBytes();
+  Enqueue(std::move(wanted));
+}
+
+bool KeyPuller::IsFull() const { return wanted_bytes_ >= kWantedBytesMax; }
+
+void KeyPuller::Enqueue(Wanted&& wanted) {
+  if (queued_.size() < kKeysPerBatchMax) return queued_.push_back(std::move(wanted));
+  backlog_.push_back(std::move(wanted));
 }
 
 bool KeyPuller::WasMissedLately(const MissedKey& key) {
@@ -67,6 +76,7 @@ Fill* KeyPuller::StillNeeds(const Wanted& wanted) {
 
 void KeyPuller::Finish(const Wanted& wanted) {
   wanted_.erase({wanted.slot, wanted.missed.hash()});
+  wanted_bytes_ -= wanted.MemoryBytes();
   context_.events.OnKeyPulled(wanted.slot, wanted.missed.hash());
 }
 
@@ -93,6 +103,9 @@ void KeyPuller::SendBatch(Instant now) {
   Batch& batch = retired_.front();
   batch.keys.swap(queued_);
   ChooseDonorAndKeys(batch);
+  for (; !backlog_.empty() && queued_.size() < kKeysPerBatchMax; backlog_.pop_front()) {
+    queued_.push_back(std::move(backlog_.front()));
+  }
   if (batch.keys.empty()) return;
 
   auto& pull = std::get<KeyPull>(pull_);
@@ -127,7 +140,7 @@ void KeyPuller::ChooseDonorAndKeys(Batch& batch) {
       }
       batch.donor = *donor;
       ++fill->counts.priority_pulls;
-    } else if (taken == kKeysPerBatchMax || !Suits(batch, wanted, *fill)) {
+    } else if (!Suits(batch, wanted, *fill)) {
       queued_.push_back(std::move(wanted));
       continue;
     }
@@ -157,12 +170,12 @@ void KeyPuller::OnReply(NodeId from, const KeyReply& reply) {
   for (size_t fetched = 0, settled = 0; settled < answered;) {
     for (; fetched < answered && !prefetcher.IsFull(); ++fetched) {
       const Wanted& wanted = batch->keys[fetched];
-      if (wanted.use == Use::kLasting) prefetcher.Add(wanted.slot, wanted.missed.key());
+      if (wanted.worth_storing) prefetcher.Add(wanted.slot, wanted.missed.key());
     }
     prefetcher.Fetch();
     for (; settled < fetched; ++settled) Settle(batch->keys[settled], from, reply.answers[settled]);
   }
-  std::ranges::move(std::span(batch->keys).subspan(answered), std::back_inserter(queued_));
+  for (Wanted& wanted : std::span(batch->keys).subspan(answered)) Enqueue(std::move(wanted));
   Retire(batch);
 }
 
@@ -186,7 +199,7 @@ void KeyPuller::Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer) {
   const Key key = wanted.missed.key();
   std::string_view bytes = answer.record;
   if (const auto record = TakeRecord(bytes); record && record->key == key) {
-    if (wanted.use == Use::kOnce && answer.record.size() <= kGlimpseBytesMax) {
+    if (!wanted.worth_storing && answer.record.size() <= kGlimpseBytesMax) {
       Mark("key_pull.glimpsed");
       slots_.glimpses().Add(copy.id, wanted.missed.hash(), answer.record);
     } else {
@@ -195,8 +208,7 @@ void KeyPuller::Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer) {
     return Finish(wanted);
   }
   if (answer.since == Version{} || Planted("key_pull.takes_unseen_for_absent")) {
-    Mark("key_pull.absent");
-    copy.records->Merge({.key = key, .version = kAbsentVersion, .type = ValueType::kTombstone});
+    NoteAbsent(wanted, copy);
     return Finish(wanted);
   }
   if (answer.since < wanted.since) {
@@ -206,7 +218,21 @@ void KeyPuller::Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer) {
   } else {
     wanted.refused.push_back(donor);
   }
-  queued_.push_back(std::move(wanted));
+  Enqueue(std::move(wanted));
+}
+
+// There is no end to absent keys, and their tombstones go only when the fill has had room to end.
+void KeyPuller::NoteAbsent(const Wanted& wanted, const Copy& copy) {
+  Mark("key_pull.absent");
+  const Record tombstone{
+      .key = wanted.missed.key(), .version = kAbsentVersion, .type = ValueType::kTombstone};
+  if (wanted.use == Use::kLasting || context_.pool.Room() > context_.pool.Budget() / 4) {
+    copy.records->Merge(tombstone);
+    return;
+  }
+  std::string encoded;
+  AppendRecord(tombstone, encoded);
+  slots_.glimpses().Add(copy.id, wanted.missed.hash(), encoded);
 }
 
 void KeyPuller::Tick(Instant now) {
@@ -222,6 +248,7 @@ void KeyPuller::Tick(Instant now) {
   if (!batches_.empty() || fills_.AnyIncomplete()) return;
   donors_.Forget();
   retired_.clear();
+  wanted_.rehash(0);
   missed_lately_ = std::vector<uint8_t>();
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
+#include <deque>
 #include <list>
 #include <utility>
 #include <vector>
@@ -14,7 +15,6 @@
 namespace gimbal {
 
 // Priority pulls: fetches the keys that requests are waiting for, each once, in batches.
-// Memory is bounded by the requests that wait.
 class KeyPuller {
  public:
   // `shards` of this server pull side by side, and share one allowance of messages.
@@ -27,8 +27,10 @@ class KeyPuller {
   };
 
   // The slot must have a replica. TabletEvents::OnKeyPulled() follows; a key that turns out to be
-  // absent is stored as a tombstone.
+  // absent is given a tombstone.
   void Want(Slot slot, const MissedKey& key, Use use);
+  // No further request should want any. One can miss a great many, and they outlast its time-out.
+  bool IsFull() const;
 
   void OnReply(NodeId from, const KeyReply& reply);
 
@@ -43,9 +45,13 @@ class KeyPuller {
     Slot slot = 0;
     MissedKey missed;
     Use use = Use::kLasting;
+    // For this use, or for a likely next one.
+    bool worth_storing = true;
     // Starts as the copy's, and falls with each donor that has seen no write to the key.
     Version since{};
     Nodes refused;
+
+    size_t MemoryBytes() const { return sizeof(Wanted) + missed.key().bytes.size(); }
   };
   struct Batch {
     uint64_t id = 0;
@@ -59,12 +65,14 @@ class KeyPuller {
   Fill* StillNeeds(const Wanted& wanted);
   // Notes that it has been now. It may err either way.
   bool WasMissedLately(const MissedKey& key);
+  void Enqueue(Wanted&& wanted);
   void SendBatch(Instant now);
   // Of the batch's keys, leaves those that should go now to the donor that it chooses.
   void ChooseDonorAndKeys(Batch& batch);
   bool Suits(const Batch& batch, const Wanted& wanted, const Fill& fill) const;
   void NoteRoundTrip(Duration sample);
   void Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer);
+  void NoteAbsent(const Wanted& wanted, const Copy& copy);
   void Finish(const Wanted& wanted);
   void Retire(Batches::iterator batch);
 
@@ -75,9 +83,12 @@ class KeyPuller {
   int batches_per_round_trip_;
 
   absl::flat_hash_set<std::pair<Slot, uint64_t>> wanted_;
+  size_t wanted_bytes_ = 0;
   // Some bits of a key's hash, at the place that others choose.
   std::vector<uint8_t> missed_lately_;
+  // The oldest, up to a batch of them. Making a batch must not take longer for those behind.
   std::vector<Wanted> queued_;
+  std::deque<Wanted> backlog_;
   // No donor can be asked just now; given up at the next tick, and wanted again if still needed.
   std::vector<Wanted> unanswerable_;
   // In flight, oldest first.

@@ -1,0 +1,88 @@
+#include "shard/shard.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace gimbal {
+namespace {
+
+// A backup that has just joined and is filling, whose donors have no keys. Time stands still.
+class FillingShardTest : public testing::Test, Clock, Outbox, ClientLink {
+ protected:
+  FillingShardTest() {
+    const Nodes members{{ServerId{2}}, {ServerId{3}}, shard_.id()};
+    MapUpdate map{.cluster = 1, .to = 1, .tablets = {{kAllSlots, Epoch{2}, members}}};
+    for (const NodeId member : members) map.servers.push_back({.id = member.server});
+    shard_.OnMessage(NodeId::Coordinator(0), map);
+    const LogTail tail{kAllSlots, Epoch{1}, StartOf(Epoch{1})};
+    shard_.OnMessage(members.front(), Install{{kAllSlots, Epoch{2}}, members, {tail}});
+    LetPeersAnswer();
+  }
+
+  // Hangs up on the last read, and begins one of keys that were never read before.
+  void Read(size_t keys, size_t key_bytes = 0) {
+    std::string request;
+    Reply words(request, Protocol::kResp2);
+    words.Array(1 + keys);
+    words.Bulk("MGET");
+    while (keys-- > 0) words.Bulk(fmt::format("{{tag}}{:{}}", keys_read_++, key_bytes));
+    session_ = shard_.Connect(*this, Role::kBackup);
+    session_->Receive("READONLY\r\n");
+    output_.clear();
+    session_->Receive(request);
+    shard_.EndTurn();
+  }
+
+  void LetPeersAnswer() {
+    for (shard_.EndTurn(); !answers_.empty(); shard_.EndTurn()) {
+      for (const auto& [peer, answer] : std::exchange(answers_, {})) shard_.OnMessage(peer, answer);
+    }
+  }
+
+  static constexpr std::string_view kOneNil = "*1\r\n$-1\r\n";
+
+  std::string output_;
+  MemoryPool pool_{64 * kMiB, MemoryPool::Backing::kHeap};
+
+ private:
+  Instant Now() const override { return Instant{1h}; }
+  WallMs WallNow() const override { return 1; }
+  std::string& Output() override { return output_; }
+  void Wake() override {}
+  void Send(NodeId to, const Message& message) override {
+    if (const auto* pull = std::get_if<KeyPull>(&message)) {
+      answers_.emplace_back(to, KeyReply{pull->id, std::vector<KeyAnswer>(pull->asks.size())});
+    } else if (const auto* ping = std::get_if<Ping>(&message)) {
+      answers_.emplace_back(to, Pong{.ping_sent_at = ping->sent_at, .promised = ping->tablets});
+    }
+  }
+
+  size_t keys_read_ = 0;
+  std::vector<std::pair<NodeId, Message>> answers_;
+  Shard shard_{{.server = {.id = ServerId{1}}}, *this, *this, pool_};
+  std::unique_ptr<Session> session_;
+};
+
+TEST_F(FillingShardTest, RefusesMissesWhileTooManyKeysAreWanted) {
+  for (int i = 0; i < 8; ++i) Read(60'000);
+  Read(1);
+  EXPECT_THAT(output_, testing::StartsWith("-TRYAGAIN"));
+  LetPeersAnswer();
+  Read(1);
+  LetPeersAnswer();
+  EXPECT_EQ(output_, kOneNil);
+}
+
+TEST_F(FillingShardTest, ReadsOfAbsentKeysLeaveRoomForWritesAndTheFill) {
+  constexpr size_t kKeyBytes = 10'000;
+  for (size_t bytes = 0; bytes < pool_.Budget(); bytes += kKeyBytes) {
+    Read(1, kKeyBytes);
+    LetPeersAnswer();
+    ASSERT_EQ(output_, kOneNil);
+    ASSERT_GT(pool_.Room(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace gimbal
