@@ -141,3 +141,12 @@ def test_running_out_of_descriptors_turns_new_clients_away(server):
     with contextlib.ExitStack() as stack:
         wait_until(lambda: accepts(stack), "descriptors to come back")
     wait_until(lambda: "out of file descriptors" in server.log(), "the warning")
+
+
+def test_a_pipeline_of_slow_requests_does_not_get_its_server_taken_for_dead(new_cluster):
+    cluster, fields, count = new_cluster(servers=3), 30_000, 1000
+    client = cluster.connect(cluster.tablet(0)["owner"])
+    assert client.call("HSET", KEY, *(word for n in range(fields) for word in (n, 1))) == fields
+    client.socket.sendall(f"HLEN {KEY}\r\n".encode() * count)
+    assert [client.read() for _ in range(count)] == [fields] * count
+    assert [event for event in cluster.http("/v1/events")["events"] if "is down" in event["text"]] == []

@@ -39,9 +39,13 @@ void Reporter::OnScan() {
   has_news_ |= std::exchange(scanned_until_, now + kScanPauseMax) <= now;
 }
 
+Instant Reporter::NextReportAt() const {
+  return reported_at_ + (has_news_ ? kNewsSpacing : kReportInterval);
+}
+
 Instant Reporter::NextDeadline() const {
-  return std::min({reported_at_ + (has_news_ ? kNewsSpacing : kReportInterval), next_load_at_,
-                   said_freeing_ ? next_freeing_check_ : Instant::max()});
+  return std::min(
+      {NextReportAt(), next_load_at_, said_freeing_ ? next_freeing_check_ : Instant::max()});
 }
 
 void Reporter::Advance(Instant now) {
@@ -49,7 +53,7 @@ void Reporter::Advance(Instant now) {
     next_freeing_check_ = now + kFreeingCheckInterval;
     has_news_ |= !IsFreeing();
   }
-  if (now >= reported_at_ + (has_news_ ? kNewsSpacing : kReportInterval)) SendReport(now);
+  if (now >= NextReportAt()) SendReport(now);
   if (now >= next_load_at_) SendLoad(now);
 }
 

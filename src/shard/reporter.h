@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
+#include <vector>
 
 #include "disk/shard_disk.h"
 #include "shard/meters.h"
@@ -22,6 +24,7 @@ class Reporter {
   Instant NextDeadline() const;
 
  private:
+  Instant NextReportAt() const;
   bool IsFreeing() const;
   void SendReport(Instant now);
   void SendLoad(Instant now);

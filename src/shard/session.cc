@@ -46,7 +46,8 @@ Session::~Session() {
 }
 
 bool Session::Ready() const {
-  return !client_.quit && !client_.procedure && queued_requests_ < kQueuedRequestsMax &&
+  return !client_.quit && !client_.procedure && !yielded_ &&
+         queued_requests_ < kQueuedRequestsMax &&
          queued_bytes_ + link_.Output().size() < kBufferedBytesMax;
 }
 
@@ -67,6 +68,12 @@ size_t Session::Receive(std::string_view input) {
       return offered;
     }
     if (!parser_.args().empty()) Dispatch(parser_.args());
+    // Only after a request, so that every connection gets on.
+    services_.turn_timer.NoteRequest(services_.clock);
+    if (services_.turn_timer.IsUp() && !input.empty()) {
+      yielded_ = true;
+      Wake();
+    }
   }
   return offered - input.size();
 }
@@ -239,6 +246,7 @@ void Session::Wake() {
 void Session::Resume() {
   if (held_ > 0) RunHeldRequests();
   woken_ = false;
+  if (std::exchange(yielded_, false)) link_.Wake();
   if (queue_.empty() || queue_.front().state != State::kAnswered) return;
   while (!queue_.empty() && queue_.front().state == State::kAnswered) {
     Request& request = queue_.front();

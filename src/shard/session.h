@@ -13,6 +13,7 @@
 #include "shard/meters.h"
 #include "shard/request.h"
 #include "shard/stuck_slots.h"
+#include "shard/turn_timer.h"
 #include "shard/waitlist.h"
 
 namespace gimbal {
@@ -38,6 +39,7 @@ struct SessionServices {
   Waitlist& waitlist;
   Meters& meters;
   Lookahead lookahead;
+  TurnTimer turn_timer;
   size_t sessions = 0;
   uint64_t sessions_opened = 0;
   uint64_t requests = 0;
@@ -62,7 +64,8 @@ class Session {
   // A hint that this will soon be given to Receive().
   void Expect(std::string_view input) { services_.lookahead.Note(input); }
 
-  // False while too many replies are unanswered or unsent: stop reading the socket.
+  // False while too many replies are unanswered or unsent, or for the rest of a turn that has taken
+  // too long: stop reading the socket.
   bool Ready() const;
 
   bool Authenticated() const { return client_.rights != Rights::kNone; }
@@ -128,6 +131,8 @@ class Session {
   size_t queued_requests_ = 0;
   size_t queued_bytes_ = 0;
   bool woken_ = false;
+  // The rest of its input must wait for the next turn.
+  bool yielded_ = false;
 };
 
 }  // namespace gimbal

@@ -83,6 +83,7 @@ void Shard::EndTurn() {
     waitlist_.ResumeSessions();
     if (!stopped_) tablets_.Flush();
   } while (waitlist_.AnySessionWoken());
+  services_.turn_timer = {};
   if (disk_ != nullptr) disk_->Advance(now);
   reporter_.Advance(now);
   expirer_.Advance(now);
