@@ -48,19 +48,19 @@ bool TakeElement(std::string_view& pattern, uint8_t byte) {
 
 bool GlobMatcher::Matches(std::string_view pattern, std::string_view text) {
   if (gave_up()) return false;
-  steps_left_ += kStepsPerTextByte * std::ssize(text);
+  steps_max_ += kStepsPerTextByte * std::ssize(text);
   // Only the latest star ever needs to take more: what follows it, and where it stopped.
   std::optional<std::pair<std::string_view, std::string_view>> star;
   while (!text.empty() && !gave_up()) {
     if (pattern.starts_with('*')) {
       pattern.remove_prefix(1);
-      --steps_left_;
+      ++steps_;
       star = {pattern, text};
       continue;
     }
     const int64_t before = std::ssize(pattern);
     const bool fits = !pattern.empty() && TakeElement(pattern, static_cast<uint8_t>(text.front()));
-    steps_left_ -= before - std::ssize(pattern);
+    steps_ += before - std::ssize(pattern);
     if (fits) {
       text.remove_prefix(1);
     } else if (star) {

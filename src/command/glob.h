@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/time.h"
+
 namespace gimbal {
 
 inline constexpr size_t kPatternBytesMax = 1024;
@@ -19,13 +21,18 @@ class GlobMatcher {
  public:
   bool Matches(std::string_view pattern, std::string_view text);
   // If so, its answers mean nothing.
-  bool gave_up() const { return steps_left_ < 0; }
+  bool gave_up() const { return steps_ > steps_max_; }
+  // An estimate.
+  Duration work() const { return steps_ * kWorkPerStep; }
 
  private:
   // Each text brings enough for a plain search through it.
   static constexpr int64_t kStepsPerTextByte = 4;
+  static constexpr Duration kWorkPerStep = 3ns;
+
+  int64_t steps_ = 0;
   // Some tens of milliseconds.
-  int64_t steps_left_ = 10'000'000;
+  int64_t steps_max_ = 10'000'000;
 };
 
 }  // namespace gimbal

@@ -180,8 +180,9 @@ constexpr Command kTransactions[] = {
               "exec", 1, {}, h::Exec,
               "Runs the queued commands atomically, with one version for all their writes.",
               "All keys, watched ones too, must be in one slot. Sends and writes at most 8 MiB. "
-              "MOVED and OOM come here, not as commands are queued; after WATCH, nil comes instead "
-              "of MOVED.")),
+              "One whose work is estimated at over 50 ms, such as a dozen passes over a hash of "
+              "90,000 fields, gets an error and has no effect. MOVED and OOM come here, not as "
+              "commands are queued; after WATCH, nil comes instead of MOVED.")),
     After(InMulti::kRunsAtOnce,
           Node("discard", 1, h::Discard, "Forgets the queued commands and the watches.")),
     After(InMulti::kRunsAtOnce,

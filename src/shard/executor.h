@@ -32,6 +32,9 @@ class Executor {
   // see an older state than that did.
   Result Run(const Call& call, Args args, bool follows_pending, std::string& out);
 
+  // An estimate, for every run so far.
+  Duration work() const { return transaction_.work(); }
+
   static Result ReplyOverloaded(Reply& reply);
 
   // The slots that share this one's fate.

@@ -41,7 +41,7 @@ Session::~Session() {
     if (request.state != State::kAnswered) services_.waitlist.Leave(request);
   }
   services_.waitlist.AddBytes(-static_cast<ptrdiff_t>(queued_bytes_));
-  if (woken_) services_.waitlist.Forget(*this);
+  if (woken_ || postponed_) services_.waitlist.Forget(*this);
   --services_.sessions;
 }
 
@@ -109,12 +109,20 @@ Executor::Result Session::RunFirst(const Call& call, Args args, bool follows_pen
                                    std::string& out) {
   if (!stuck_.Contains(*call.route.slot, services_.clock) &&
       !lateness_.IsTooLate(services_.clock)) {
-    return services_.executor.Run(call, args, follows_pending, out);
+    return RunOnSlot(call, args, follows_pending, out);
   }
   Mark("request.refused_behind_a_time_out");
   Reply reply(out, call.protocol);
   ReplyTryAgain(reply, "earlier requests on this connection have timed out");
   return {};
+}
+
+Executor::Result Session::RunOnSlot(const Call& call, Args args, bool follows_pending,
+                                    std::string& out) {
+  const Duration before = services_.executor.work();
+  const auto result = services_.executor.Run(call, args, follows_pending, out);
+  services_.turn_timer.NoteWork(services_.executor.work() - before);
+  return result;
 }
 
 void Session::AdvanceProcedure() {
@@ -244,7 +252,7 @@ void Session::Wake() {
 }
 
 void Session::Resume() {
-  if (held_ > 0) RunHeldRequests();
+  if (held_ > 0 && !postponed_) RunHeldRequests();
   woken_ = false;
   if (std::exchange(yielded_, false)) link_.Wake();
   if (queue_.empty() || queue_.front().state != State::kAnswered) return;
@@ -272,6 +280,9 @@ void Session::RunHeldRequests() {
     if (request.wait.what == Wait::For::kNothing &&
         !(any_still_held && MustFollowHeld(request.call, &request))) {
       RunAgain(request);
+      services_.turn_timer.NoteRequest(services_.clock);
+      postponed_ = services_.turn_timer.IsUp();
+      if (postponed_) return services_.waitlist.Postpone(*this);
     }
     any_still_held |= request.state == State::kHeld;
   }
@@ -282,8 +293,8 @@ void Session::RunAgain(Request& request) {
     return GiveUp(request, "too many replies are unread");
   }
   request.reply.reserve(kUsualReplyBytes);
-  const auto result = services_.executor.Run(request.call, request.args.args(),
-                                             awaiting_commit_ > 0, request.reply);
+  const auto result =
+      RunOnSlot(request.call, request.args.args(), awaiting_commit_ > 0, request.reply);
   if (result.wait.what == Wait::For::kNothing) SetState(request, State::kAnswered);
   Advance(request, result);
 }

@@ -98,6 +98,7 @@ class Session {
 
   void Dispatch(Args args);
   Executor::Result RunFirst(const Call& call, Args args, bool follows_pending, std::string& out);
+  Executor::Result RunOnSlot(const Call& call, Args args, bool follows_pending, std::string& out);
   // Runs the rounds of the client's procedure, if it has one, for as long as nothing is waiting.
   void AdvanceProcedure();
   void RunStep(Slot slot);
@@ -133,6 +134,8 @@ class Session {
   bool woken_ = false;
   // The rest of its input must wait for the next turn.
   bool yielded_ = false;
+  // So must the rest of its held requests.
+  bool postponed_ = false;
 };
 
 }  // namespace gimbal

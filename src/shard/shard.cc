@@ -79,6 +79,9 @@ void Shard::EndTurn() {
   tablets_.NoteRequests(services_.requests - std::exchange(requests_noted_, services_.requests));
   if (!stopped_) tablets_.Advance(now);
   waitlist_.Expire(now);
+  waitlist_.WakePostponed();
+  // Held requests have time of their own, or new ones could keep them waiting until they time out.
+  services_.turn_timer = {};
   do {
     waitlist_.ResumeSessions();
     if (!stopped_) tablets_.Flush();
@@ -91,6 +94,7 @@ void Shard::EndTurn() {
 
 // Requests time out on the tablets' ticks, which are frequent enough.
 Instant Shard::NextDeadline() const {
+  if (waitlist_.AnySessionPostponed()) return context_.clock.Now();
   return std::min({stopped_ ? Instant::max() : tablets_.NextDeadline(), reporter_.NextDeadline(),
                    disk_ == nullptr ? Instant::max() : disk_->NextDeadline()});
 }

@@ -4,10 +4,13 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "command/data/hash_value.h"
+
 namespace gimbal {
 namespace {
 
-// A backup that has just joined and is filling, whose donors have no keys. Time stands still.
+// A backup that has just joined and is filling, whose donors have only `donors_record_`, if that.
+// Time stands still.
 class FillingShardTest : public testing::Test, Clock, Outbox, ClientLink {
  protected:
   FillingShardTest() {
@@ -27,21 +30,30 @@ class FillingShardTest : public testing::Test, Clock, Outbox, ClientLink {
     words.Array(1 + keys);
     words.Bulk("MGET");
     while (keys-- > 0) words.Bulk(fmt::format("{{tag}}{:{}}", keys_read_++, key_bytes));
+    Ask(request);
+  }
+
+  void Ask(std::string_view requests) {
     session_ = shard_.Connect(*this, Role::kBackup);
     session_->Receive("READONLY\r\n");
     output_.clear();
-    session_->Receive(request);
+    session_->Receive(requests);
+    shard_.EndTurn();
+  }
+
+  void Turn() {
+    for (const auto& [peer, answer] : std::exchange(answers_, {})) shard_.OnMessage(peer, answer);
     shard_.EndTurn();
   }
 
   void LetPeersAnswer() {
-    for (shard_.EndTurn(); !answers_.empty(); shard_.EndTurn()) {
-      for (const auto& [peer, answer] : std::exchange(answers_, {})) shard_.OnMessage(peer, answer);
-    }
+    shard_.EndTurn();
+    while (!answers_.empty()) Turn();
   }
 
   static constexpr std::string_view kOneNil = "*1\r\n$-1\r\n";
 
+  std::string donors_record_;
   std::string output_;
   MemoryPool pool_{64 * kMiB, MemoryPool::Backing::kHeap};
 
@@ -52,7 +64,8 @@ class FillingShardTest : public testing::Test, Clock, Outbox, ClientLink {
   void Wake() override {}
   void Send(NodeId to, const Message& message) override {
     if (const auto* pull = std::get_if<KeyPull>(&message)) {
-      answers_.emplace_back(to, KeyReply{pull->id, std::vector<KeyAnswer>(pull->asks.size())});
+      answers_.emplace_back(
+          to, KeyReply{pull->id, std::vector<KeyAnswer>(pull->asks.size(), {donors_record_})});
     } else if (const auto* ping = std::get_if<Ping>(&message)) {
       answers_.emplace_back(to, Pong{.ping_sent_at = ping->sent_at, .promised = ping->tablets});
     }
@@ -82,6 +95,27 @@ TEST_F(FillingShardTest, ReadsOfAbsentKeysLeaveRoomForWritesAndTheFill) {
     ASSERT_EQ(output_, kOneNil);
     ASSERT_GT(pool_.Room(), 0);
   }
+}
+
+TEST_F(FillingShardTest, CostlyRequestsThatWereHeldRunAFewInEachTurn) {
+  constexpr size_t kRequests = 50;
+  constexpr std::string_view kReply = ":90000\r\n";
+  std::string hash;
+  for (int i = 0; i < 90'000; ++i) HashValue::AppendField({std::to_string(i), "v"}, hash);
+  AppendRecord({{"k"}, hash, Next(StartOf(Epoch{1})), ValueType::kHash}, donors_record_);
+  std::string requests;
+  std::string replies;
+  for (size_t i = 0; i < kRequests; ++i) {
+    requests += "HLEN k\r\n";
+    replies += kReply;
+  }
+  Ask(requests);
+  for (size_t turn = 0; turn < 4 * kRequests; ++turn) {
+    const size_t before = output_.size();
+    Turn();
+    ASSERT_LE(output_.size() - before, 5 * kReply.size());
+  }
+  EXPECT_EQ(output_, replies);
 }
 
 }  // namespace

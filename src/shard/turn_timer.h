@@ -17,7 +17,10 @@ class TurnTimer {
     is_up_ = now - first_look_ > kTimeMax;
   }
 
-  bool IsUp() const { return is_up_; }
+  // A request that says it was costly need not wait for a look at the clock.
+  void NoteWork(Duration estimate) { work_ += estimate; }
+
+  bool IsUp() const { return is_up_ || work_ > kTimeMax; }
 
  private:
   // Most turns end before the clock is read.
@@ -27,6 +30,7 @@ class TurnTimer {
 
   uint64_t requests_ = 0;
   Instant first_look_;
+  Duration work_{};
   bool is_up_ = false;
 };
 

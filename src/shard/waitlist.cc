@@ -109,6 +109,17 @@ void Waitlist::ResumeSessions() {
   woken_.clear();
 }
 
-void Waitlist::Forget(Session& session) { std::erase(woken_, &session); }
+void Waitlist::Forget(Session& session) {
+  std::erase(woken_, &session);
+  std::erase(postponed_, &session);
+}
+
+void Waitlist::WakePostponed() {
+  for (Session* session : postponed_) {
+    session->postponed_ = false;
+    session->Wake();
+  }
+  postponed_.clear();
+}
 
 }  // namespace gimbal

@@ -37,6 +37,11 @@ class Waitlist {
   void Schedule(Session& session) { woken_.push_back(&session); }
   void Forget(Session& session);
 
+  // For a session whose held requests do not all fit in this turn.
+  void Postpone(Session& session) { postponed_.push_back(&session); }
+  bool AnySessionPostponed() const { return !postponed_.empty(); }
+  void WakePostponed();
+
  private:
   WaitTable& TableFor(const Wait& wait) {
     return wait.what == Wait::For::kCommit ? by_commit_ : by_hindrance_;
@@ -56,6 +61,7 @@ class Waitlist {
   uint64_t arrivals_ = 0;
   size_t bytes_ = 0;
   std::vector<Session*> woken_;
+  std::vector<Session*> postponed_;
 };
 
 }  // namespace gimbal

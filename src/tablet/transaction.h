@@ -48,6 +48,16 @@ class Transaction {
   // The version that this transaction's writes will have.
   virtual Version WriteVersion() const = 0;
   virtual WallMs Now() const = 0;
+
+  // For work that grows with what is stored, so that the request's length does not bound it. These
+  // are estimates, not the clock's readings: whether a transaction is refused must not depend on
+  // how busy the machine is.
+  void NoteWork(Duration estimate) { work_ += estimate; }
+  // Of every run so far.
+  Duration work() const { return work_; }
+
+ private:
+  Duration work_{};
 };
 
 }  // namespace gimbal

@@ -14,6 +14,11 @@
 namespace gimbal::handlers {
 namespace {
 
+// To list a field, and to index it or reply with it.
+constexpr Duration kWorkPerField = 50ns;
+// To pass over fields, if they are short.
+constexpr Duration kWorkPerSearchedByte = 1ns;
+
 // The hash that a command names: empty if the key is absent.
 class OpenHash {
  public:
@@ -22,7 +27,9 @@ class OpenHash {
         transaction_(transaction),
         reply_(reply),
         found_(Find(args[1], ValueType::kHash, transaction, reply)),
-        value_(found_.refused ? "" : found_.ValueOr(""), args.size() - 2) {}
+        value_(found_.refused ? "" : found_.ValueOr(""), args.size() - 2) {
+    transaction.NoteWork(std::ssize(value_.fields()) * kWorkPerField);
+  }
 
   // The key holds another type, and the error has been written.
   bool refused() const { return found_.refused; }
@@ -74,7 +81,12 @@ void ReplyField(std::optional<std::string_view> value, Reply& reply) {
 template <typename Answer>
 void WithField(Args args, Transaction& transaction, Reply& reply, Answer answer) {
   const Found found = Find(args[1], ValueType::kHash, transaction, reply);
-  if (!found.refused) answer(HashValue::FindIn(found.ValueOr(""), args[2]));
+  if (found.refused) return;
+  const std::string_view hash = found.ValueOr("");
+  const std::optional<std::string_view> value = HashValue::FindIn(hash, args[2]);
+  transaction.NoteWork((value ? value->data() - hash.data() : std::ssize(hash)) *
+                       kWorkPerSearchedByte);
+  answer(value);
 }
 
 void ReplyPairs(const HashValue::Fields& fields, Reply& reply) {
@@ -201,6 +213,7 @@ void HScan(Args args, Transaction& transaction, Reply& reply) {
   GlobMatcher glob;
   const auto unwanted = std::ranges::remove_if(
       fields, [&](const auto& field) { return !glob.Matches(options.pattern, field.name); });
+  transaction.NoteWork(glob.work());
   if (glob.gave_up()) return reply.Error(kPatternTooCostly);
   fields.erase(unwanted.begin(), unwanted.end());
   reply.Array(2);

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/marks.h"
 #include "command/arguments.h"
+#include "wire/timing.h"
 
 namespace gimbal {
 namespace {
@@ -14,6 +15,9 @@ namespace {
 constexpr size_t kCountArgument = 1;
 constexpr size_t kQueuedArgument = 2;
 constexpr size_t kWatchedArguments = 3;
+
+// A transaction cannot stop to let the shard answer its peers.
+constexpr Duration kWorkMax = kSuspicion / 4;
 
 void Queue(Args args, MultiState& multi, MultiBudget& budget, Reply& reply) {
   std::string encoded;
@@ -112,6 +116,7 @@ void Discard(NodeCall& call) {
 void Exec(Args args, Transaction& transaction, Reply& reply) {
   if (!IsUnchanged(args.subspan(kWatchedArguments), transaction)) return reply.NilArray();
   reply.Array(*ParseInteger<size_t>(args[kCountArgument]));
+  const Duration work_before = transaction.work();
   ForEachQueued(args[kQueuedArgument], [&](Args request) {
     Reply element = reply.Nested();
     if (request[0].empty()) {
@@ -122,6 +127,8 @@ void Exec(Args args, Transaction& transaction, Reply& reply) {
     // A short request can rewrite a large record, and all of it goes into one log entry.
     if (transaction.WrittenBytes() > kRequestBytesMax) {
       reply.ReplaceWithError("ERR a transaction may write at most 8 MiB");
+    } else if (transaction.work() - work_before > kWorkMax) {
+      reply.ReplaceWithError("ERR the transaction would take too long: split it up");
     } else if (!reply.RefuseIfTooLarge()) {
       return true;
     }

@@ -37,6 +37,24 @@ TEST(Multi, WritesNothingIfItWouldWriteTooMuch) {
   EXPECT_EQ(node("strlen k"), ":1000000\r\n");
 }
 
+TEST(Multi, DoesNothingIfItWouldTakeTooLong) {
+  FakeNode node;
+  std::vector<std::string> words{"hset", "{k}hash"};
+  for (int i = 0; i < 90'000; ++i) words.insert(words.end(), {std::to_string(i), "v"});
+  node.Run(std::vector<std::string_view>(words.begin(), words.end()));
+  const auto exec = [&](std::string_view request, int times) {
+    node("multi\nincr k");
+    while (times-- > 0) node(request);
+    return node("exec");
+  };
+  EXPECT_THAT(exec("hlen {k}hash", 5), EndsWith(":90000\r\n"));
+  EXPECT_THAT(exec("hget {k}hash 0", 1000), EndsWith("$1\r\nv\r\n"));
+  for (const std::string_view request : {"hlen {k}hash", "hget {k}hash absent"}) {
+    EXPECT_THAT(exec(request, 100), testing::StartsWith("-ERR the transaction would take too"));
+  }
+  EXPECT_EQ(node("get k"), "$1\r\n2\r\n");
+}
+
 TEST(Multi, QueuesABoundedAmount) {
   FakeNode node;
   node("multi");

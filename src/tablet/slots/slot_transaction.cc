@@ -11,6 +11,8 @@ namespace {
 // A scan may delete every key that it meets, and all in one entry.
 constexpr size_t kScanKeyBytesMax = size_t{256} * 1024;
 
+constexpr Duration kWorkPerScannedKey = 200ns;
+
 Record Decoded(std::string_view encoded) { return *TakeRecord(encoded); }
 
 // The keys are in order. If they are too much for one scan, drops the last ones and returns where
@@ -110,6 +112,7 @@ std::optional<uint32_t> SlotTransaction::Scan(uint32_t hash_from, size_t count,
       hash_from, count, [&](const Record& record) { keys.push_back(record.key); });
   if (const std::optional<uint32_t> cut = CutShort(keys)) next = cut;
   if (view_ == View::kLatest) AddPendingKeys(hash_from, next ? *next : uint64_t{1} << 32, keys);
+  NoteWork(std::ssize(keys) * kWorkPerScannedKey);
   for (const Key& key : keys) {
     if (const std::optional<Record> record = Get(key)) visit(*record);
   }
