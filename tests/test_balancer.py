@@ -1,6 +1,6 @@
 """The balancer and drains, on real processes, with every answer checked."""
 
-from harness import Traffic, assert_holds, load, wait_until
+from harness import Traffic, assert_holds, load, members, wait_until
 
 ALL_SLOTS = (0, 16383)
 
@@ -13,10 +13,6 @@ def peak(status, amount):
 
 def records_held(server):
     return server["records"]
-
-
-def members(tablet):
-    return [tablet["owner"], *tablet["backups"]]
 
 
 def test_a_hot_range_is_spread_over_the_servers(new_cluster):

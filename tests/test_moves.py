@@ -11,16 +11,12 @@ from pathlib import Path
 
 import pytest
 
-from harness import GIMBAL, Cluster, Traffic, assert_holds, load, wait_until
+from harness import GIMBAL, Cluster, Traffic, assert_holds, load, members, wait_until
 
 # Inside the first tablet, so that a move must split it at both ends.
 SLOTS = (10, 209)
 RANGE = "10-209"
 RECORDS = 10_000
-
-
-def members(tablet):
-    return {tablet["owner"], *tablet["backups"]}
 
 
 def assert_moved(cluster, records, slots, owner):
@@ -46,7 +42,7 @@ def test_a_move_under_traffic(new_cluster, flags):
     assert_moved(cluster, records, SLOTS, target)
     for tablet in cluster.tablets(*SLOTS):
         kept = set() if "--new-backups" in flags else set(before["backups"])
-        assert members(tablet) & members(before) == kept
+        assert set(members(tablet)) & set(members(before)) == kept
     assert cluster.tablet(SLOTS[0] - 1)["owner"] == cluster.tablet(SLOTS[1] + 1)["owner"] == before["owner"]
 
 
@@ -93,7 +89,7 @@ def test_a_move_to_a_backup_copies_nothing(cluster):
         result = cluster.admin("move", RANGE, "--to", target)
     assert result["bytes"] == result["priority_pulls"] == 0
     assert_moved(cluster, records, SLOTS, target)
-    assert members(cluster.tablet(SLOTS[0])) == members(before)
+    assert set(members(cluster.tablet(SLOTS[0]))) == set(members(before))
 
 
 def test_every_slot_can_move_to_one_server(cluster):

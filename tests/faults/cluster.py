@@ -160,10 +160,6 @@ def servers_up(status):
     return {server["name"] for server in status["servers"] if server["state"] == "up"}
 
 
-def members(tablet):
-    return [tablet["owner"], *tablet["backups"]]
-
-
 def tablet_at(status, slot):
     return next(t for t in status["tablets"] if t["slots"][0] <= slot <= t["slots"][1])
 

@@ -6,6 +6,8 @@ import signal
 
 from harness import GIMBAL, wait_until
 
+WITHIN_2_S = ("--available-within-ms", 2000)
+
 _numbers = itertools.count()
 
 

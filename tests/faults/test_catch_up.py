@@ -2,8 +2,10 @@
 
 import pytest
 
+from harness import members
+
 from .ballast import Ballast
-from .cluster import Cluster, members
+from .cluster import Cluster
 from .network import both_ways
 
 RECORDS, VALUE_BYTES = 4000, 10_000

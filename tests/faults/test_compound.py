@@ -4,10 +4,11 @@ import time
 
 import pytest
 
-from harness import Connection
+from harness import Connection, members
 
-from .cluster import PORT, Cluster, members
-from .test_crash_mid_move import WITHIN_2_S, Move
+from .cluster import PORT, Cluster
+from .load import WITHIN_2_S
+from .test_crash_mid_move import Move
 from .test_partitions import CUTS
 from .test_soak import Nemesis
 

@@ -4,7 +4,9 @@ import time
 
 import pytest
 
-from .cluster import epochs, members, servers_up
+from harness import members
+
+from .cluster import epochs, servers_up
 from .network import both_ways
 
 

@@ -5,15 +5,17 @@ import time
 
 import pytest
 
+from harness import members
+
 from .ballast import Ballast
-from .cluster import members, tablet_at
+from .cluster import tablet_at
+from .load import WITHIN_2_S
 
 PARTIES = ["source", "target", "backup", "coordinator", "etcd"]
 VICTIMS = [*itertools.combinations(PARTIES, 1), *itertools.combinations(PARTIES, 2),
            ("backup", "other_backup")]
 FLAGS = {"default": [], "new_backups": ["--new-backups"], "copy_first": ["--copy-first"],
          "to_backup": []}
-WITHIN_2_S = ("--available-within-ms", 2000)
 
 
 class Move:

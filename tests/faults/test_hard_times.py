@@ -4,11 +4,12 @@ import time
 
 import pytest
 
-from .ballast import Ballast
-from .cluster import Cluster, epochs, members, servers_up
-from .network import both_ways
+from harness import members
 
-WITHIN_2_S = ("--available-within-ms", 2000)
+from .ballast import Ballast
+from .cluster import Cluster, epochs, servers_up
+from .load import WITHIN_2_S
+from .network import both_ways
 
 
 @pytest.mark.parametrize("cut_off, crashed", [(0, 1), (1, 0)])

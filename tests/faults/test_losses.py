@@ -4,10 +4,10 @@ import time
 
 import pytest
 
-from harness import slot_of
+from harness import members, slot_of
 
 from .ballast import Ballast
-from .cluster import Cluster, members, servers_up, tablet_at
+from .cluster import Cluster, servers_up, tablet_at
 
 ALL_SLOTS = (0, 16383)
 

@@ -8,11 +8,11 @@ from pathlib import Path
 
 import pytest
 
-from harness import Connection, Error, key_in, wait_until
+from harness import Connection, Error, key_in, members, wait_until
 from harness.process import PATIENCE
 
 from .ballast import Ballast
-from .cluster import PORT, epochs, members, tablet_at
+from .cluster import PORT, epochs, tablet_at
 
 MIB = 2**20
 # A shard holds at most 64 MiB of requests, and 1 MiB for one connection. These offer 400 at once.

@@ -4,9 +4,9 @@ import time
 
 import pytest
 
-from harness import Connection, Error, key_in
+from harness import Connection, Error, key_in, members
 
-from .cluster import PORT, epochs, members
+from .cluster import PORT, epochs
 from .network import both_ways, one_way
 
 

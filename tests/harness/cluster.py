@@ -10,6 +10,10 @@ from .resp import SLOTS, Client, Connection
 COPIES = 3
 
 
+def members(tablet):
+    return [tablet["owner"], *tablet["backups"]]
+
+
 class Cluster:
     """Processes are found by name: cluster["s1"], cluster["c1"], cluster["etcd1"]."""
 
