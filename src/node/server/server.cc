@@ -42,6 +42,11 @@ absl::Status CheckCpus(const ServerOptions& options) {
   return absl::OkStatus();
 }
 
+SpareCore FindSpareCore(const ServerOptions& options) {
+  if (CountCores() <= options.threads) return SpareCore::kNone;
+  return options.cpus.empty() ? SpareCore::kShared : SpareCore::kReserved;
+}
+
 // Threads inherit this, and the shards then move to their own CPUs.
 void LeaveCpusToShards(const std::vector<int>& shard_cpus) {
   cpu_set_t rest{};
@@ -84,8 +89,10 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   valid.Update(CheckCpus(options));
   if (!valid.ok()) return valid;
   AwaitPredecessor(options);
-  const bool has_spare_core = CountCores() > options.threads;
-  if (!has_spare_core) spdlog::info("the shards leave no core to spare, so moves will be slower");
+  const SpareCore spare = FindSpareCore(options);
+  if (spare == SpareCore::kNone) {
+    spdlog::info("the shards leave no core to spare, so moves will be slower");
+  }
   LeaveCpusToShards(options.cpus);
   const size_t descriptors = RaiseDescriptorLimit();
   if (!LockCodeInMemory()) spdlog::info("not all code is locked in memory: raise ulimit -l to 64M");
@@ -103,7 +110,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   for (uint16_t index = 0; index < info.shards; ++index) {
     auto setup = PrepareShard(options, info, index);
     if (!setup.ok()) return setup.status();
-    setup->shard.has_spare_core = has_spare_core;
+    setup->shard.has_spare_core = spare != SpareCore::kNone;
     setups.push_back(*std::move(setup));
   }
   auto http = HttpServer::Listen(options.identity, info.HttpPort(), kHttpThreads);
@@ -116,7 +123,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
                info.host, info.port, static_cast<uint64_t>(info.id), info.shards,
                info.memory_budget >> 20, descriptors);
   auto server = std::make_unique<Server>(info, *std::move(bulk),
-                                         options.identity.credentials.ForPeers(), has_spare_core);
+                                         options.identity.credentials.ForPeers(), spare);
   if (absl::Status opened = server->OpenDisks(options.data_dir, setups); !opened.ok()) {
     return opened;
   }
@@ -151,10 +158,10 @@ void Server::StartShards(std::vector<ShardThread::Setup> setups, const std::vect
   loaded_ = true;
 }
 
-Server::Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security,
-               bool has_spare_core)
-    : pool_(info.memory_budget, MemoryPool::Backing::kMapped, has_spare_core),
-      relay_(info, std::move(bulk_listener), std::move(security), resolver_, has_spare_core) {}
+Server::Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security, SpareCore spare)
+    : pool_(info.memory_budget, MemoryPool::Backing::kMapped, spare == SpareCore::kReserved),
+      relay_(info, std::move(bulk_listener), std::move(security), resolver_,
+             spare != SpareCore::kNone) {}
 
 absl::StatusOr<Checkup> Server::CheckUp(const std::string& name) const {
   if (!loaded_) return CheckUpServer(name, pool_, {});

@@ -36,12 +36,16 @@ struct ServerOptions {
 // How many ports a server may use, from its --port up.
 constexpr int ServerPortCount(int threads) { return 2 * threads + 2; }
 
+// What the shards leave for background threads. Unless they are pinned, the kernel may put a shard
+// behind such a thread on one CPU, however many are idle.
+enum class SpareCore : uint8_t { kNone, kShared, kReserved };
+
 // A running server: a new incarnation, which serves until it is destroyed.
 class Server {
  public:
   static absl::StatusOr<std::unique_ptr<Server>> Start(const ServerOptions& options);
 
-  Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security, bool has_spare_core);
+  Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security, SpareCore spare);
   ~Server();
 
   // Hands its tablets over, as far as it can. HasLeft() is true within a bounded time.

@@ -36,15 +36,15 @@ size_t CountPagerHelpers() {
 
 }  // namespace
 
-MemoryPool::MemoryPool(size_t budget_bytes, Backing backing, bool has_spare_core)
+MemoryPool::MemoryPool(size_t budget_bytes, Backing backing, bool pager_has_own_cpu)
     : budget_(budget_bytes),
       admitted_max_(budget_bytes - budget_bytes / kHeadroomShare),
       copied_max_(budget_bytes - budget_bytes / kCopiesHeadroomShare) {
   if (backing == Backing::kMapped) {
     const size_t helpers = budget_ >= kHugePagesBudgetMin ? CountPagerHelpers() : 0;
     pager_ = std::make_unique<Pager>(
-        regions_, helpers, has_spare_core, [this] { return budget_ - std::min(budget_, Taken()); },
-        [this] { MeasureOverhead(); });
+        regions_, helpers, pager_has_own_cpu,
+        [this] { return budget_ - std::min(budget_, Taken()); }, [this] { MeasureOverhead(); });
   }
 }
 

@@ -19,7 +19,7 @@ class MemoryPool {
   // back.
   enum class Backing { kMapped, kHeap };
 
-  MemoryPool(size_t budget_bytes, Backing backing, bool has_spare_core = true);
+  MemoryPool(size_t budget_bytes, Backing backing, bool pager_has_own_cpu = true);
   ~MemoryPool();
 
   size_t Budget() const { return budget_; }

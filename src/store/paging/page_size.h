@@ -8,7 +8,7 @@ namespace gimbal {
 //
 // A fault cannot be interrupted. That of a huge page takes 0.2 ms, but 4 ms and more in a virtual
 // machine whose host must find the memory too, and bulk data needs hundreds a second. So where that
-// has been seen, and the pager shares its cores with the shards, bulk data gets small pages. They
+// has been seen, and the pager has no CPU to itself, bulk data gets small pages. They
 // make reads a little slower, until the kernel has joined them up. See
 // journal/faulting-and-freeing.md.
 class PageSize {

@@ -33,10 +33,10 @@ constexpr auto kReleasePause = 400us;
 
 }  // namespace
 
-Pager::Pager(const RegionList& regions, size_t helpers, bool has_spare_core,
+Pager::Pager(const RegionList& regions, size_t helpers, bool has_own_cpu,
              std::function<size_t()> unused_bytes, std::function<void()> on_tick)
     : regions_(regions),
-      has_spare_core_(has_spare_core),
+      has_own_cpu_(has_own_cpu),
       unused_bytes_(std::move(unused_bytes)),
       on_tick_(std::move(on_tick)),
       crew_(helpers) {
@@ -78,8 +78,7 @@ void Pager::Run() {
     woken_ = false;
     cold_since_ = Time{};
     const bool demand = SizeReserves();
-    const bool shards_would_wait =
-        !has_spare_core_ && std::chrono::steady_clock::now() < bulk_until_;
+    const bool shards_would_wait = !has_own_cpu_ && std::chrono::steady_clock::now() < bulk_until_;
     bool released = false;
     bool faulted = false;
     regions_.ForEach([&](Region& region) {

@@ -23,7 +23,7 @@ class Pager {
  public:
   // `unused_bytes` tells how much of the budget is left for reserves. `on_tick` is called on the
   // pager's thread: every few milliseconds while memory grows, and otherwise every second.
-  Pager(const RegionList& regions, size_t helpers, bool has_spare_core,
+  Pager(const RegionList& regions, size_t helpers, bool has_own_cpu,
         std::function<size_t()> unused_bytes, std::function<void()> on_tick);
   ~Pager();
 
@@ -48,7 +48,7 @@ class Pager {
   size_t ReserveMax() const;
 
   const RegionList& regions_;
-  const bool has_spare_core_;
+  const bool has_own_cpu_;
   std::function<size_t()> unused_bytes_;
   std::function<void()> on_tick_;
   sem_t wakeup_{};
