@@ -80,14 +80,15 @@ ServerProcess& Cluster::StartNamesake(ServerNumber number) {
                         .shards = shape_.shards,
                         .memory_budget = shape_.memory_budget};
   if (last != nullptr) world_.trace.Note("{} starts again", info.name);
-  auto process =
-      std::make_unique<ServerProcess>(world_, number,
-                                      ShardOptions{.server = info,
-                                                   .coordinators = shape_.coordinators,
-                                                   .chunk_bytes = shape_.chunk_bytes,
-                                                   .has_spare_core = shape_.has_spare_core},
-                                      disks_[number]);
+  auto process = std::make_unique<ServerProcess>(
+      world_, number,
+      ShardOptions{
+          .server = info, .coordinators = shape_.coordinators, .chunk_bytes = shape_.chunk_bytes},
+      disks_[number]);
   ServerProcess& started = *process;
+  for (uint16_t index = 0; index < info.shards; ++index) {
+    started.loop(index).shard().SetHasSpareCore(shape_.has_spare_core);
+  }
   every_process_.push_back(std::move(process));
   return started;
 }

@@ -13,7 +13,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       map_follower_(clock, outbox),
       store_(pool),
       context_{{options.server.id, options.index}, clock, outbox, pool, store_, map(), *this},
-      tablets_(context_, options.server.shards, options.chunk_bytes, options.has_spare_core),
+      tablets_(context_, options.server.shards, options.chunk_bytes),
       disk_(disk == nullptr
                 ? nullptr
                 : std::make_unique<ShardDisk>(context_, tablets_, options.server.name, *disk)),

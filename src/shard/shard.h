@@ -29,8 +29,6 @@ struct ShardOptions {
   uint16_t coordinators = 1;
   // Of records in a bulk chunk: small enough to make or merge in one slice.
   size_t chunk_bytes = 32 * 1024;
-  // The server may use more CPUs than it has shards.
-  bool has_spare_core = true;
   Users users;
 };
 
@@ -56,6 +54,9 @@ class Shard : private TabletEvents, private NodeView {
   void Work();
   // Some of it cannot wait for idle time: the cleaner has fallen behind the writes.
   bool HasUrgentWork() const { return store_.HasUrgentWork(); }
+
+  // For background threads; it has one until told otherwise.
+  void SetHasSpareCore(bool has) { tablets_.SetHasSpareCore(has); }
 
   // Asks the coordinator to take the server out of its tablets; a Departure tells when it has.
   void AskToLeave() { reporter_.SayLeaving(); }

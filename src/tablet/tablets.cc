@@ -15,13 +15,13 @@ constexpr Duration kWarmingTickInterval = 1ms;
 
 }  // namespace
 
-Tablets::Tablets(Context& context, int shards, size_t chunk_bytes, bool has_spare_core)
+Tablets::Tablets(Context& context, int shards, size_t chunk_bytes)
     : context_(context),
       slots_(context),
       replicas_(context, slots_),
       peers_(context, replicas_),
       fills_(context, slots_, replicas_),
-      bulk_puller_(context, slots_, fills_, has_spare_core),
+      bulk_puller_(context, slots_, fills_),
       key_puller_(context, slots_, fills_, shards),
       donor_(context, slots_, chunk_bytes),
       next_tick_(context.clock.Now()) {}

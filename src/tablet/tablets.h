@@ -21,7 +21,7 @@ namespace gimbal {
 // to the one that it concerns, and each turn lets them all send.
 class Tablets {
  public:
-  Tablets(Context& context, int shards, size_t chunk_bytes, bool has_spare_core);
+  Tablets(Context& context, int shards, size_t chunk_bytes);
 
   // The map has changed, and these are the tablets in it that did.
   void OnMapChanged(std::span<const Tablet> changed);
@@ -44,7 +44,8 @@ class Tablets {
   void On(NodeId from, const SlotChunk& chunk) { bulk_puller_.OnChunk(from, chunk); }
 
   // From clients; bulk work makes way for them.
-  void NoteRequests(uint64_t count) { bulk_puller_.NoteRequests(count); }
+  void NoteRequests(uint64_t count) { bulk_puller_.rests().NoteRequests(count); }
+  void SetHasSpareCore(bool has) { bulk_puller_.rests().SetHasSpareCore(has); }
 
   // A turn ends with Advance(), then the requests that it let go on, then Flush().
   void Advance(Instant now);

@@ -1,9 +1,12 @@
 #include "node/server/cpus.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <sched.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <fstream>
 #include <string>
@@ -58,6 +61,17 @@ size_t CountCores(const Path& root) {
     cores = std::min(cores, LeastQuotaDownTo(root / "sys/fs/cgroup" / fields[1], fields[2]));
   }
   return std::max<int64_t>(cores, 1);
+}
+
+CpuWaitClock::CpuWaitClock() : file_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
+
+// Nanoseconds on a CPU, nanoseconds waiting for one, and a count.
+Duration CpuWaitClock::Read() const {
+  std::array<char, 64> text{};
+  if (pread(file_.get(), text.data(), text.size() - 1, 0) <= 0) return {};
+  const std::pair<absl::string_view, absl::string_view> fields = absl::StrSplit(text.data(), ' ');
+  int64_t waited = 0;
+  return absl::SimpleAtoi(fields.second, &waited) ? std::chrono::nanoseconds(waited) : Duration{};
 }
 
 }  // namespace gimbal

@@ -110,7 +110,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   for (uint16_t index = 0; index < info.shards; ++index) {
     auto setup = PrepareShard(options, info, index);
     if (!setup.ok()) return setup.status();
-    setup->shard.has_spare_core = spare != SpareCore::kNone;
+    setup->spare_core = spare;
     setups.push_back(*std::move(setup));
   }
   auto http = HttpServer::Listen(options.identity, info.HttpPort(), kHttpThreads);

@@ -36,10 +36,6 @@ struct ServerOptions {
 // How many ports a server may use, from its --port up.
 constexpr int ServerPortCount(int threads) { return 2 * threads + 2; }
 
-// What the shards leave for background threads. Unless they are pinned, the kernel may put a shard
-// behind such a thread on one CPU, however many are idle.
-enum class SpareCore : uint8_t { kNone, kShared, kReserved };
-
 // A running server: a new incarnation, which serves until it is destroyed.
 class Server {
  public:

@@ -28,7 +28,7 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, Bulk
       clients_(loop_, std::move(setup.listeners), setup.credentials.tls, shard_,
                std::bind_front(&Mesh::Adopt, &mesh_)),
       map_log_({setup.shard.server.id, setup.shard.index}),
-      vigil_(setup.shard.has_spare_core),
+      crowding_(setup.spare_core),
       thread_(&ShardThread::Run, this, setup.shard.index) {}
 
 ShardThread::~ShardThread() {
@@ -65,8 +65,10 @@ std::future<Vitals> ShardThread::AskForVitals() {
 void ShardThread::Run(uint16_t index) {
   pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
   if (disk_ != nullptr) LogLoad(index, shard_.disk()->Status(), clock_.Now() - began_);
+  const CpuWaitClock waits;
   while (!stopping_ && !shard_.stopped()) {
     Turn();
+    if (crowding_.IsLookDue(turn_ended_at_)) LookAtCrowding(waits);
     if (departure_) FollowDeparture();
   }
   has_left_ = true;
@@ -88,8 +90,9 @@ void ShardThread::CloseDisk() {
 
 void ShardThread::Turn() {
   const bool has_requests = mesh_.HasOwn() || clients_.CanResume();
-  const bool polls = vigil_.StaysAwake(clock_) || has_requests || mesh_.HasUnflushed() ||
-                     HasBackgroundWork(turn_ended_at_);
+  const bool watches = vigil_.StaysAwake(clock_) && crowding_.AllowsPolling();
+  const bool polls =
+      watches || has_requests || mesh_.HasUnflushed() || HasBackgroundWork(turn_ended_at_);
   const Instant deadline =
       polls ? Instant{} : std::min(shard_.NextDeadline(), clients_.NextDeadline());
   const bool idle = !loop_.Poll(deadline) && !has_requests;
@@ -109,6 +112,11 @@ void ShardThread::Turn() {
   mesh_.Tidy();
   if (shard_.map().version() != map_version_) FollowMap();
   if (map_version_ == 0) map_log_.NoteNoMap(loop_.Now());
+}
+
+void ShardThread::LookAtCrowding(const CpuWaitClock& waits) {
+  crowding_.Look(turn_ended_at_, waits.Read());
+  shard_.SetHasSpareCore(crowding_.LeavesSpareCore());
 }
 
 bool ShardThread::HasBackgroundWork(Instant now) { return shard_.HasWork() || bulk_.HasWork(now); }

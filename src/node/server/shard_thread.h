@@ -15,6 +15,7 @@
 #include "node/server/bulk_port.h"
 #include "node/server/busyness.h"
 #include "node/server/client_port.h"
+#include "node/server/crowding.h"
 #include "node/server/disk_thread.h"
 #include "node/server/map_log.h"
 #include "node/server/vigil.h"
@@ -28,6 +29,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
  public:
   struct Setup {
     ShardOptions shard;
+    SpareCore spare_core = SpareCore::kNone;
     Credentials credentials;
     ClientPort::Listeners listeners;
     // Their peer ports.
@@ -53,6 +55,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
  private:
   void Run(uint16_t index);
   void Turn();
+  void LookAtCrowding(const CpuWaitClock& waits);
   void FollowDeparture();
   void CloseDisk();
   bool HasBackgroundWork(Instant now);
@@ -77,6 +80,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
   ClientPort clients_;
   MapLog map_log_;
   Vigil vigil_;
+  Crowding crowding_;
   BackgroundShare share_;
   Busyness busyness_;
   MapVersion map_version_ = 0;

@@ -1,7 +1,5 @@
 #include "node/server/vigil.h"
 
-#include <sys/resource.h>
-
 #include <utility>
 
 namespace gimbal {
@@ -10,11 +8,6 @@ namespace {
 // Spans the gaps between a filler's probes.
 constexpr Duration kLinger = 3ms;
 
-// The kernel's own threads take the core now and then; a rival does so in every time slice.
-constexpr Duration kCheckInterval = 20ms;
-constexpr int64_t kPreemptionsMax = 2;
-constexpr Duration kRest = 250ms;
-
 // A microsecond or two.
 constexpr int kPauses = 48;
 
@@ -22,12 +15,6 @@ bool IsPartOfAPull(const Message& message) {
   return LaneOf(message) == Lane::kBulk || std::holds_alternative<KeyPull>(message) ||
          std::holds_alternative<KeyReply>(message) || std::holds_alternative<Probe>(message) ||
          std::holds_alternative<Echo>(message);
-}
-
-int64_t CountPreemptions() {
-  rusage usage{};
-  getrusage(RUSAGE_THREAD, &usage);
-  return usage.ru_nivcsw;
 }
 
 }  // namespace
@@ -54,16 +41,10 @@ void Vigil::Pause() {
 }
 
 bool Vigil::StaysAwake(const Clock& clock) {
-  if (!has_spare_core_ || (!needed_ && !awake_)) return false;
+  if (!needed_ && !awake_) return false;
   const Instant now = clock.Now();
   if (std::exchange(needed_, false)) awake_until_ = now + kLinger;
-  const bool was_awake = std::exchange(awake_, now < awake_until_ && now >= resting_until_);
-  if (!awake_ || (was_awake && now < next_check_)) return awake_;
-
-  next_check_ = now + kCheckInterval;
-  const int64_t before = std::exchange(preemptions_, CountPreemptions());
-  if (was_awake && preemptions_ - before > kPreemptionsMax) resting_until_ = now + kRest;
-  return true;
+  return awake_ = now < awake_until_;
 }
 
 }  // namespace gimbal

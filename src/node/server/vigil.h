@@ -2,8 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <cstdint>
-
 #include "base/time.h"
 #include "wire/cluster_map.h"
 #include "wire/message.h"
@@ -15,13 +13,8 @@ namespace gimbal {
 // pulling, or being pulled from, stays awake. So does any other peer of a shard that is filling:
 // it is the sender that pays for a wake-up, and that one can least afford it.
 // See journal/staying-awake.md.
-//
-// Polling takes a whole core, so it stops whenever some other thread turns out to want that core.
 class Vigil {
  public:
-  // Without a spare core, the background threads run only while a shard sleeps.
-  explicit Vigil(bool has_spare_core) : has_spare_core_(has_spare_core) {}
-
   void OnMap(const ClusterMap& map);
   void OnMessage(NodeId from, const Message& message);
 
@@ -33,14 +26,10 @@ class Vigil {
   static void Pause();
 
  private:
-  const bool has_spare_core_;
   absl::flat_hash_set<NodeId> fillers_;
   bool needed_ = false;
   bool awake_ = false;
   Instant awake_until_;
-  Instant next_check_;
-  Instant resting_until_;
-  int64_t preemptions_ = 0;
 };
 
 }  // namespace gimbal

@@ -16,17 +16,12 @@ namespace gimbal {
 // and donors.
 class BulkPuller {
  public:
-  BulkPuller(Context& context, SlotTable& slots, Fills& fills, bool has_spare_core)
-      : context_(context),
-        slots_(slots),
-        fills_(fills),
-        donors_(context),
-        pacer_(context.clock),
-        rests_(has_spare_core) {}
+  BulkPuller(Context& context, SlotTable& slots, Fills& fills)
+      : context_(context), slots_(slots), fills_(fills), donors_(context), pacer_(context.clock) {}
 
   void OnChunk(NodeId from, const SlotChunk& chunk);
   void OnEcho(const Echo& echo);
-  void NoteRequests(uint64_t count) { rests_.NoteRequests(count); }
+  Rests& rests() { return rests_; }
 
   // Has the next Advance() look again: most turns change nothing, and should cost nothing.
   void Wake() { wake_at_ = Instant::min(); }

@@ -19,8 +19,7 @@ class Rests {
   static constexpr size_t kPullBytesMin = size_t{32} * 1024;
   static constexpr size_t kPullBytesMax = size_t{256} * 1024;
 
-  explicit Rests(bool has_spare_core) : has_spare_core_(has_spare_core) {}
-
+  void SetHasSpareCore(bool has) { has_spare_core_ = has; }
   // Clients' requests, or writes that the shard backs up.
   void NoteRequests(uint64_t count) { requests_ += count; }
   void Tick(Instant now) {
@@ -43,7 +42,7 @@ class Rests {
   static constexpr uint64_t kRequestsMin = 10;
   static constexpr Duration kPeriod = 100ms;
 
-  const bool has_spare_core_;
+  bool has_spare_core_ = true;
   uint64_t requests_ = 0;
   bool serving_ = false;
   Instant period_end_;
