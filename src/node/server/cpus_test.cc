@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <sched.h>
 #include <unistd.h>
 
 #include <fstream>
+#include <thread>
 
 namespace gimbal {
 namespace {
@@ -49,6 +51,26 @@ TEST_F(CountCoresTest, ReadsVersionOneWhereOnlyItsOwnGroupIsMounted) {
   EXPECT_EQ(CountCores(root_), cpus_);
   Write("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_quota_us", "100000");
   EXPECT_EQ(CountCores(root_), 1);
+}
+
+TEST(CpuWaitClock, RunsWhileAnotherThreadHasTheCpu) {
+  if (!std::filesystem::exists("/proc/thread-self/schedstat")) GTEST_SKIP();
+  const auto share_a_cpu = [cpu = UsableCpus().front()] {
+    cpu_set_t only{};
+    CPU_SET(cpu, &only);
+    sched_setaffinity(0, sizeof only, &only);
+  };
+  const std::jthread rival([&](const std::stop_token& stop) {
+    share_a_cpu();
+    while (!stop.stop_requested()) continue;
+  });
+  std::jthread([&] {
+    share_a_cpu();
+    const CpuWaitClock waits;
+    const auto deadline = std::chrono::steady_clock::now() + 30s;
+    while (waits.Read() < 20ms && std::chrono::steady_clock::now() < deadline) continue;
+    EXPECT_GE(waits.Read(), 20ms);
+  }).join();
 }
 
 }  // namespace

@@ -115,7 +115,11 @@ void ShardThread::Turn() {
 }
 
 void ShardThread::LookAtCrowding(const CpuWaitClock& waits) {
+  const bool had_spare_core = crowding_.LeavesSpareCore();
   crowding_.Look(turn_ended_at_, waits.Read());
+  if (had_spare_core && !crowding_.LeavesSpareCore()) {
+    spdlog::info("shard {} keeps waiting for a CPU, so moves will be slower", shard_.id().shard);
+  }
   shard_.SetHasSpareCore(crowding_.LeavesSpareCore());
 }
 

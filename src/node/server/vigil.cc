@@ -1,5 +1,6 @@
 #include "node/server/vigil.h"
 
+#include <thread>
 #include <utility>
 
 namespace gimbal {
@@ -31,6 +32,7 @@ void Vigil::OnMessage(NodeId from, const Message& message) {
 }
 
 void Vigil::Pause() {
+  std::this_thread::yield();
   for (int i = 0; i < kPauses; ++i) {
 #if defined(__x86_64__)
     __builtin_ia32_pause();

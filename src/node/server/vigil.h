@@ -21,8 +21,8 @@ class Vigil {
   // To be asked by the shard's own thread, once a turn.
   bool StaysAwake(const Clock& clock);
 
-  // Between two polls that find nothing. It leaves the core to its other hardware thread, which may
-  // be the very shard that this one is staying awake for.
+  // Between two polls that find nothing. It leaves the CPU to whoever waits for it, and the core to
+  // its other hardware thread, which may be the very shard that this one is staying awake for.
   static void Pause();
 
  private:
