@@ -62,6 +62,8 @@ Uniform keys at 300,000 a second, two moves of 300 MB, old and new in turn:
 That is still about twice the steady p99. The moved data stays on small pages until the kernel joins them up; what that costs later reads was not measured. Small pages always would be
 simpler, but would charge every server that has no spare core. So ordinary growth still faults huge ones, and can stall such a server. The switch takes the process's memory lock for a moment, twice a move.
 
+Shards that are not pinned [turned out to need the same](crowded-machines.md), however many cores are spare.
+
 With spare cores, seven helpers instead of three gave 1,174 and 1,021 MB/s against 790 and 1,050 on such memory. That is too close to call, and they stay at three.
 
 ## A move that did not finish
@@ -74,7 +76,7 @@ and it then showed `finishing`. The logs do not say what it waited for.
 | wait for the pager only while it gets on (30263c1) | 21 s, 17 of them finishing | Our first guess: the pager needs an idle core, and stopping that thread does give an endless wait. It was not the whole cause. Probably the shard's own compacting, which gets only a small share, could not keep up with the holes that writes made. |
 | **bound the whole wait**: 5 s, and 2 s for each GB moved (1122e76) | 9.4 s, 5.1 of them finishing | It needs no theory of the cause, and is less code. |
 
-The price is that on a saturated server "done" no longer means that the memory is back, and nothing says that the wait was given up.
+The price is that on a saturated server "done" no longer means that the memory is back, which the move's result then says.
 
 ## The program's own pages
 

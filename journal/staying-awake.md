@@ -33,4 +33,4 @@ milliseconds, which is what an overloaded server needs, and is what recovery use
 The hop was not the main cost after all: see [what the tail was made of](only-when-idle.md), which also says why the source does not go on answering
 reads. Gimbal's own client already avoids the hop, by reading from a complete backup.
 
-Later still, [all of a filler's peers](the-cost-of-a-miss.md) were made to stay awake, since it is the sender that pays for waking them.
+Later still, [all of a filler's peers](the-cost-of-a-miss.md) were made to stay awake, since it is the sender that pays for waking them. Counting preemptions proved too weak a guard, and [was replaced](crowded-machines.md).
