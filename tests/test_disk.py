@@ -42,6 +42,7 @@ def wait_on_disk(cluster, value, count=KEYS):
 def shut_down(cluster):
     assert len(cluster.admin("shutdown")["saved"]) == len(cluster.servers)
     assert [server.wait() for server in cluster.servers] == [0] * len(cluster.servers)
+    assert not any("stopping at once" in server.log() for server in cluster.servers)
 
 
 def crash(processes):

@@ -245,6 +245,21 @@ void ASilentDonorIsPassedOver(Story& s) {
   s.Saw("fill.donor_timed_out");
 }
 
+// A pull that was lost in the cut holds the window, and so every fill that comes after it.
+void AFillerThatWasCutOffPullsAgainSoon(Story& s) {
+  auto bulk = s.Lose<SlotPull>();
+  const NodeId filler = s.MoveTo(s.Outsider());
+  s.faults.Isolate(NumberOf(filler));
+  bulk.Lift();
+  s.RunFor(6s);
+  Instant pulled_at = s.world.now();
+  const auto pulls = s.Watch<SlotPull>([&](const Envelope& envelope, const SlotPull&) {
+    if (envelope.from == filler) pulled_at = s.world.now();
+  });
+  const auto is_overdue = [&] { return s.world.now() > pulled_at + 1500ms; };
+  Expect(!s.RunUntil(is_overdue, 5s), "it would outwait the end of the cut");
+}
+
 // The filler gets these writes through the log. A sweep that sent them too would never catch up.
 void ACappedMoveOutrunsItsWriters(Story& s) {
   const auto write = [&](int key) {
@@ -326,6 +341,7 @@ std::vector<Script> FillingStories() {
           {"a-cap-lifts-when-a-copy-is-lost", ACapLiftsWhenACopyIsLost},
           {"an-owner-that-reaches-no-donor-is-replaced", AnOwnerThatReachesNoDonorIsReplaced},
           {"two-sweeps-of-one-pull-are-not-mixed", TwoSweepsOfOnePullAreNotMixed},
+          {"a-filler-that-was-cut-off-pulls-again-soon", AFillerThatWasCutOffPullsAgainSoon},
           {"a-silent-donor-is-passed-over", ASilentDonorIsPassedOver}};
 }
 

@@ -117,6 +117,42 @@ void AnEpochThatMayHaveServedIsNotSkipped(Story& s) {
   s.See("GET k", "new");
 }
 
+// While a filler is cut off, the slot leaves every server that it knows of.
+void AReplacedFillerClaimsNoLoss(Story& s) {
+  s.See("SET k kept", "+OK");
+  const Nodes donors = s.tablet().members;
+  auto bulk = s.Lose<SlotPull>();
+  const NodeId filler = s.MoveTo(s.Outsider());
+  const auto maps = s.Lose<MapUpdate>(To(filler));
+  const auto seals = s.Lose<Seal>(To(filler));
+  s.faults.Isolate(NumberOf(filler));
+  bulk.Lift();
+  const auto settle = [&] {
+    const auto settled = [&] { return s.tablet().IsSettled() && s.tablet().Owner() != filler; };
+    Expect(s.RunUntil(settled, 10s), "the slot did not settle");
+  };
+  settle();
+  const auto is_among = [](const Nodes& nodes, ServerNumber server) {
+    return std::ranges::any_of(nodes, [&](NodeId node) { return NumberOf(node) == server; });
+  };
+  for (const NodeId donor : donors) {
+    if (!is_among(s.tablet().members, NumberOf(donor))) continue;
+    if (NumberOf(s.tablet().Owner()) != NumberOf(donor)) s.MoveTo(NumberOf(donor));
+    settle();
+    ServerNumber stranger = 0;
+    while (stranger == NumberOf(filler) || is_among(donors, stranger) ||
+           is_among(s.tablet().members, stranger)) {
+      ++stranger;
+    }
+    s.MoveTo(stranger);
+    settle();
+  }
+  s.faults.EndAll();
+  s.RunFor(2s);
+  s.See(s.BeginAt(filler, "GET k"), "-TRYAGAIN");
+  s.Saw("fill.found_no_donor");
+}
+
 void ADeepPipelineIsAnsweredInTime(Story& s) {
   const NodeId owner = s.tablet().Owner();
   s.faults.Isolate(NumberOf(owner));
@@ -136,6 +172,7 @@ void ADeepPipelineIsAnsweredInTime(Story& s) {
 
 std::vector<Script> LossStories() {
   return {{"an-epoch-that-may-have-served-is-not-skipped", AnEpochThatMayHaveServedIsNotSkipped},
+          {"a-replaced-filler-claims-no-loss", AReplacedFillerClaimsNoLoss},
           {"a-deep-pipeline-is-answered-in-time", ADeepPipelineIsAnsweredInTime},
           {"three-members-return", ThreeMembersReturn},
           {"three-members-are-given-up", ThreeMembersAreGivenUp},

@@ -87,7 +87,10 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
   const size_t begin = out.size();
   Reply reply(out, call.protocol);
   if (!state.copy->IsComplete() && tablets_.fills().IsLost(replica, slot)) {
-    return ReplyLost(slot, reply);
+    // Its donors also have nothing for a member that was replaced long ago, and has not heard so.
+    const bool is_current =
+        replica.promises().HoldsAllOfTheLive(context_.map, context_.clock.Now());
+    return is_current || Planted("loss.needs_no_promise") ? ReplyLost(slot, reply) : Hold(slot);
   }
 
   const bool may_skip_pending = replica.IsOwner()

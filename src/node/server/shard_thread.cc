@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <mutex>
 
 #include "wire/timing.h"
 
@@ -14,6 +15,15 @@ namespace {
 
 // Of slices in one turn, when several are overdue.
 constexpr Duration kBackgroundTimeMax = 50us;
+
+// Each shard hears of a shutdown, but a second signal would mean to stop at once.
+void StopTheProcess() {
+  static std::once_flag once;
+  std::call_once(once, [] {
+    spdlog::info("the cluster is shutting down");
+    kill(getpid(), SIGTERM);
+  });
+}
 
 }  // namespace
 
@@ -72,10 +82,7 @@ void ShardThread::Run(uint16_t index) {
     if (departure_) FollowDeparture();
   }
   has_left_ = true;
-  if (!stopping_) {
-    spdlog::info("the cluster is shutting down");
-    kill(getpid(), SIGTERM);
-  }
+  if (!stopping_) StopTheProcess();
   shard_.Stop();
   if (disk_ != nullptr) CloseDisk();
 }

@@ -248,7 +248,8 @@ BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {
 }
 
 void BulkPuller::OnEcho(const Echo& echo) {
-  pacer_.OnEcho(echo.probe_sent_at, context_.clock.Now());
+  echo_came_at_ = context_.clock.Now();
+  pacer_.OnEcho(echo.probe_sent_at, echo_came_at_);
   Wake();
 }
 
@@ -261,8 +262,11 @@ void BulkPuller::Tick(Instant now) {
       ++at;
       continue;
     }
-    // The link may only be slow, and then asking again as soon would never get an answer.
-    patience_ = std::min(patience * 2, kPatienceMax);
+    // If probes get through, the link may only be slow, and then asking again as soon would never
+    // get an answer. If not it is cut, and a longer wait would only outlast the cut.
+    if (echo_came_at_ > at->second.heard_at || Planted("fill.grows_patient_in_a_cut")) {
+      patience_ = std::min(patience * 2, kPatienceMax);
+    }
     at = End(at, false);
   }
   if (pulls_.empty() && !fills_.AnyIncomplete()) {

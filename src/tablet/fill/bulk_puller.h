@@ -68,6 +68,7 @@ class BulkPuller {
   // Grows while slots turn out small, so that each chunk is full.
   size_t slots_per_pull_ = 4;
   Duration patience_ = kPatienceMin;
+  Instant echo_came_at_;
   Instant wake_at_ = Instant::max();
   Instant stuck_retried_at_;
   // The size of a part that was dropped for want of memory.
