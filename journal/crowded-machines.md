@@ -43,6 +43,22 @@ That alone was not enough. A shard that polls seldom waits: it makes *others* wa
 
 We did not build a rule from the machine's idle time, because one server cannot know how many of its neighbours are about to poll.
 
+## Old and new in turn
+
+Later, on a quiet AMD machine: everything on 10 CPUs, four moves of 400 MB a run, and pooled figures, which count each move's bad first milliseconds.
+
+```sh
+taskset -c 22-31 ./dev bench move --no-disk --steady 1 --no-pin --generators 4 --connections 64 --workload uniform \
+  --size 400M --background 100M --moves 4 --saturation 100000
+```
+
+| | moving slots' p99, µs: steady | in the move | ratio | of all requests | MB/s |
+|---|---|---|---|---|---|
+| c0373b1 | 294, 302, 217 | 4,395, 4,413, 5,581 | 15.0, 14.6, 25.7 | 13.8, 13.4, 22.7 | 609, 556, 594 |
+| 2598842 | 292, 316, 306 | 489, 642, 576 | **1.67, 2.03, 1.88** | 1.34, 1.71, 1.64 | 271, 233, 256 |
+
+An eighth of the p99, at two fifths of the speed. But it is worse than the table above had it, and **still misses 1.5**.
+
 ## Small pages everywhere?
 
 With pinned shards and a spare core they made moves of 1 GB twice as fast on this host: 1.3 to 1.7 s against 2.5 to 3.5, in six moves each, at about the same p99. But saturation under auctions afterwards was 1.82 M keys a second against 2.05, as the means of

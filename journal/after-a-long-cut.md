@@ -1,0 +1,34 @@
+# After a long cut
+
+**Problem.** A recorder written apart from the project broke no promise at 2598842, but remarked that one move had taken 8 s instead of 0.4. Its target had just come back from six seconds of hearing nothing.
+The 8 s led to two bugs, and the second broke a promise.
+
+## A patience that outlasted the cut
+
+We cut a filling server off for 6 s, healed the cut, and moved a third of the slots to it. A move that began at once was quick; one that began 0.3 s later mostly was not. Seven servers on one busy machine, under load:
+
+| | moves | median | over 3 s | longest |
+|---|---|---|---|---|
+| the wait for a pull doubles at every time-out (2598842) | 21 | 3.2 s | 12 | 13.7 s |
+| only if a probe has been answered meanwhile (b9fd8c2) | 14 | 0.16 s | 0 | 1.6 s |
+
+The wait doubles, up to 5 s, so that a pull on a slow link is not given up for ever. In a cut it doubled just the same. The last pull that was lost then held the whole window, which the pacer had rightly shrunk, for seconds after
+the cut had ended, and with it every later fill, repairs too. The pacer's probes already tell a slow link from a dead one.
+
+**A wrong guess:** we first blamed bulk connections left half open by the cut. Logging showed that they had closed in time.
+The two longest moves were also slow for some 8 s after that pull had timed out. We did not find why, and it has not come back; those servers may have been [resting](crowded-machines.md).
+
+## CLUSTERDOWN after one fault
+
+The very run that showed that cure failed: four reads got `CLUSTERDOWN`, with only one server cut off. That server had been replaced, and the slot had since moved on, so that all the donors it knew of had freed their copies.
+When the cut healed its pull, now prompt, was answered before the map came. Three refusals look just like three losses.
+
+To say that a slot is lost shows state, so it is a read, and [reads need promises](../docs/protocol.md#reads). That path had been put before the check. A member that holds them is in the current epoch, whose donors cannot have been freed.
+
+| rule | |
+|---|---|
+| promises from all the other members, as for a value | A real loss that leaves fewer than three servers would answer `TRYAGAIN` for ever, and tell the operator nothing. |
+| **from all that its map does not call down** | Kept. To be fooled, it needs a map with one member down while it and the third are cut off together, which is three faults. |
+
+The bug was older than the cure, which only made it likelier. The simulator had not met it in 100,000 seeds: it needs a slot to leave all three of its servers within one cut, and then a pull to beat the map.
+Each bug now has a story, and a planted switch that the story catches.
