@@ -64,7 +64,8 @@ void ThreeMembersAreGivenUp(Story& s) {
   Expect(IntegerIn(s.Do("SETV k new")) > version, "a version fell");
 }
 
-void ThreeDonorsReturn(Story& s) {
+// Returns them.
+Nodes PauseThreeDonors(Story& s) {
   const Nodes donors = SetSlotApart(s);
   s.See("SET k kept", "+OK");
   auto bulk = s.Lose<SlotPull>();
@@ -73,6 +74,19 @@ void ThreeDonorsReturn(Story& s) {
   bulk.Lift();
   SeeClusterDownOnlyThere(s);
   s.Saw("fill.found_no_donor");
+  return donors;
+}
+
+void ThreeDonorsReturn(Story& s) {
+  s.ServerOf(PauseThreeDonors(s).back()).Resume();
+  s.RunFor(kRecoveryBound);
+  s.See("GET k", "kept");
+}
+
+// In a large or capped move, the sweep may not come to the slot for a long time.
+void ALossEndsBeforeTheSweepComes(Story& s) {
+  const Nodes donors = PauseThreeDonors(s);
+  const auto bulk = s.Lose<SlotPull>();
   s.ServerOf(donors.back()).Resume();
   s.RunFor(kRecoveryBound);
   s.See("GET k", "kept");
@@ -177,6 +191,7 @@ std::vector<Script> LossStories() {
           {"three-members-return", ThreeMembersReturn},
           {"three-members-are-given-up", ThreeMembersAreGivenUp},
           {"three-donors-return", ThreeDonorsReturn},
+          {"a-loss-ends-before-the-sweep-comes", ALossEndsBeforeTheSweepComes},
           {"three-donors-are-given-up", ThreeDonorsAreGivenUp}};
 }
 

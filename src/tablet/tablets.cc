@@ -41,6 +41,7 @@ void Tablets::OnMapChanged(std::span<const Tablet> changed) {
   }
   if (slots_.loaded_count() > 0) slots_.ScheduleFreeing(kAllSlots);
   peers_.Refresh();
+  fills_.OnMapChanged();
   context_.events.OnChanged(kAllSlots);
 }
 

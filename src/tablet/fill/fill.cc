@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 #include <utility>
 
 #include "base/marks.h"
@@ -27,12 +28,38 @@ void Fills::Refresh() {
       std::ranges::count_if(fills_, [](const auto& at) { return at.second.slots_incomplete > 0; });
 }
 
+void Fills::OnMapChanged() {
+  for (auto& [tablet, fill] : fills_) {
+    if (fill.slots_incomplete == 0) continue;
+    const Nodes before = std::exchange(fill.live_holders, LiveHolders(fill));
+    const auto is_back = [&](NodeId node) { return !Includes(before, node); };
+    if (fill.slots_lost == 0 || std::ranges::none_of(fill.live_holders, is_back) ||
+        Planted("loss.lasts_until_the_sweep")) {
+      continue;
+    }
+    Mark("fill.doubted_a_loss");
+    fill.lost.assign(fill.lost.size(), false);
+    fill.slots_lost = 0;
+  }
+}
+
+Nodes Fills::LiveHolders(const Fill& fill) const {
+  Nodes live;
+  const Tablet* lineage = Lineage(fill);
+  if (lineage == nullptr) return live;
+  const auto is_live = [&](NodeId node) { return context_.map.IsLive(node.server); };
+  std::ranges::copy_if(lineage->members, std::back_inserter(live), is_live);
+  std::ranges::copy_if(lineage->donors, std::back_inserter(live), is_live);
+  return live;
+}
+
 void Fills::Add(const TabletRef& tablet) {
   Fill& fill = fills_[tablet];
   fill.tablet = tablet;
   fill.lost.resize(tablet.slots.Size());
   fill.misses.resize(tablet.slots.Size());
   fill.pulled_at = context_.clock.Now();
+  fill.live_holders = LiveHolders(fill);
   for (const Slot slot : tablet.slots.Each()) {
     if (!slots_[slot].copy->IsComplete()) fill.ready.push_back({slot});
   }

@@ -38,6 +38,8 @@ struct Fill {
   // By offset in the tablet: stuck, with no progress since.
   std::vector<bool> lost;
   uint32_t slots_lost = 0;
+  // Members and donors, as of the last map.
+  Nodes live_holders;
   FillCounts counts;
 
   // By offset in the tablet: how many keys requests have had to wait for.
@@ -57,6 +59,8 @@ class Fills {
 
   // Makes the fills match the replicas, after an install or a seal.
   void Refresh();
+  // A holder that is back may have what was lost, and a sweep could take hours to show that.
+  void OnMapChanged();
 
   Fill* Find(const TabletRef& tablet);
   const Fill* Find(const TabletRef& tablet) const;
@@ -81,6 +85,7 @@ class Fills {
 
  private:
   void Add(const TabletRef& tablet);
+  Nodes LiveHolders(const Fill& fill) const;
 
   Context& context_;
   SlotTable& slots_;
