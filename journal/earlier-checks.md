@@ -2,6 +2,31 @@
 
 Newest first, roughly. [promises.md](../docs/promises.md#latest-evidence) has the latest.
 
+**At `2598842`, every check passed**, though it had [three bugs](after-a-long-cut.md). Each was run once.
+
+| check | result |
+|---|---|
+| `./dev test`, from a fresh clone on a bare Debian | passed, with 96 fault tests |
+| The second recorder, with 14 clusters: the nine below, and its five others | 10,206,765 operations, no violation. The slowest answer took 1.78 s, and the longest gap in writes 1.50 s. |
+| A third recorder, as [described with the latest](../docs/promises.md#latest-evidence) | 14,967,771 operations, no violation; 1.69 s, and 0.87 s. **A variant with longer cuts then FAILED**, with the first bug cured. |
+| the simulator: `swarm` seeds 1 to 100,000, the stories and the aimed cases | no failure in 154 M operations. Outages: median 420 ms, p99 790, longest 1,540. |
+
+- Beside the second recorder, stock clients that were not judged saw outages of 2.26 and 2.43 s. The first fits their own wait of 2 s for a silent server; the second, at saturation, was not explained.
+- In a trial the third recorder reported late answers under TLS, having stalled itself by opening 1,700 connections at once. It now dials two at a time to each address. Someone else checked that it judges as strictly.
+- Shortly before that commit the exhaustive fault tests passed, and so did a soak of 14 minutes.
+
+**At `1122e76`, every check passed.** Each was run once.
+
+| check | result |
+|---|---|
+| `./dev test`, from a fresh clone on a bare Debian | passed, with 96 fault tests; the exhaustive ones were not run |
+| A second recorder and judge, written apart from `gimbal check` and not in this repository. Nine clusters ran for 110 s each, with crossing moves, full memory, slow links, crashes, silences, old disks and overload. | 8,983,545 operations, no violation. The slowest answer took 1.86 s, and the longest gap in writes 1.63 s. |
+| the simulator: `swarm` seeds 1 to 100,000, the stories and the aimed cases | no failure in 154 M operations, 305,457 moves and 410,945 faults. Outages: median 420 ms, p99 790, longest 1,540. |
+
+- **That recorder had failed at `6c1fa52`**, with no wrong answer: on saturated servers of one core, a move did not end in 45 s. [It took two fixes](faulting-and-freeing.md#a-move-that-did-not-finish).
+- Five more of its clusters passed at `6c1fa52`, and were not repeated: faults on saturated shards, servers without a spare core, `gimbal flush` through moves and crashes, capped moves whose source dies, and scans while a server joins.
+- It does not fault etcd, clocks or disks, and runs on one machine. Its cluster with full memory refuses most of the moves that it is asked for.
+
 **At `1103ac4`, every check passed.** Each was run once.
 
 | check | result |
