@@ -11,7 +11,8 @@ We cut a filling server off for 6 s, healed the cut, and moved a third of the sl
 |---|---|---|---|---|
 | the wait for a pull doubles at every time-out (2598842) | 21 | 3.2 s | 12 | 13.7 s |
 | only if a probe has been answered meanwhile (b9fd8c2) | 21 | 1.3 s | 2 | 5.0 s |
-| the same, with only two clusters on the machine | 14 | 0.16 s | 0 | 1.6 s |
+| again (787afb7) | 21 | 0.8 s | 3 | 7.5 s |
+| b9fd8c2, with only two clusters on the machine | 14 | 0.16 s | 0 | 1.6 s |
 
 The wait doubles, up to 5 s, so that a pull on a slow link is not given up for ever. In a cut it doubled just the same. The last pull that was lost then held the whole window, which the pacer had rightly shrunk, for seconds after
 the cut had ended, and with it every later fill, repairs too. The pacer's probes already tell a slow link from a dead one.
