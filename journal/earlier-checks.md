@@ -12,7 +12,7 @@ Newest first, roughly. [promises.md](../docs/promises.md#latest-evidence) has th
 | the simulator: `swarm` seeds 1 to 100,000, the stories and the aimed cases | no failure in 154 M operations. Outages: median 420 ms, p99 790, longest 1,540. |
 
 - Beside the second recorder, stock clients that were not judged saw outages of 2.26 and 2.43 s. The first fits their own wait of 2 s for a silent server; the second, at saturation, was not explained.
-- In a trial the third recorder reported late answers under TLS, having stalled itself by opening 1,700 connections at once. It now dials two at a time to each address. Someone else checked that it judges as strictly.
+- In a trial the third recorder reported late answers under TLS, having stalled itself by opening 1,700 connections at once. It now dials two at a time to each address. Someone else checked that it judges as strictly. But its load is a little lighter, and such a burst of handshakes is no longer tried.
 - Shortly before that commit the exhaustive fault tests passed, and so did a soak of 14 minutes.
 
 **At `1122e76`, every check passed.** Each was run once.
