@@ -162,20 +162,30 @@ TEST(Formats, TheWireFormatOnlyAddsToTheOneBefore) {
   }
 }
 
-TEST(Formats, AReportMayLackTheFieldThatWasAddedAndNoOther) {
+struct Extended {
+  uint32_t required = 0;
+  bool added = false;
+  GIMBAL_FIELDS(required, added)
+  static constexpr size_t kFieldsAdded = 1;
+};
+
+TEST(Formats, AValueMayLackTheFieldThatWasAddedAndNoOther) {
   std::string bytes;
-  EncodeMessage(Report{.server = {.id = ServerId{1}, .shards = 1}, .interval = 1s, .scanned = true},
-                bytes);
-  EXPECT_TRUE(std::get<Report>(DecodeMessage(bytes).value()).scanned);
+  Encode(Extended{.required = 7, .added = true}, bytes);
+  const auto decode = [&]() -> std::optional<Extended> {
+    std::string_view in = bytes;
+    Extended value;
+    return Decode(in, value) ? std::optional(value) : std::nullopt;
+  };
+  EXPECT_TRUE(decode().value().added);
 
   bytes.pop_back();
-  const Report older = std::get<Report>(DecodeMessage(bytes).value());
-  EXPECT_EQ(older.interval, 1s);
-  EXPECT_FALSE(older.scanned);
+  EXPECT_EQ(decode().value().required, 7);
+  EXPECT_FALSE(decode().value().added);
 
   while (!bytes.empty()) {
     bytes.pop_back();
-    EXPECT_FALSE(DecodeMessage(bytes)) << bytes.size();
+    EXPECT_FALSE(decode()) << bytes.size();
   }
 }
 

@@ -75,7 +75,6 @@ struct Report {
   bool scanned = false;
   GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
                 freeing, disk, leaving, interval, scanned)
-  static constexpr size_t kFieldsAdded = 1;
 };
 
 struct SlotLoad {
