@@ -51,15 +51,6 @@ CheckedFrame CheckFrame(FileKind kind, std::string_view bytes) {
   return {ReadsFileFormat(head.format) ? kSound : kOtherFormat, size, payload, head.format};
 }
 
-size_t FindNextFrame(FileKind kind, std::string_view bytes) {
-  std::string magic;
-  Encode(kind, magic);
-  for (size_t at = bytes.find(magic, 1); at != bytes.npos; at = bytes.find(magic, at + 1)) {
-    if (CheckFrame(kind, bytes.substr(at)).verdict == CheckedFrame::Verdict::kSound) return at;
-  }
-  return bytes.size();
-}
-
 std::string Describe(const CheckedFrame& frame) {
   if (frame.verdict == CheckedFrame::Verdict::kOtherFormat) {
     return fmt::format("has file format {}, too far from this program's {}", frame.format,

@@ -1,6 +1,9 @@
 #pragma once
 
 // The unit of every file that Gimbal writes: bytes with their kind, format version and checksum.
+//
+// A frame begins only at the start of a file or at the end of a sound frame. Never search for one:
+// payloads hold clients' values, and a client can store a value that passes every check of a frame.
 
 #include <cstddef>
 #include <cstdint>
@@ -31,9 +34,6 @@ struct CheckedFrame {
 
 // Looks at the frame that begins `bytes`. Safe on any bytes.
 CheckedFrame CheckFrame(FileKind kind, std::string_view bytes);
-
-// Where the next sound frame after the first byte begins, or the end.
-size_t FindNextFrame(FileKind kind, std::string_view bytes);
 
 // Finishes "the file ...".
 std::string Describe(const CheckedFrame& frame);

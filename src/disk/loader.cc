@@ -47,6 +47,8 @@ class Loader {
   Replay replay_;
   Loaded loaded_;
   uint64_t stream_ = 0;
+  // Of the latest file, from its first damaged frame to its end.
+  size_t unread_bytes_ = 0;
 };
 
 Loaded Loader::Run() {
@@ -72,13 +74,14 @@ Loaded Loader::Run() {
       ours, [&](const std::string& name, const auto& bytes) { complain(name, LoadFile(bytes)); });
   if (past_all > loaded_.end.position) Gap();
   loaded_.end.stream = stream_;
-  loaded_.end.position = std::max(loaded_.end.position, past_all);
+  loaded_.end.position = std::max(loaded_.end.position, past_all) + unread_bytes_;
   loaded_.heir_of = replay_.HeirOf();
   loaded_.copies = replay_.TakeCopies();
   return std::move(loaded_);
 }
 
 std::string Loader::LoadFile(const absl::StatusOr<std::string_view>& bytes) {
+  unread_bytes_ = 0;
   if (!bytes.ok()) {
     Gap();
     return fmt::format("cannot be read ({})", std::string(bytes.status().message()));
@@ -87,15 +90,18 @@ std::string Loader::LoadFile(const absl::StatusOr<std::string_view>& bytes) {
   for (std::string_view rest = *bytes; !rest.empty();) {
     const CheckedFrame frame = CheckFrame(FileKind::kLog, rest);
     const bool sound = frame.verdict == CheckedFrame::Verdict::kSound;
-    if (!sound) {
-      Mark("disk.found_damage");
-      Gap();
-    }
     const std::string wrong(sound ? LoadBlock(frame.payload) : Describe(frame));
     if (first_wrong.empty() && !wrong.empty()) {
       first_wrong = fmt::format("{} at byte {}", wrong, bytes->size() - rest.size());
     }
-    rest.remove_prefix(sound ? frame.size : FindNextFrame(FileKind::kLog, rest));
+    if (!sound) {
+      // Nothing shows where the next frame begins, so the rest of the file is part of the gap.
+      Mark("disk.found_damage");
+      Gap();
+      unread_bytes_ = rest.size();
+      break;
+    }
+    rest.remove_prefix(frame.size);
   }
   return first_wrong;
 }

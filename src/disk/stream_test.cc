@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "disk/checked_frame.h"
 #include "disk/loader.h"
 #include "disk/memory_folder.h"
 #include "disk/saver.h"
@@ -48,10 +49,14 @@ class StreamTest : public testing::Test {
 
   // Sets or deletes one of a few keys.
   void Write() {
+    const auto number = static_cast<uint64_t>(Next(version_));
+    Write(std::to_string(number * 7 % 9), number % 5 == 0 ? "" : std::to_string(number));
+  }
+
+  // An empty value deletes the key.
+  void Write(const std::string& key, const std::string& value) {
     version_ = Next(version_);
     const auto number = static_cast<uint64_t>(version_);
-    const std::string key = std::to_string(number * 7 % 9);
-    const std::string value = number % 5 == 0 ? "" : std::to_string(number);
     Entry entry{static_cast<Slot>(number % kSlots), version_};
     AppendRecord(
         {{key}, value, version_, value.empty() ? ValueType::kTombstone : ValueType::kString},
@@ -139,6 +144,42 @@ TEST_F(StreamTest, AnyShortenedOrMissingFileInventsNothing) {
     damaged.files.erase(name);
     CountLatest(damaged);
   }
+}
+
+// The client is granted all that it could ever learn, the stream's name included.
+TEST_F(StreamTest, AValueShapedLikeAFrameIsNeverTakenForOne) {
+  constexpr uint64_t kOtherCluster = 12345;
+  Run(20);
+  BlockHead head = LoadFolder(folder_, {"s1"}, store_).end;
+  head.position += 1'000'000;
+  head.cluster = kOtherCluster;
+  std::string block;
+  Encode(head, block);
+  const std::string forged = FrameHead(FileKind::kLog, block) + block;
+  Write("poison", forged + "padding");
+  stream_.Flush();
+  scribe_.WriteQueued();
+
+  const auto& [name, file] = *folder_.files.rbegin();
+  ASSERT_THAT(file.bytes, testing::HasSubstr(forged));
+  for (size_t at = 0; at < file.bytes.size(); ++at) {
+    MemoryFolder damaged = folder_;
+    std::string& bytes = damaged.files[name].bytes;
+    for (int bit = 0; bit < 8; ++bit) {
+      bytes[at] = static_cast<char>(file.bytes[at] ^ 1 << bit);
+      ASSERT_NE(LoadFolder(damaged, {"s1"}, store_).end.cluster, kOtherCluster) << at;
+    }
+    bytes.resize(at);
+    ASSERT_NE(LoadFolder(damaged, {"s1"}, store_).end.cluster, kOtherCluster) << at;
+  }
+}
+
+// The damage may be gone at the next load, and what was written meanwhile must then still count.
+TEST_F(StreamTest, GoesOnPastTheBlocksThatDamageHid) {
+  Run(200);
+  const StreamPosition end = LoadFolder(folder_, {"s1"}, store_).end.position;
+  folder_.files.rbegin()->second.bytes[0] ^= 1;
+  EXPECT_GE(LoadFolder(folder_, {"s1"}, store_).end.position, end);
 }
 
 TEST_F(StreamTest, AHungDiskCostsBoundedMemoryAndIsCaughtUpWith) {
