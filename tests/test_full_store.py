@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from harness import assert_holds, key_in, wait_until
+from harness import assert_holds, key_in, slot_of, wait_until
 
 VALUE = "v" * 4000
 BUDGET = 32 * 2**20
@@ -37,3 +37,18 @@ def test_a_full_member(new_cluster, role):
     stored = [key for key, value in records.items() if value]
     assert set(client.pipeline([("DEL", key) for key in stored[::3]])) == {1}
     wait_until(lambda: client.call("SET", stored[0], VALUE) == "OK", "room to come back")
+
+
+@pytest.mark.parametrize("deletion", [("SET", "k", "v", "PXAT", 1), ("DEL", "k")])
+def test_a_deletion_does_not_carry_once_records_past_the_limit(new_cluster, deletion):
+    cluster = new_cluster(servers=3, memory=BUDGET)
+    client = cluster.client()
+    ballast = (("SET", f"{{k}}{i}", "v" * 500_000) for i in itertools.count())
+    assert client.call("SET", "k", "v") == "OK"
+    while client.call(*next(ballast)) == "OK":
+        pass
+
+    records = [("DELV", "{k}absent", "ONCE", 1, i) for i in range(20_000)]
+    with cluster.connect(cluster.tablet(slot_of("k"))["owner"]) as owner:
+        assert owner.pipeline([("MULTI",), deletion, *records, ("EXEC",)])[-1].code == "OOM"
+    assert client.call("DEL", "k") == 1

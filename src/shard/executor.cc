@@ -130,8 +130,7 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
 Admission::Verdict Executor::Admit(Owner& owner) {
   if (!owner.CanOrder() || waitlist_.IsFull()) return Admission::Verdict::kLater;
   tablets_.replicas().Touch(owner);
-  if (transaction_.OnlyDeletes()) return Admission::Verdict::kNow;
-  return owner.Admit(transaction_.WrittenBytes());
+  return owner.Admit(transaction_.MemoryDemand());
 }
 
 Executor::Result Executor::PullMissedKeys(const Route& route, Reply& reply) {

@@ -13,12 +13,29 @@ constexpr uint64_t kAllowancesPerClaim = 4;
 
 }  // namespace
 
-Admission::Verdict Admission::Admit(size_t bytes, size_t uncommitted) {
+Admission::Verdict Admission::Admit(Demand demand, size_t uncommitted) {
+  if (demand.bytes == 0) return Verdict::kNow;
+  const Verdict verdict = AdmitWithinRoom(demand.bytes, uncommitted);
+  if (verdict != Verdict::kNoRoom || !demand.deletes) return verdict;
+  if (overdraft_ + demand.bytes > overdraft_max_ && !Planted("admission.overdraft_has_no_bound")) {
+    return verdict;
+  }
+  Mark("owner.overdrew_for_a_deletion");
+  overdraft_ += demand.bytes;
+  return Verdict::kNow;
+}
+
+Room Admission::LeastRoom() const {
   Room least = members_.front().room;
   for (const Member& member : members_) {
     least = {std::min(least.bytes, member.room.bytes),
              std::min(least.allowance, member.room.allowance)};
   }
+  return least;
+}
+
+Admission::Verdict Admission::AdmitWithinRoom(size_t bytes, size_t uncommitted) {
+  const Room least = LeastRoom();
   if (uncommitted + bytes <= least.allowance) return Verdict::kNow;
   if (awaited_) return Verdict::kLater;
   if (bytes <= claim_.bytes) {
@@ -47,6 +64,7 @@ bool Admission::OnGranted(size_t member, const RoomClaim& granted) {
 }
 
 void Admission::Tick() {
+  if (overdraft_ > 0 && LeastRoom().bytes > 0) overdraft_ = 0;
   const bool holds_any = std::ranges::any_of(members_, [&](const Member& member) {
     return member.granted.id == claim_.id && member.granted.bytes > 0;
   });

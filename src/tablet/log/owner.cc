@@ -15,12 +15,19 @@ constexpr size_t kPendingBytesMax = 2 * 1024 * 1024;
 // Only a broken connection loses messages, so reminders can be slow.
 constexpr Duration kReminderInterval = 40ms;
 
+// All tablets together may overdraw by a 256th of the budget, and each by a few ONCE records.
+size_t OverdraftMax(const MemoryPool& pool, SlotRange slots) {
+  constexpr size_t kBudgetShare = 256;
+  constexpr size_t kBytesMin = 256;
+  return std::max(pool.Budget() / kBudgetShare * slots.Size() / kSlotCount, kBytesMin);
+}
+
 }  // namespace
 
 Owner::Owner(Context& context, SlotTable& slots, Install install, Nodes earlier,
              Instant sealing_began)
     : Replica(context, slots, install),
-      admission_(install.members.size()),
+      admission_(install.members.size(), OverdraftMax(context.pool, install.tablet.slots)),
       install_(std::move(install)),
       earlier_(std::move(earlier)),
       sealing_began_(sealing_began) {
@@ -37,9 +44,9 @@ bool Owner::CanOrder() const {
   return log().bytes() < kPendingBytesMax && SequenceOf(last()) < kSequenceMax;
 }
 
-Admission::Verdict Owner::Admit(size_t bytes) {
+Admission::Verdict Owner::Admit(Demand demand) {
   admission_.OnRoom(0, context_.OwnRoom());
-  return admission_.Admit(bytes, log().bytes());
+  return admission_.Admit(demand, log().bytes());
 }
 
 void Owner::OnGranted(size_t member, const RoomClaim& granted) {

@@ -21,7 +21,7 @@ class Owner final : public Replica {
   // False while too much is uncommitted, or the epoch's sequence numbers are used up.
   bool CanOrder() const;
   // Whether every member has memory for an entry. After kLater, OnChanged() says when to ask again.
-  Admission::Verdict Admit(size_t bytes);
+  Admission::Verdict Admit(Demand demand);
   // The entry's version must be Next(last()).
   void Order(Entry entry) { Add(std::move(entry)); }
 

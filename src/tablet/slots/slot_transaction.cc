@@ -13,6 +13,9 @@ constexpr size_t kScanKeyBytesMax = size_t{256} * 1024;
 
 constexpr Duration kWorkPerScannedKey = 200ns;
 
+// What a record takes besides its encoding: its place in the index, and a share of its segment.
+constexpr size_t kRecordOverheadBytes = 16;
+
 Record Decoded(std::string_view encoded) { return *TakeRecord(encoded); }
 
 // The keys are in order. If they are too much for one scan, drops the last ones and returns where
@@ -47,7 +50,7 @@ void SlotTransaction::DiscardWrites() {
   if (std::exchange(writes_indexed_, 0) > 0) latest_write_.clear();
   writes_.clear();
   written_bytes_ = 0;
-  deleted_ = stored_ = false;
+  stored_ = false;
 }
 
 WallMs SlotTransaction::Now() const {
@@ -144,7 +147,6 @@ void SlotTransaction::Put(const Key& key, ValueType type, std::string_view value
 }
 
 void SlotTransaction::Delete(const Key& key) {
-  deleted_ = true;
   deletions_.Add(key);
   Write({.key = key, .version = WriteVersion(), .type = ValueType::kTombstone});
 }
@@ -162,6 +164,36 @@ void SlotTransaction::IndexWrites() {
   for (; writes_indexed_ < writes_.size(); ++writes_indexed_) {
     latest_write_[Decoded(writes_[writes_indexed_]).key] = writes_indexed_;
   }
+}
+
+std::optional<Record> SlotTransaction::FindReplaced(const Key& key) const {
+  std::optional<Record> record = replica_->log().Find(slot_, key);
+  if (!record) record = copy_->records->Find(key);
+  if (!record && !copy_->IsComplete()) record = glimpses_.Find(copy_->id, key);
+  return record && !record->IsTombstone() ? record : std::nullopt;
+}
+
+// Any member may be keeping tombstones, so one is free only where it replaces a record, and then
+// only the value is sure to go.
+Demand SlotTransaction::MemoryDemand() {
+  if (stored_) return {written_bytes_ + writes_.size() * kRecordOverheadBytes};
+  size_t added_bytes = 0;
+  size_t added_records = 0;
+  size_t freed_bytes = 0;
+  size_t deleted_records = 0;
+  if (writes_.size() > 1) IndexWrites();
+  for (size_t i = 0; i < writes_.size(); ++i) {
+    const Record record = Decoded(writes_[i]);
+    if (writes_.size() > 1 && latest_write_.at(record.key) != i) continue;
+    if (const auto replaced = record.IsTombstone() ? FindReplaced(record.key) : std::nullopt) {
+      freed_bytes += replaced->value.size();
+      ++deleted_records;
+    } else {
+      added_bytes += writes_[i].size() + kRecordOverheadBytes;
+      ++added_records;
+    }
+  }
+  return {added_bytes - std::min(added_bytes, freed_bytes), added_records <= deleted_records};
 }
 
 Entry SlotTransaction::TakeEntry() {

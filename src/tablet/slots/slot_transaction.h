@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "tablet/log/admission.h"
 #include "tablet/log/replica.h"
 #include "tablet/slots/deletion_counts.h"
 #include "tablet/slots/glimpses.h"
@@ -52,8 +53,8 @@ class SlotTransaction final : public Transaction {
 
   // Reading an expired record is a write too: only a logged deletion makes it absent.
   bool wrote() const { return !writes_.empty(); }
-  // Allowed even when memory is full.
-  bool OnlyDeletes() const { return deleted_ && !stored_; }
+  // What the entry would ask of each member's memory.
+  Demand MemoryDemand();
   Entry TakeEntry();
 
  private:
@@ -63,6 +64,8 @@ class SlotTransaction final : public Transaction {
 
   std::optional<Record> Find(const Key& key, Version since);
   std::optional<Record> FindStored(const Key& key, Version since);
+  // The key's live record before this transaction, if it is here.
+  std::optional<Record> FindReplaced(const Key& key) const;
   // Those that only pending entries have, with hashes from `from` up to `end`.
   void AddPendingKeys(uint64_t from, uint64_t end, std::vector<Key>& keys) const;
   void Write(const Record& record);
@@ -87,7 +90,7 @@ class SlotTransaction final : public Transaction {
   absl::flat_hash_map<Key, size_t, KeyHash> latest_write_;
   size_t writes_indexed_ = 0;
   size_t written_bytes_ = 0;
-  bool deleted_ = false;
+  // It has put a record of a user's key, as opposed to a tombstone or a ONCE record.
   bool stored_ = false;
 };
 
