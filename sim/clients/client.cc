@@ -29,14 +29,19 @@ std::shared_ptr<Connection> Client::Connect(Address to, bool read_only) {
   return connection;
 }
 
-bool Client::Call(Address to, bool read_only, std::span<const std::string> arguments,
-                  Connection::Done done) {
+std::shared_ptr<Connection> Client::SharedConnection(Address to, bool read_only) {
   std::shared_ptr<Connection>& connection = connections_[{to, read_only}];
   // A machine that has restarted resets the connections that it does not know.
   if (connection && !connection->server().alive() && cluster_.server(to.server).alive()) {
     connection->Break();
   }
   if (!connection || connection->broken()) connection = Connect(to, read_only);
+  return connection;
+}
+
+bool Client::Call(Address to, bool read_only, std::span<const std::string> arguments,
+                  Connection::Done done) {
+  const std::shared_ptr<Connection> connection = SharedConnection(to, read_only);
   if (connection) connection->Call(arguments, std::move(done));
   return connection != nullptr;
 }

@@ -38,6 +38,9 @@ class Client {
 
   Host host() const { return host_; }
 
+  // The connection on which Call() pipelines its requests. Null if nothing listens there.
+  std::shared_ptr<Connection> SharedConnection(Address to, bool read_only);
+
   // False, and `done` is dropped, if nothing listens there.
   bool Call(Address to, bool read_only, std::span<const std::string> arguments,
             Connection::Done done);

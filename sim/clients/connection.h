@@ -30,6 +30,8 @@ class Connection : public Socket,
   Connection(Host client, ShardLoop& loop);
 
   bool broken() const { return broken_; }
+  uint32_t number() const { return number_; }
+  uint64_t calls() const { return calls_; }
   const Process& server() const { return loop_.process(); }
   void Call(std::span<const std::string> arguments, Done done);
   // From the client's end. Requests that are on their way may still run.
@@ -64,6 +66,7 @@ class Connection : public Socket,
 
   World& world_;
   ShardLoop& loop_;
+  const uint32_t number_ = ++world_.connections_opened;
   Stream requests_;
   Stream replies_;
   std::unique_ptr<Session> session_;

@@ -50,6 +50,11 @@ void Traffic::Issue(User& user) {
   const Address to = Route(user, *request);
   const auto replies = std::make_shared<std::string>();
   ++in_flight_;
+  const auto connection = user.client.SharedConnection(to, request->any_member);
+  if (!connection)
+    return Finish(user, workload_.OnNotSent(*request, to.AsEndpoint(), world_.now()));
+  request->op.connection = connection->number();
+  request->op.position = static_cast<uint32_t>(connection->calls());
   for (const Command& command : request->commands) {
     const bool last = &command == &request->commands.back();
     auto done = [=, this, &user](std::optional<std::string_view> reply) {
@@ -59,9 +64,7 @@ void Traffic::Issue(User& user) {
       Finish(user, workload_.OnReply(*request, to.AsEndpoint(), *replies, world_.now()));
       if (reply->starts_with('-')) OnError(user, request->op.slot, to, *reply);
     };
-    if (!user.client.Call(to, request->any_member, command, std::move(done))) {
-      return Finish(user, workload_.OnNotSent(*request, to.AsEndpoint(), world_.now()));
-    }
+    connection->Call(command, std::move(done));
   }
 }
 

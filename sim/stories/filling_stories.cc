@@ -5,6 +5,7 @@
 #include <set>
 
 #include "sim/stories/stories.h"
+#include "sim/world/describe.h"
 
 namespace gimbal::sim {
 namespace {
@@ -98,6 +99,29 @@ void AKeyThatIsReadAgainIsKept(Story& s) {
   s.See("GET k", "old");
   const auto pulls = s.Lose<KeyPull>();
   s.See("GET k", "old");
+}
+
+void PipelinedReadsOfAKeyKeepTheirOrder(Story& s) {
+  s.See("SET k old", "+OK");
+  const auto bulk = s.Lose<SlotPull>();
+  const Address target = Address::Of(s.MoveTo(s.Outsider()));
+  const auto pulled = s.Hold<KeyReply>(40ms);
+  Client reader(s.world, s.cluster);
+  std::string replies;
+  const auto read = [&](std::string_view line) {
+    reader.Call(target, false, Story::Parse(line), [&](auto got) { replies += got.value_or(""); });
+    s.RunFor(2ms);
+  };
+  read("GET k");
+  s.See("SET k 1", "+OK");
+  s.See("SET other 1", "+OK");
+  read("GET k");
+  read("GET other");
+  s.See("SET k 2", "+OK");
+  s.See("SET other 2", "+OK");
+  s.RunFor(Connection::kPatience);
+  // The read of the other key did not wait.
+  Expect(replies == "$1\r\n2\r\n$1\r\n2\r\n$1\r\n1\r\n", "the reads gave {}", Describe(replies));
 }
 
 void OnceRecordsMoveWithTheSlot(Story& s) {
@@ -329,6 +353,7 @@ std::vector<Script> FillingStories() {
           {"late-glimpse-revives-nothing", LatePriorityPullRevivesNothing<false>},
           {"a-glimpse-ends-when-its-slot-is-complete", AGlimpseEndsWhenItsSlotIsComplete},
           {"a-key-that-is-read-again-is-kept", AKeyThatIsReadAgainIsKept},
+          {"pipelined-reads-of-a-key-keep-their-order", PipelinedReadsOfAKeyKeepTheirOrder},
           {"once-records-move-with-the-slot", OnceRecordsMoveWithTheSlot},
           {"a-new-write-needs-no-pull", ANewWriteNeedsNoPullAndItsRepeatStillDoes},
           {"a-write-beside-a-proposal-is-not-repeated", AWriteBesideAProposalIsNotRepeated},

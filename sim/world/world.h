@@ -18,6 +18,8 @@ struct World {
   Scheduler scheduler;
   Trace trace;
   Network network;
+  // Numbers the clients' connections.
+  uint32_t connections_opened = 0;
 };
 
 }  // namespace gimbal::sim

@@ -18,6 +18,7 @@ std::string DescribeRequest(const Operation& op) {
   if (op.form == Form::kHash) text += " (as a hash)";
   if (op.form == Form::kTransaction) text += " (in MULTI)";
   if (op.form == Form::kWatched) text += " (after WATCH)";
+  if (op.connection != 0) text += fmt::format(" (connection {}, #{})", op.connection, op.position);
   if (op.read_back) text += " (read-back)";
   return text;
 }

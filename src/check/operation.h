@@ -64,6 +64,10 @@ struct Operation {
   uint64_t if_version = 0;
   uint64_t version = 0;  // In the reply, a CONFLICT's too; otherwise 0.
   uint64_t once = 0;     // Shared by the repeats of one ONCE request; otherwise 0.
+  // The recorder's number for the connection that carried it, or 0 if that is not known.
+  uint32_t connection = 0;
+  // Rises in the order in which requests were sent on that connection.
+  uint32_t position = 0;
   uint16_t recorder = 0;
   uint16_t ttl_ms = 0;
   Slot slot = 0;

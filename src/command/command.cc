@@ -98,6 +98,22 @@ Route Check(Args args, Rights rights, Reply& reply) {
 
 std::string_view NameOf(const Command& command) { return command.name; }
 
+bool MayShareAKey(const Route& one, Args one_args, const Route& other, Args other_args) {
+  constexpr size_t kComparisonsMax = 64;
+  if (one.command == nullptr || other.command == nullptr) return true;
+  if (one.command->reads_whole_slot || other.command->reads_whole_slot) return true;
+  const KeyPositions ones = one.command->keys;
+  const KeyPositions others = other.command->keys;
+  if (ones.first == 0 || others.first == 0) return true;
+  size_t comparisons = 0;
+  for (size_t i = ones.first; i <= ones.LastOf(one_args); i += ones.step) {
+    for (size_t j = others.first; j <= others.LastOf(other_args); j += others.step) {
+      if (++comparisons > kComparisonsMax || one_args[i] == other_args[j]) return true;
+    }
+  }
+  return false;
+}
+
 Commands::Commands(NodeView& node, Users users)
     : node_(node), users_(std::move(users)), map_replies_(std::make_unique<MapReplies>(node)) {}
 

@@ -90,6 +90,10 @@ struct Route {
   Procedure* procedure = nullptr;
 };
 
+// Whether two requests for the same slot may read or write the same key. The answer is yes for a
+// request that does not name its keys, such as EXEC, and where there are too many to compare.
+bool MayShareAKey(const Route& one, Args one_args, const Route& other, Args other_args);
+
 // Runs requests for one shard, and keeps what they share, such as the cached map replies.
 // It must outlive the ClientStates that it is given.
 class Commands {

@@ -74,6 +74,11 @@ constexpr Command WithKeys(KeyPositions keys, Command command) {
   return command;
 }
 
+constexpr Command OnWholeSlot(Command command) {
+  command.reads_whole_slot = true;
+  return command;
+}
+
 constexpr std::string_view kOwn = "Gimbal's own.";
 
 constexpr Command kStrings[] = {
@@ -113,10 +118,11 @@ constexpr Command kVersions[] = {
 };
 
 constexpr Command kSlots[] = {
-    Read("slotdump key cursor", 3, kOneKey, h::SlotDump,
-         "Returns the next cursor and some encoded records of the key's slot; cursor 0 is both "
-         "ends.",
-         kOwn),
+    OnWholeSlot(
+        Read("slotdump key cursor", 3, kOneKey, h::SlotDump,
+             "Returns the next cursor and some encoded records of the key's slot; cursor 0 is both "
+             "ends.",
+             kOwn)),
     Write("slotload key REPLACE|NX records...", -4, kOneKey, h::SlotLoad,
           "Stores such records in the key's slot, with a new version, and counts them. They may be "
           "cut into several arguments anywhere.",

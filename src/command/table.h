@@ -61,6 +61,8 @@ struct Command {
   Rights needs = Rights::kRead;
   InMulti in_multi = InMulti::kRefused;
   KeyPositions keys;
+  // Its key only selects the slot, and it may read any key there.
+  bool reads_whole_slot = false;
   // At most one is set; none for a command that only has subcommands.
   SlotHandler* on_slot = nullptr;
   NodeHandler* on_node = nullptr;

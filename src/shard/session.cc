@@ -92,7 +92,7 @@ void Session::Dispatch(Args args) {
     procedure_arrived_ = lateness_.Arrival(services_.clock.Now());
     return AdvanceProcedure();
   }
-  if (held_ > 0 && MustFollowHeld(call, nullptr)) {
+  if (held_ > 0 && MustFollowHeld(call, args, nullptr)) {
     Mark("request.followed_a_held_one");
     if (!services_.waitlist.IsFull()) return QueueWaiting(call, args, {}, {});
     Executor::ReplyOverloaded(reply);
@@ -209,11 +209,13 @@ void Session::Recount(Request& request) {
   services_.waitlist.AddBytes(change);
 }
 
-bool Session::MustFollowHeld(const Call& call, const Request* self) const {
+bool Session::MustFollowHeld(const Call& call, Args args, const Request* self) const {
   for (const Request& earlier : queue_) {
     if (&earlier == self) break;
-    if (earlier.state == State::kHeld && earlier.call.route.slot == call.route.slot &&
-        (earlier.call.route.writes || call.route.writes)) {
+    if (earlier.state != State::kHeld || earlier.call.route.slot != call.route.slot) continue;
+    if (earlier.call.route.writes || call.route.writes) return true;
+    if (MayShareAKey(earlier.call.route, earlier.args.args(), call.route, args) &&
+        !Planted("read.overtakes_a_held_read")) {
       return true;
     }
   }
@@ -278,7 +280,7 @@ void Session::RunHeldRequests() {
   for (Request& request : queue_) {
     if (request.state != State::kHeld) continue;
     if (request.wait.what == Wait::For::kNothing &&
-        !(any_still_held && MustFollowHeld(request.call, &request))) {
+        !(any_still_held && MustFollowHeld(request.call, request.args.args(), &request))) {
       RunAgain(request);
       services_.turn_timer.NoteRequest(services_.clock);
       postponed_ = services_.turn_timer.IsUp();

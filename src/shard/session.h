@@ -48,8 +48,8 @@ struct SessionServices {
 // The shard's side of one client connection. Destroying it disconnects, at any moment.
 //
 // Replies go out in order, but a request that must wait does not stop later ones from running, so
-// a pipeline's misses are pulled together. Only requests that could see each other's effects, those
-// of one slot with a write among them, run in order.
+// a pipeline's misses are pulled together. Two requests run in the order sent if they may share a
+// key, or if they are for one slot and either of them writes.
 class Session {
  public:
   Session(SessionServices& services, ClientLink& link, Role role);
@@ -108,7 +108,7 @@ class Session {
   void QueueWaiting(const Call& call, Args args, const Executor::Result& result, std::string reply);
   void RunHeldRequests();
   void RunAgain(Request& request);
-  bool MustFollowHeld(const Call& call, const Request* self) const;
+  bool MustFollowHeld(const Call& call, Args args, const Request* self) const;
   void Advance(Request& request, const Executor::Result& result);
   void SetState(Request& request, Request::State state);
   void NoteAnswered(const Request& request);

@@ -44,8 +44,8 @@ auto LongestMs(const std::array<Unavailability, kRangeCount>& ranges) {
 
 std::string_view NameOf(Promise promise) {
   static constexpr std::array<std::string_view, kPromiseCount> kNames = {
-      "durable", "linearizable",       "versions_rise", "at_most_once", "atomic_groups",
-      "timely",  "documented_replies", "available",     "decided"};
+      "durable",       "linearizable", "in_order",           "versions_rise", "at_most_once",
+      "atomic_groups", "timely",       "documented_replies", "available",     "decided"};
   return kNames.at(static_cast<size_t>(promise));
 }
 

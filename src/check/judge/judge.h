@@ -15,6 +15,7 @@ namespace gimbal::check {
 enum class Promise : uint8_t {
   kDurable,       // No acknowledged write is lost.
   kLinearizable,  // Each key behaves as one copy.
+  kInOrder,       // One connection's commands on a key take effect in the order sent.
   kVersionsRise,
   kAtMostOnce,  // Conditional and ONCE writes.
   kAtomicGroups,

@@ -54,6 +54,28 @@ TEST_F(JudgeTest, StaleReadIsShownWithTheWritesAroundIt) {
   EXPECT_THAT(Broken(), IsEmpty());
 }
 
+TEST_F(JudgeTest, PipelinedReadsThatGoBackwards) {
+  Set(1), Get("2"), Get("1"), Set(2);
+  for (const uint32_t read : {1, 2}) {
+    history_[read].completed = now_ + 1ms;
+    history_[read].connection = 7;
+    history_[read].position = read;
+  }
+  EXPECT_THAT(Broken(), ElementsAre(kInOrder));
+  history_[2].recorder = 1;
+  EXPECT_THAT(Broken(), IsEmpty());
+}
+
+TEST_F(JudgeTest, PipelinedWritesThatSwapPlacesUnlessTheFirstIsUncertain) {
+  Set(1), Set(2), Get("1");
+  history_[0].completed = history_[1].completed;
+  history_[0].connection = history_[1].connection = 7;
+  history_[1].position = 1;
+  EXPECT_THAT(Broken(), ElementsAre(kInOrder));
+  history_[0].outcome = Outcome::kUncertain;
+  EXPECT_THAT(Broken(), IsEmpty());
+}
+
 TEST_F(JudgeTest, LostWrite) {
   Set(1), Get("").read_back = true;
   EXPECT_THAT(Broken(), ElementsAre(kDurable));

@@ -19,7 +19,7 @@ class KeyJudge {
     CheckReadBack(sent);
     History history = MergeRepeats(sent);
     for (Operation& op : history) op.completed += options_.clock_uncertainty;
-    if (CheckConditionalWrites(history)) CheckOrder(history);
+    if (CheckConditionalWrites(history)) CheckOrder(std::move(history));
   }
 
  private:
@@ -47,9 +47,11 @@ class KeyJudge {
           op.once == 0 ? history.size() : index_of.emplace(op.once, history.size()).first->second;
       if (index == history.size()) {
         history.push_back(op);
-      } else if (op.Answered()) {
-        MergeAnswer(history[index], op);
+        continue;
       }
+      if (op.Answered()) MergeAnswer(history[index], op);
+      // Any of the attempts may be the one that took effect, so it has no place on a connection.
+      history[index].connection = 0;
     }
     return history;
   }
@@ -78,14 +80,20 @@ class KeyJudge {
     return true;
   }
 
-  // One search covers three promises. When it fails, narrower ones say which was broken.
-  void CheckOrder(const History& history) {
+  // One search covers four promises. When it fails, narrower ones say which was broken.
+  void CheckOrder(History history) {
     using enum SearchResult::Status;
     KeyModel model{.expiry_slack = options_.expiry_slack + options_.clock_uncertainty};
     const SearchResult whole = FindOrder(history, model);
     if (whole.status == kLinearizable) return;
     if (whole.status == kUndecided) {
       return Explain(Promise::kDecided, "too many orders to try", whole.stuck_at, history);
+    }
+    const History as_sent = history;
+    for (Operation& op : history) op.connection = 0;
+    if (FindOrder(history, model).status == kLinearizable) {
+      return Explain(Promise::kInOrder, "a connection's commands took effect out of order",
+                     whole.stuck_at, as_sent);
     }
     model.versions = false;
     const SearchResult values = FindOrder(history, model);

@@ -91,7 +91,10 @@ class Search {
     const Instant now = entries_[point.next].op.completed;
     if (choice < open.size()) {
       const Timeline::Entry& entry = entries_[open[choice]];
-      if (IsOrdered(point, open[choice]) || TooEarlyFor(point, open[choice])) return std::nullopt;
+      if (IsOrdered(point, open[choice]) || !IsNextOnItsConnection(point, entry) ||
+          TooEarlyFor(point, open[choice])) {
+        return std::nullopt;
+      }
       return After(point, model_.Step(point.state, entry.op), entry.lane);
     }
     if (choice == open.size()) {
@@ -113,6 +116,10 @@ class Search {
     const Timeline::Entry& entry = entries_[index];
     return index < point.next ||
            (entry.op.invoked <= entries_[point.next].op.completed && (point.ordered & entry.lane));
+  }
+
+  bool IsNextOnItsConnection(const Point& point, const Timeline::Entry& entry) const {
+    return entry.previous == Timeline::kNoEntry || IsOrdered(point, entry.previous);
   }
 
   // Whether an entry that completes sooner would then overwrite a value that is still to be read,
@@ -173,9 +180,9 @@ class Search {
 
   // Nothing is lost by ordering at once an entry that only shows what is there.
   bool OrderIfHarmless(Point& point, const Timeline::Entry& entry) const {
-    if (entry.op.Changes()) return false;
+    if (entry.op.Changes() || !IsNextOnItsConnection(point, entry)) return false;
     const std::optional<KeyState> state = model_.Step(point.state, entry.op);
-    if (!state || (*state != point.state && entry.writer == Timeline::kNoWriter)) return false;
+    if (!state || (*state != point.state && entry.writer == Timeline::kNoEntry)) return false;
     point.state = *state;
     point.ordered |= entry.lane;
     return true;
@@ -186,7 +193,7 @@ class Search {
     if (model_.versions && entry.op.version != 0 && entry.op.version < point.state.version) {
       return true;
     }
-    if (entry.writer == Timeline::kNoWriter || entry.op.value == point.state.value) return false;
+    if (entry.writer == Timeline::kNoEntry || entry.op.value == point.state.value) return false;
     return IsOrdered(point, entry.writer);
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <tuple>
 
 namespace gimbal::check {
 namespace {
@@ -34,6 +35,7 @@ Timeline::Timeline(std::span<const Operation> history) {
   std::ranges::sort(entries_, {}, [](const Entry& entry) { return entry.op.completed; });
   for (Alike& alike : unknowns_) std::ranges::sort(alike, {}, &Operation::invoked);
   AssignLanes();
+  LinkConnections();
   if (traceable) LinkReadsToWriters(values);
 }
 
@@ -68,9 +70,27 @@ void Timeline::LinkReadsToWriters(ValueUses& values) {
   for (Entry& entry : entries_) {
     if (!entry.op.IsRead() || entry.op.value == kAbsent) continue;
     const ValueUse& use = values[entry.op.value];
-    if (use.writers != 1 || use.entry == kNoWriter) continue;
+    if (use.writers != 1 || use.entry == kNoEntry) continue;
     entry.writer = use.entry;
     entries_[use.entry].last_read = std::max(entries_[use.entry].last_read, entry.op.invoked);
+  }
+}
+
+// A write whose outcome is unknown may take effect at any later time, so it is left out.
+void Timeline::LinkConnections() {
+  std::vector<std::tuple<uint16_t, uint32_t, uint32_t, uint32_t>> sent;
+  for (uint32_t i = 0; i < entries_.size(); ++i) {
+    const Operation& op = entries_[i].op;
+    if (op.connection == 0 || !op.Answered()) continue;
+    sent.emplace_back(op.recorder, op.connection, op.position, i);
+  }
+  std::ranges::sort(sent);
+  for (size_t i = 1; i < sent.size(); ++i) {
+    const auto [recorder, connection, position, index] = sent[i];
+    const auto [last_recorder, last_connection, last_position, last_index] = sent[i - 1];
+    if (recorder == last_recorder && connection == last_connection) {
+      entries_[index].previous = last_index;
+    }
   }
 }
 

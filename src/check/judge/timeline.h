@@ -17,12 +17,13 @@ bool SameEffect(const Operation& a, const Operation& b);
 class Timeline {
  public:
   using Lanes = absl::uint128;
-  static constexpr uint32_t kNoWriter = ~uint32_t{0};
+  static constexpr uint32_t kNoEntry = ~uint32_t{0};
 
   // An operation that is known to have run.
   struct Entry {
     Operation op;
-    uint32_t writer = kNoWriter;         // Of a read: the only entry that wrote its value.
+    uint32_t previous = kNoEntry;        // The entry that was sent before it on its connection.
+    uint32_t writer = kNoEntry;          // Of a read: the only entry that wrote its value.
     Instant last_read = Instant::min();  // Of such a writer: when the last such read began.
     Lanes lane = 0;                      // One bit, which no concurrent entry shares.
   };
@@ -47,7 +48,7 @@ class Timeline {
  private:
   struct ValueUse {
     uint32_t writers = 0;
-    uint32_t entry = kNoWriter;
+    uint32_t entry = kNoEntry;
     Instant first_read = Instant::max();
   };
   using ValueUses = absl::flat_hash_map<ValueId, ValueUse>;
@@ -56,6 +57,7 @@ class Timeline {
   void Add(const Operation& op);
   void AddPut(Operation op, const ValueUse& use);
   void AssignLanes();
+  void LinkConnections();
   void LinkReadsToWriters(ValueUses& values);
 
   std::vector<Entry> entries_;

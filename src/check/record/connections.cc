@@ -14,6 +14,8 @@ constexpr size_t kConnectionsPerPoolMax = 32;
 
 // Some are pipelined in any case, since a server can get that wrong.
 constexpr uint32_t kPipelineOneIn = 10;
+// More of them follow an unanswered request for the same key.
+constexpr uint32_t kFollowOneIn = 2;
 
 // 0 until they have all come. A malformed one takes whatever is left, for the judge to see.
 size_t SizeOfReplies(std::string_view input, size_t count) {
@@ -31,19 +33,22 @@ size_t SizeOfReplies(std::string_view input, size_t count) {
 
 class Connections::Connection final : private Watcher {
  public:
-  Connection(EventLoop& loop, Socket socket, std::unique_ptr<TlsSession> tls)
-      : stream_(loop, std::move(socket), std::move(tls), *this) {}
+  Connection(EventLoop& loop, Socket socket, std::unique_ptr<TlsSession> tls, uint32_t number)
+      : stream_(loop, std::move(socket), std::move(tls), *this), last_{.connection = number} {}
 
-  void Send(std::span<const Command> commands, Instant deadline, Callback callback) {
+  void Send(std::optional<KeyId> key, std::span<const Command> commands, Instant deadline,
+            Callback callback) {
     std::string& output = stream_.Output();
     const size_t before = output.size();
     for (const Command& command : commands) AppendWords(command, output);
-    waiting_.push_back({bytes_queued_, commands.size(), deadline, std::move(callback)});
+    ++last_.position;
+    waiting_.push_back({bytes_queued_, commands.size(), key, last_, deadline, std::move(callback)});
     bytes_queued_ += output.size() - before;
     Flush();
   }
 
   bool Idle() const { return waiting_.empty(); }
+  bool LastAskedFor(KeyId key) const { return !Idle() && waiting_.back().key == key; }
   bool ShakingHands() const { return stream_.tls() != nullptr && !stream_.tls()->Established(); }
   bool Broken() const { return broken_; }
   bool Overdue(Instant now) const { return !Idle() && waiting_.front().deadline <= now; }
@@ -53,7 +58,8 @@ class Connections::Connection final : private Watcher {
     const size_t unsent = stream_.tls() == nullptr ? stream_.Unsent() : stream_.Output().size();
     const size_t bytes_sent = bytes_queued_ - unsent;
     for (const Waiting& request : waiting_) {
-      request.callback(request.offset < bytes_sent ? Fate::kNoReply : Fate::kNotSent, {});
+      request.callback(request.offset < bytes_sent ? Fate::kNoReply : Fate::kNotSent, request.place,
+                       {});
     }
   }
 
@@ -61,6 +67,8 @@ class Connections::Connection final : private Watcher {
   struct Waiting {
     size_t offset;
     size_t commands;
+    std::optional<KeyId> key;
+    Place place;
     Instant deadline;
     Callback callback;
   };
@@ -77,13 +85,15 @@ class Connections::Connection final : private Watcher {
     for (; !waiting_.empty(); waiting_.pop_front()) {
       const size_t size = SizeOfReplies(input.substr(consumed), waiting_.front().commands);
       if (size == 0) break;
-      waiting_.front().callback(Fate::kReplied, input.substr(consumed, size));
+      waiting_.front().callback(Fate::kReplied, waiting_.front().place,
+                                input.substr(consumed, size));
       consumed += size;
     }
     return consumed;
   }
 
   Stream stream_;
+  Place last_;
   std::deque<Waiting> waiting_;  // Bounded by the rate of requests and by their deadline.
   size_t bytes_queued_ = 0;
   bool broken_ = false;
@@ -94,17 +104,23 @@ Connections::Connections(EventLoop& loop, const client::Login& login, Duration p
 
 Connections::~Connections() = default;
 
-void Connections::Send(const Endpoint& to, bool read_only, std::span<const Command> commands,
-                       Callback callback) {
-  if (Connection* connection = Choose(to, read_only)) {
-    connection->Send(commands, loop_.Now() + patience_, std::move(callback));
+void Connections::Send(const Endpoint& to, bool read_only, std::optional<KeyId> key,
+                       std::span<const Command> commands, Callback callback) {
+  if (Connection* connection = Choose(to, read_only, key)) {
+    connection->Send(key, commands, loop_.Now() + patience_, std::move(callback));
   } else {
     unsent_.push_back(std::move(callback));
   }
 }
 
-Connections::Connection* Connections::Choose(const Endpoint& to, bool read_only) {
+Connections::Connection* Connections::Choose(const Endpoint& to, bool read_only,
+                                             std::optional<KeyId> key) {
   Pool& pool = pools_[{to, read_only}];
+  if (key && random_() % kFollowOneIn == 0) {
+    for (Connection& connection : pool) {
+      if (connection.LastAskedFor(*key)) return &connection;
+    }
+  }
   auto chosen = std::ranges::find_if(pool, &Connection::Idle);
   if (!pool.empty() && (random_() % kPipelineOneIn == 0 ||
                         (chosen == pool.end() && pool.size() == kConnectionsPerPoolMax))) {
@@ -118,9 +134,11 @@ Connections::Connection* Connections::Choose(const Endpoint& to, bool read_only)
   const absl::StatusOr<Address> address = Address::Resolve(to);
   absl::StatusOr<Socket> socket = address.ok() ? Socket::Connect(*address) : address.status();
   if (!socket.ok()) return nullptr;
-  Connection& connection = pool.emplace_back(loop_, *std::move(socket), tls_.Dial(to.host));
+  Connection& connection =
+      pool.emplace_back(loop_, *std::move(socket), tls_.Dial(to.host), ++opened_);
   const auto greet = [&](const Command& command) {
-    connection.Send({&command, 1}, loop_.Now() + patience_, [](Fate, std::string_view) {});
+    connection.Send({}, {&command, 1}, loop_.Now() + patience_,
+                    [](Fate, Place, std::string_view) {});
   };
   if (!auth_.empty()) greet(auth_);
   if (read_only) greet({"READONLY"});
@@ -128,7 +146,7 @@ Connections::Connection* Connections::Choose(const Endpoint& to, bool read_only)
 }
 
 void Connections::Sweep() {
-  for (const Callback& callback : std::exchange(unsent_, {})) callback(Fate::kNotSent, {});
+  for (const Callback& callback : std::exchange(unsent_, {})) callback(Fate::kNotSent, {}, {});
   const Instant now = loop_.Now();
   for (auto& [endpoint, pool] : pools_) {
     pool.remove_if([&](Connection& connection) {

@@ -92,9 +92,10 @@ class Recorder {
   void RefreshMap() {
     refresh_at_ = Now() + kRefreshMapEvery;
     const std::vector<Command> command{Command{"CLUSTER", "SLOTS"}};
-    connections_.Send(
-        routes_.Anyone(), false, command,
-        [this](Connections::Fate, std::string_view reply) { routes_.Learn(reply, Now()); });
+    connections_.Send(routes_.Anyone(), false, {}, command,
+                      [this](Connections::Fate, Connections::Place, std::string_view reply) {
+                        routes_.Learn(reply, Now());
+                      });
   }
 
   void Send(Request request, bool stale) {
@@ -103,18 +104,21 @@ class Recorder {
     if (is_new) id->second = IdOf(to).value_or(0);
     const bool read_only = request.any_member;
     const std::vector<Command> commands = std::move(request.commands);
+    const KeyId key = request.op.key;
     ++in_flight_;
-    connections_.Send(to, read_only, commands,
+    connections_.Send(to, read_only, key, commands,
                       std::bind_front(&Recorder::OnEnded, this, std::move(request), id->second));
   }
 
   void OnEnded(const Request& request, EndpointId id, Connections::Fate fate,
-               std::string_view reply) {
+               Connections::Place place, std::string_view reply) {
     using enum Connections::Fate;
     --in_flight_;
-    const Operation op = fate == kReplied   ? workload_.OnReply(request, id, reply, Now())
-                         : fate == kNoReply ? workload_.OnNoReply(request, id, Now())
-                                            : workload_.OnNotSent(request, id, Now());
+    Operation op = fate == kReplied   ? workload_.OnReply(request, id, reply, Now())
+                   : fate == kNoReply ? workload_.OnNoReply(request, id, Now())
+                                      : workload_.OnNotSent(request, id, Now());
+    op.connection = place.connection;
+    op.position = place.position;
     if (op.outcome == Outcome::kMoved) routes_.LearnMoved(op.slot, reply);
     // A recording keeps no text, and these are the replies that somebody will want to read.
     if ((op.outcome == Outcome::kMalformed || op.outcome == Outcome::kRefused) && oddities_left_) {

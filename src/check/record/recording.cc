@@ -9,11 +9,11 @@
 namespace gimbal::check {
 namespace {
 
-static_assert(std::is_trivially_copyable_v<Operation> && sizeof(Operation) == 80,
+static_assert(std::is_trivially_copyable_v<Operation> && sizeof(Operation) == 88,
               "A change to Operation needs a new kMagic");
 
 using Text = std::array<char, 64>;
-constexpr Text kMagic{"gimbal check recording 2\n"};
+constexpr Text kMagic{"gimbal check recording 3\n"};
 constexpr Text kWallClock{"wall clock"};
 
 struct Header {
