@@ -1,4 +1,7 @@
-"""./dev bench NAME [flags]. Each benchmark is a module with define(parser) and run(args, folder)."""
+"""./dev bench NAME [flags].
+
+Each benchmark is a module with define(parser) and run(args, folder), and perhaps brief(rows) for a closing summary.
+"""
 
 import argparse
 import json
@@ -8,16 +11,15 @@ import shutil
 import sys
 from pathlib import Path
 
-from harness import GIMBAL
-
-from . import (broken_move, connections, crowd, day, disk, failover, grow, handover, memory, move, priority_pulls,
-               saturation, share, tls)
+from . import (broken_move, connections, crowd, day, disk, failover, grow, handover, memory, move, move_report,
+               priority_pulls, saturation, share, steady, tls)
 from .rig import table
-from .rig.generator import size
-from .rig.touch_memory import touch_memory
+from .rig.generator import GENERATOR
 
 BENCHMARKS = {
     "move": move,
+    "move-report": move_report,
+    "steady": steady,
     "saturation": saturation,
     "connections": connections,
     "share": share,
@@ -34,22 +36,25 @@ BENCHMARKS = {
 }
 
 
+class HelpFormatter(argparse.ArgumentDefaultsHelpFormatter, argparse.RawDescriptionHelpFormatter):
+    pass
+
+
 def parse_args():
     parser = argparse.ArgumentParser(prog="./dev bench", description="See docs/bench.md.")
     names = parser.add_subparsers(dest="name", required=True)
     for name, module in BENCHMARKS.items():
         own = names.add_parser(name, help=module.__doc__.splitlines()[0], description=module.__doc__,
-                               formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+                               formatter_class=HelpFormatter)
         own.add_argument("--servers", type=int, default=5, help="how many")
         own.add_argument("--threads", type=int, default=2, help="of each server")
         own.add_argument("--background-cpus", type=int, default=0, help="of each server, besides its shards'")
         own.add_argument("--generators", type=int, default=14, help="the most threads that send load")
         own.add_argument("--no-pin", action="store_true", help="for a quick try on a busy machine")
         own.add_argument("--no-disk", action="store_true", help="run the servers without a --data-dir")
-        own.add_argument("--touch-memory", type=size, default=0, help="use so much once first, in a virtual machine")
         own.add_argument("--server-flags", default="", help="added to every Gimbal server's")
         own.add_argument("--bench-flags", default="", help="added to every gimbal bench's")
-        own.add_argument("--out", type=Path, default=GIMBAL.parent / "bench",
+        own.add_argument("--out", type=Path, default=GENERATOR.parent / "bench",
                          help="logs, summaries and pictures replace the folder OUT/NAME")
         module.define(own)
     return parser.parse_args()
@@ -65,12 +70,13 @@ def main():
     folder.mkdir(parents=True)
 
     busy = os.getloadavg()[0]
-    if args.touch_memory:
-        touch_memory(args.touch_memory)
-    rows = BENCHMARKS[args.name].run(args, folder)
+    benchmark = BENCHMARKS[args.name]
+    rows = benchmark.run(args, folder)
     (folder / "results.json").write_text(json.dumps({"flags": vars(args), "rows": rows}, default=str))
     print(f"\n== {args.name} (load average before: {busy:.1f}; details in {folder})")
     print(table.render(rows))
+    if hasattr(benchmark, "brief"):
+        print(f"\n{benchmark.brief(rows)}")
 
 
 main()

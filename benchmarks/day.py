@@ -11,7 +11,7 @@ import time
 
 from .rig.balancing import peak_requests, steps
 from .rig.cores import Cores
-from .rig.generator import RECORD_BYTES, WORKLOADS, Generator
+from .rig.generator import RECORD_BYTES, Generator
 from .rig.gimbal import budget_for, gimbal_cluster
 
 REGIONS = ["1000-1299", "9000-9099", "4000-5999", "14000-14499", "7000-7199",
@@ -75,7 +75,7 @@ def run_day(args, cores, folder, balancer):
         cluster.admin("balancer", balancer)
         start = time.time() + WARMUP_SECONDS
         with concurrent.futures.ThreadPoolExecutor() as pool:
-            day = pool.submit(generator.run, f"day-{balancer}", *WORKLOADS["auction"], "--rate", args.rate,
+            day = pool.submit(generator.run, f"day-{balancer}", "--auction", 40, "--rate", args.rate,
                               "--start-at", start, "--window", 1, "--maps", 32,
                               "--before", STEADY_SECONDS, "--no-control", "--after", 0,
                               "--event", f"sleep {args.shifts * args.shift_seconds}", quiet=True)

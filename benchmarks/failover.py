@@ -12,8 +12,9 @@ from harness import COPIES
 
 from .rig import floors
 from .rig.cores import Cores
-from .rig.generator import RECORD_BYTES, WORKLOADS, Generator, shell, size
+from .rig.generator import RECORD_BYTES, Generator, shell, size
 from .rig.gimbal import await_command, budget_for, gimbal_cluster
+from .rig.workloads import WORKLOADS
 
 
 def define(parser):
@@ -55,7 +56,7 @@ def outage_and_repair(victim_count):
 
 def late_auctions(signal):
     def measure(args, cluster, generator, name, workload, stream):
-        workload = [*workload, *WORKLOADS["auction"]]
+        workload = [*workload, "--auction", 40]
         victim = cluster.servers[0]
         rate = offered_rate(args, generator, name, workload, 1)
         phases = generator.run(
@@ -87,7 +88,7 @@ def run(args, folder):
             generator = Generator(args, cores, folder, cluster.servers[-1].address,
                                   "--keys", total // RECORD_BYTES)
             generator.load()
-            rate, phases, figures = FAULTS[fault](args, cluster, generator, name, WORKLOADS[keys], stream)
+            rate, phases, figures = FAULTS[fault](args, cluster, generator, name, WORKLOADS[keys].flags, stream)
         cases.append({
             "case": name,
             "keys/s offered": rate,

@@ -6,16 +6,16 @@ import os
 # Taken before this process confines itself.
 USABLE = sorted(os.sched_getaffinity(0))
 # For etcd, the coordinator, the commands that events run, and the generator's bookkeeping.
-SPARE_LEAST = 3
+SPARE_LEAST = 2
 
 
 class Cores:
     """Lists of CPUs, which are empty if nothing is pinned. `crowded` servers may share theirs."""
 
-    def __init__(self, args, crowded=False):
+    def __init__(self, args, crowded=False, local_servers=True):
         self.threads = args.threads
         self.per_server = args.threads + args.background_cpus
-        wanted = args.servers * self.per_server
+        wanted = args.servers * self.per_server if local_servers else 0
         if crowded:
             room = (len(USABLE) - args.generators - SPARE_LEAST) // self.per_server
             wanted = min(args.servers, max(1, room)) * self.per_server

@@ -7,7 +7,6 @@ import subprocess
 from harness import GIMBAL, PortBlock, Process, wait_until
 
 from .cores import confined_to, cpus_flag
-from .generator import Generator
 
 
 @contextlib.contextmanager
@@ -31,7 +30,7 @@ def stream_speed(cores, folder):
         wait_until(lambda: "listening" in server.log(), "iperf3 to start")
         with confined_to(cores.shards[-1:]):
             report = subprocess.run(["iperf3", "--client", "127.0.0.1", "--port", str(server.port),
-                                     "--time", "2", "--json"], capture_output=True, check=True)
+                                     "--time", "1", "--json"], capture_output=True, check=True)
     return json.loads(report.stdout)["end"]["sum_received"]["bits_per_second"] / 8
 
 
@@ -43,11 +42,3 @@ def floor_server(args, cores, folder):
         return [GIMBAL, "bench", "floor", "--port", port, "--threads", shards, *cpus_flag(cores.shards)]
 
     return _serving("floor", folder, shards, listen, cores.shards)
-
-
-def floor_reads(args, cores, folder, name, *flags):
-    """The latency of its reads."""
-    with floor_server(args, cores, folder) as server:
-        generator = Generator(args, cores, folder, server.address, connections=args.connections)
-        summary = generator.run(f"{name}-floor", *flags, "--writes", 0, "--duration", 3, quiet=True)
-    return summary["phases"]["before"]["reads"]

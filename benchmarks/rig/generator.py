@@ -1,11 +1,15 @@
 """Runs `gimbal bench`."""
 
+import contextlib
 import json
 import math
+import os
 import shlex
 import subprocess
+from pathlib import Path
 
-from harness import GIMBAL
+# The servers and the admin commands are $GIMBAL. The generator is chosen apart, so that it can measure older programs.
+GENERATOR = Path(os.environ.get("GIMBAL_GENERATOR", Path(__file__).parents[2] / "build/gimbal")).resolve()
 
 # A key and its value, as the generator makes them by default.
 RECORD_BYTES = 22 + 200
@@ -13,15 +17,6 @@ RECORD_BYTES = 22 + 200
 UNEVEN_VALUES = ["--value-size", "180-220"]
 # To all shards together: most of the descriptors that a process is commonly allowed.
 CONNECTIONS_MAX = 15_000
-
-WORKLOADS = {
-    "zipf": ["--zipf", 0.99],
-    "uniform": [],
-    "auction": ["--auction", 40],
-    "auction-zipf": ["--auction", 40, "--zipf", 0.99],
-    "write-heavy": ["--zipf", 0.7, "--writes", 0.5],
-    "shifting": ["--zipf", 1.1, "--shift-every", 3, "--absent", 0.2],
-}
 
 
 def size(text):
@@ -41,6 +36,18 @@ def _failed_is_infinite(fields):
     return {name: math.inf if value is None else value for name, value in fields.items()}
 
 
+def _read_summary(text):
+    return json.loads(text, object_hook=_failed_is_infinite)
+
+
+def merge(runs, others=()):
+    """One summary of runs that followed each other, named by their paths, and of other machines' recordings."""
+    if len(runs) == 1 and not others:
+        return _read_summary(runs[0].with_suffix(".json").read_text())
+    command = [GENERATOR, "bench", "merge", "--json", *(run.with_suffix(".run") for run in runs), *others]
+    return _read_summary(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
+
+
 class Generator:
     """Sends load to one cluster. `flags` go with every run; `connections` are to each server."""
 
@@ -48,35 +55,55 @@ class Generator:
         self.folder = folder
         self.shards = args.servers * args.threads
         self.connections = max(1, connections // args.threads)
-        self.command = [GIMBAL, "bench", "--servers", address, *cores.generator_flags, *flags]
+        self.command = [GENERATOR, "bench", "--servers", address, *cores.generator_flags, *flags]
         self.overrides = shlex.split(args.bench_flags)
 
+    def command_for(self, *flags):
+        return list(map(str, [*self.command, "--connections", self.connections, *flags, *self.overrides]))
+
     def load(self):
-        subprocess.run(list(map(str, [*self.command, *self.overrides, "--load", "--duration", 0])), check=True)
+        subprocess.run(self.command_for("--connections", 1, "--load", "--duration", 0), check=True)
+
+    @contextlib.contextmanager
+    def _running(self, name, flags, quiet):
+        """A wrong answer or a failed event ends the benchmark."""
+        summary = self.folder / f"{name}.json"
+        command = self.command_for("--summary", summary, "--svg", summary.with_suffix(".svg"), *flags)
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+            yield process
+            process.stdin.close()
+            text = process.stdout.read()
+        summary.with_suffix(".txt").write_text(f"{shell(*command)}\n\n{text}")
+        if not quiet or process.returncode != 0:
+            print(f"\n-- {name}\n{text}", end="")
+        if process.returncode != 0:
+            raise SystemExit(f"{name} failed; the logs are in {self.folder}")
 
     def run(self, name, *flags, quiet=False, connections=None):
-        """Returns the summary. A wrong answer or a failed event ends the benchmark."""
-        summary = self.folder / f"{name}.json"
-        command = [*self.command, "--connections", connections or self.connections,
-                   "--summary", summary, "--svg", summary.with_suffix(".svg"), *flags, *self.overrides]
-        result = subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, text=True)
-        summary.with_suffix(".txt").write_text(f"{shell(*command)}\n\n{result.stdout}")
-        if not quiet or result.returncode != 0:
-            print(f"\n-- {name}\n{result.stdout}", end="")
-        if result.returncode != 0:
-            raise SystemExit(f"{name} failed; the logs are in {self.folder}")
-        return json.loads(summary.read_text(), object_hook=_failed_is_infinite)
+        """Returns the summary."""
+        with self._running(name, ["--connections", connections or self.connections, *flags], quiet):
+            pass
+        return _read_summary((self.folder / f"{name}.json").read_text())
 
-    def saturation(self, name, *flags, seconds=2, tries=1):
-        """The most keys a second in a closed loop, at the better of two depths."""
+    @contextlib.contextmanager
+    def driven(self, name, *flags):
+        """Sends load until the block ends. Yields a function that takes the lines of `gimbal bench --driven`."""
+        with self._running(name, ["--driven", *flags], quiet=True) as process:
+            if process.stdout.readline() != "ready\n":
+                raise SystemExit(f"{name} did not start")
+            yield lambda line: print(line, file=process.stdin, flush=True)
+
+    def saturation(self, name, *flags, seconds=2, depths=(8, 32)):
+        """The most keys a second in a closed loop, at the best of several depths for each shard."""
         def at(depth):
             concurrency = depth * self.shards
             # With fewer connections than that, requests would be pipelined.
             summary = self.run(f"{name}-saturation-{depth}", *flags, "--concurrency", concurrency,
                                "--warmup", 0.5, "--duration", seconds, quiet=True,
                                connections=max(self.connections, min(concurrency, CONNECTIONS_MAX // self.shards)))
-            return summary["phases"]["before"]["served_per_second"]
+            return summary["phases"]["before"]
 
-        best = max(at(depth) for depth in (8, 32) * tries)
-        print(f"{name}: saturation is {best:,.0f} keys/s")
-        return best
+        best = max(map(at, depths), key=lambda phase: phase["served_per_second"])
+        print(f"{name}: saturation is {best['served_per_second']:,.0f} keys/s, "
+              f"with the generator busy on {best['busy_us'] / best['seconds'] / 1e6:.1f} CPUs")
+        return best["served_per_second"]

@@ -1,7 +1,7 @@
 """Debian's Redis Cluster with three copies, on the CPUs that Gimbal's servers get.
 
-A Redis process has one thread, so each CPU runs one primary and two replicas, as each of Gimbal's
-shards owns some tablets and backs others up.
+A Redis process has one thread, so each shard's CPU runs one primary. The replicas run on the servers' spare CPUs,
+or beside the primaries if there are none.
 """
 
 import contextlib
@@ -32,7 +32,9 @@ def redis_cluster(args, cores, folder):
     try:
         for index in range(COPIES * primaries):
             name, port = f"redis{index + 1}", ports.take(2)
-            with confined_to(cores.shards[index % primaries:][:1]):
+            own = cores.of_server(index % primaries // args.threads)
+            spare = own[args.threads:] if index >= primaries else []
+            with confined_to(spare or cores.shards[index % primaries:][:1]):
                 nodes.append(Process(name, port, [
                     "redis-server", "--bind", "127.0.0.1", "--port", port, "--cluster-port", port + 1,
                     "--cluster-enabled", "yes", "--cluster-config-file", f"{name}-{port}.conf",

@@ -37,7 +37,7 @@ namespace gimbal::bench {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, series, counts, outage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandOutcome, command, exit_code, output)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Period, phase, start, end, outcome, tally)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Period, phase, start, end, outcome, tally, event)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recording, started, window, periods, windows, wrong_answers,
                                    wrong_examples, failure_examples)
 
@@ -60,6 +60,16 @@ absl::StatusOr<Recording> Recording::Decode(std::istream& input) try {
   return absl::DataLossError(error.what());
 }
 
+namespace {
+
+void AddFaults(const Recording& from, Recording& to) {
+  to.wrong_answers += from.wrong_answers;
+  std::ranges::copy(from.wrong_examples, std::back_inserter(to.wrong_examples));
+  std::ranges::copy(from.failure_examples, std::back_inserter(to.failure_examples));
+}
+
+}  // namespace
+
 void Tally::Merge(const Tally& other) {
   for (size_t i = 0; i < series.size(); ++i) series[i].Merge(other.series[i]);
   for (size_t i = 0; i < counts.size(); ++i) counts[i] += other.counts[i];
@@ -81,9 +91,26 @@ void Recording::Absorb(const Recording& other) {
     }
     middle += other.window;
   }
-  wrong_answers += other.wrong_answers;
-  std::ranges::copy(other.wrong_examples, std::back_inserter(wrong_examples));
-  std::ranges::copy(other.failure_examples, std::back_inserter(failure_examples));
+  AddFaults(other, *this);
+}
+
+// The time between the two runs is left out, but for one window.
+void Recording::Append(Recording later) {
+  windows.emplace_back();
+  const Duration offset = window * windows.size();
+  const size_t first_event = periods.empty() ? 0 : periods.back().event + 1;
+  for (Period& period : later.periods) {
+    period.start += offset;
+    period.end += offset;
+    period.event += first_event;
+    periods.push_back(std::move(period));
+  }
+  std::ranges::move(later.windows, std::back_inserter(windows));
+  AddFaults(later, *this);
+}
+
+bool Recording::EndsBefore(const Recording& other) const {
+  return window * windows.size() <= (other.started - started) * 1ms;
 }
 
 }  // namespace gimbal::bench

@@ -16,9 +16,18 @@ enum Series : uint8_t { kAll, kMoving, kReads, kWrites, kAuctions, kSendLag, kSe
 inline constexpr std::array<const char*, kSeriesCount> kSeriesNames = {
     "all", "moving", "reads", "writes", "auctions", "send_lag"};
 
-enum Count : uint8_t { kRedirects, kRetries, kHedges, kMapLoads, kLateAuctions, kCountCount };
+// kBusyMicroseconds is the time that the generator's threads spent sending and receiving.
+enum Count : uint8_t {
+  kRedirects,
+  kRetries,
+  kHedges,
+  kMapLoads,
+  kLateAuctions,
+  kBusyMicroseconds,
+  kCountCount
+};
 inline constexpr std::array<const char*, kCountCount> kCountNames = {
-    "redirects", "retries", "hedges", "map_loads", "late_auctions"};
+    "redirects", "retries", "hedges", "map_loads", "late_auctions", "busy_us"};
 
 // What became of the requests that were due in some stretch of time.
 struct Tally {
@@ -30,9 +39,9 @@ struct Tally {
   void Merge(const Tally& other);
 };
 
-enum Phase : uint8_t { kBefore, kDuring, kAfter, kControl, kUnmeasured };
+enum Phase : uint8_t { kBefore, kDuring, kAfter, kControl, kFinal, kUnmeasured };
 inline constexpr std::array<const char*, kUnmeasured> kPhaseNames = {"before", "during", "after",
-                                                                     "control"};
+                                                                     "control", "final"};
 
 struct CommandOutcome {
   std::string command;
@@ -47,13 +56,14 @@ struct Period {
   Duration end{};
   CommandOutcome outcome;  // If a command's running made the period.
   Tally tally;
+  size_t event = 0;  // The periods of one event are consecutive.
 };
 
 // All that a run measured, cut two ways: by what was going on, and by the clock.
 struct Recording {
   WallMs started = 0;
   Duration window{};
-  std::vector<Period> periods;  // Each event's begin with one that is kBefore.
+  std::vector<Period> periods;
   std::vector<Tally> windows;
   uint64_t wrong_answers = 0;
   // The first few of each.
@@ -68,6 +78,9 @@ struct Recording {
   // Adds what another machine measured meanwhile. It did not know this one's periods, so each of
   // its windows goes to the period that holds the window's middle.
   void Absorb(const Recording& other);
+  // Adds the events of a run that began after this one ended, and has windows of the same length.
+  void Append(Recording later);
+  bool EndsBefore(const Recording& other) const;
 };
 
 inline Duration FromSeconds(double seconds) {

@@ -13,7 +13,9 @@ void AddSecond(Recording& recording, Phase phase, Duration latency, std::string 
   Tally tally;
   for (int i = 0; i < 100; ++i) tally.series[kAll].Record(latency);
   const Duration start = recording.windows.size() * 1s;
-  recording.periods.push_back({phase, start, start + 1s, {"move", 0, output}, tally});
+  const size_t event =
+      recording.periods.empty() ? 0 : recording.periods.back().event + (phase == kBefore);
+  recording.periods.push_back({phase, start, start + 1s, {"move", 0, output}, tally, event});
   recording.windows.push_back(tally);
 }
 
@@ -46,6 +48,39 @@ TEST(Summary, FailedRequestsAreInfinitelyLate) {
   EXPECT_EQ(summary["phases"]["during"]["served_per_second"], 75);
   EXPECT_THAT(SummaryAsText(summary), testing::HasSubstr("infx"));
   EXPECT_THAT(TimelineAsSvg(recording), testing::Not(testing::ContainsRegex("inf|nan")));
+}
+
+TEST(Summary, ASpikeThatAMovesOwnP99HidesShowsInItsWorstStretch) {
+  Recording recording{.window = 200ms, .periods = {{.phase = kDuring, .end = 4s}}};
+  recording.windows.resize(25);
+  for (size_t window = 0; window < 25; ++window) {
+    for (int i = 0; i < 100; ++i) {
+      const Duration latency = window == 23 ? 90ms : window == 7 && i < 10 ? 20ms : 1ms;
+      recording.windows[window].series[kAll].Record(latency);
+    }
+    if (window < 20) recording.periods[0].tally.Merge(recording.windows[window]);
+  }
+  const Summary during = Summarize(recording)["events"][0]["phases"]["during"]["all"];
+  EXPECT_NEAR(during["p99_us"], 1000, 20);
+  EXPECT_NEAR(during["worst_p99_us"], 20'000, 400);
+}
+
+TEST(Recording, ALaterRunsEventsArePooledWithThoseOfTheSameCommand) {
+  Recording later{.started = 60'000, .window = 1s};
+  AddSecond(later, kBefore, 1ms);
+  AddSecond(later, kDuring, 40ms);
+  AddSecond(later, kBefore, 1ms);
+  AddSecond(later, kDuring, 70ms);
+  later.periods.back().outcome.command = "drain";
+  Recording joined = ThreeEvents();
+  ASSERT_TRUE(joined.EndsBefore(later));
+  joined.Append(later);
+
+  const Summary summary = Summarize(joined);
+  EXPECT_EQ(summary["events"].size(), 5);
+  const Summary& moves = summary["phases_by_command"]["move"]["during"]["all"];
+  EXPECT_EQ(moves["count"], 400);
+  EXPECT_NEAR(moves["p99_us"], 40'000, 800);
 }
 
 TEST(Recording, AnotherMachinesWindowsFallIntoThePeriodsOfTheirTime) {

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <span>
 
 #include "bench/report/report.h"
@@ -74,20 +75,79 @@ Summary DescribeOutput(std::string_view output) {
   return output;
 }
 
-Summary DescribeEvents(std::span<const Period> periods) {
-  Summary events = Summary::array();
+struct Stretch {
+  Histogram latencies;
+  Duration start{};
+};
+
+// The stretch of this length with the highest p99, among those that start at any of the windows.
+Stretch WorstStretch(std::span<const Tally> windows, Duration window, Series series,
+                     Duration length) {
+  const size_t span = std::max<size_t>(length / window, 1);
+  Stretch worst;
+  for (size_t first = 0; first + span <= windows.size(); ++first) {
+    Histogram latencies;
+    for (const Tally& tally : windows.subspan(first, span)) latencies.Merge(tally.series[series]);
+    if (latencies.Quantile(0.99) <= worst.latencies.Quantile(0.99)) continue;
+    worst = {std::move(latencies), window * first};
+  }
+  return worst;
+}
+
+// Gives each series the p99 of the period's worst second, or of its worst 200 ms if it is short.
+void AddWorstStretch(const Recording& recording, const Period& period, Summary& described) {
+  const Duration length = period.end - period.start < 5s ? 200ms : 1s;
+  const size_t end = std::min<size_t>(period.end / recording.window + 1, recording.windows.size());
+  const size_t first = std::min<size_t>(period.start / recording.window, end);
+  const auto windows = std::span(recording.windows).subspan(first, end - first);
+  for (const Series series : {kAll, kMoving, kWrites, kAuctions}) {
+    if (period.tally.series[series].count() == 0) continue;
+    const Stretch worst = WorstStretch(windows, recording.window, series, length);
+    described[kSeriesNames[series]]["worst_p99_us"] = Rounded(Microseconds(
+        std::max(worst.latencies.Quantile(0.99), period.tally.series[series].Quantile(0.99))));
+  }
+}
+
+std::vector<std::span<const Period>> SplitIntoEvents(std::span<const Period> periods) {
+  std::vector<std::span<const Period>> events;
   while (!periods.empty()) {
-    const auto next = std::ranges::find(periods.subspan(1), kBefore, &Period::phase);
+    const auto next = std::ranges::find_if(
+        periods, [&](const Period& period) { return period.event != periods.front().event; });
     const std::span<const Period> own(periods.begin(), next);
     periods = periods.subspan(own.size());
+    if (std::ranges::count(own, kDuring, &Period::phase) > 0) events.push_back(own);
+  }
+  return events;
+}
+
+Summary PoolByCommand(const Recording& recording) {
+  std::map<std::string, std::vector<Period>> pools;
+  for (const std::span<const Period> own : SplitIntoEvents(recording.periods)) {
+    auto& pool = pools[std::ranges::find(own, kDuring, &Period::phase)->outcome.command];
+    pool.insert(pool.end(), own.begin(), own.end());
+  }
+  Summary json = Summary::object();
+  for (const auto& [command, periods] : pools) json[command] = DescribePhases(periods);
+  return json;
+}
+
+Summary DescribeEvents(const Recording& recording) {
+  Summary events = Summary::array();
+  for (const std::span<const Period> own : SplitIntoEvents(recording.periods)) {
     const auto during = std::ranges::find(own, kDuring, &Period::phase);
-    if (during == own.end()) continue;
+    Summary phases = DescribePhases(own);
+    for (const Period& period : own) {
+      if (period.phase >= kUnmeasured || period.end == period.start) continue;
+      Summary& described = phases[kPhaseNames[period.phase]];
+      described["at_seconds"] = Rounded(Seconds(period.start));
+      AddWorstStretch(recording, period, described);
+    }
     events.push_back({{"command", during->outcome.command},
                       {"at_seconds", Rounded(Seconds(during->start))},
                       {"seconds", Seconds(during->end - during->start)},
                       {"exit_code", during->outcome.exit_code},
                       {"output", DescribeOutput(during->outcome.output)},
-                      {"phases", DescribePhases(own)}});
+                      {"phases", std::move(phases)}});
   }
   return events;
 }
@@ -110,20 +170,10 @@ Summary CompareEvents(const Summary& events) {
   return json;
 }
 
-// By p99, among seconds that start at any window.
 Summary WorstSecond(const Recording& recording, Series series) {
-  const size_t span = std::max<size_t>(1s / recording.window, 1);
-  Histogram worst;
-  Duration worst_start{};
-  for (size_t first = 0; first + span <= recording.windows.size(); ++first) {
-    Histogram second;
-    for (size_t i = first; i < first + span; ++i) second.Merge(recording.windows[i].series[series]);
-    if (second.Quantile(0.99) <= worst.Quantile(0.99)) continue;
-    worst = second;
-    worst_start = recording.window * first;
-  }
-  Summary json = Describe(worst);
-  json["at_seconds"] = Seconds(worst_start);
+  const Stretch worst = WorstStretch(recording.windows, recording.window, series, 1s);
+  Summary json = Describe(worst.latencies);
+  json["at_seconds"] = Seconds(worst.start);
   return json;
 }
 
@@ -142,11 +192,12 @@ Summary DescribeWindows(const Recording& recording) {
 }  // namespace
 
 Summary Summarize(const Recording& recording) {
-  const Summary events = DescribeEvents(recording.periods);
+  const Summary events = DescribeEvents(recording);
   return {{"wrong_answers", recording.wrong_answers},
           {"wrong_examples", recording.wrong_examples},
           {"failure_examples", recording.failure_examples},
           {"phases", DescribePhases(recording.periods)},
+          {"phases_by_command", PoolByCommand(recording)},
           {"p99_ratios_across_events", CompareEvents(events)},
           {"worst_second",
            {{"all", WorstSecond(recording, kAll)}, {"moving", WorstSecond(recording, kMoving)}}},

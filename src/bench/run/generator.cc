@@ -18,10 +18,14 @@ constexpr Duration kSendingPerTurnMax = 100us;
 constexpr size_t kUnfinishedPerThreadMax = 1'000'000;
 constexpr size_t kExamplesPerPostMax = 2;
 
+bool Served(const client::Result& result) {
+  return result.outcome == Outcome::kOk || result.outcome == Outcome::kNotFound;
+}
+
 AnswerChecker::WriteEnd EndOf(const client::Result& result) {
   using enum AnswerChecker::WriteEnd;
   if (result.outcome == Outcome::kUncertain || result.may_repeat) return kMayYetApply;
-  return result.outcome == Outcome::kOk ? kApplied : kNotApplied;
+  return Served(result) ? kApplied : kNotApplied;
 }
 
 // Between auctions, writes come one by one, often enough to be their share of the keys.
@@ -32,14 +36,14 @@ double LoneWriteChance(const Workload& workload) {
 }
 
 // For one thread, on average; 0 in a closed loop.
-double GroupGapSeconds(const Plan& plan) {
-  if (plan.rate <= 0) return 0;
+double GroupGapSeconds(const Plan& plan, double rate) {
+  if (rate <= 0) return 0;
   const Workload& workload = plan.workload;
   const double keys_per_group =
       workload.auction_keys > 0
           ? std::lerp(static_cast<double>(workload.auction_keys), 1.0, LoneWriteChance(workload))
           : static_cast<double>(workload.batch);
-  return keys_per_group * static_cast<double>(plan.threads) / plan.rate;
+  return keys_per_group * static_cast<double>(plan.threads) / rate;
 }
 
 // Adds to `reported` what `actual` has gained on it, as far as a sample can hold that.
@@ -56,7 +60,6 @@ Generator::Generator(const Plan& plan, size_t thread, AnswerChecker& checker)
       checker_(checker),
       concurrency_(plan.ShareOf(plan.concurrency, thread)),
       lone_write_chance_(LoneWriteChance(plan.workload)),
-      group_gap_seconds_(GroupGapSeconds(plan)),
       random_(Random::Mix(Random::Mix(plan.seed) + thread)),
       picker_(plan.workload) {
   for (const SlotRange range : plan.moving) {
@@ -87,7 +90,7 @@ absl::Status Generator::Connect() {
   return absl::OkStatus();
 }
 
-void Generator::Run(Instant start, const std::stop_token& stop) {
+void Generator::Run(Instant start, const std::atomic<double>& rate, const std::stop_token& stop) {
   const bool spin = !plan_.cpus.empty();
   next_due_ = Reactor::Now();
   Instant next_housekeeping = next_due_;
@@ -96,10 +99,16 @@ void Generator::Run(Instant start, const std::stop_token& stop) {
     if (now >= next_housekeeping) {
       next_housekeeping = now + kHousekeepingInterval;
       picker_.SetTime(Seconds(now - start));
+      group_gap_seconds_ = GroupGapSeconds(plan_, rate);
       mailbox_.TryPost();
     }
+    const size_t samples = mailbox_.filling().samples.size();
+    const size_t unfinished = accesses_.in_use();
     const Duration idle = stop.stop_requested() ? kHousekeepingInterval : SendWhatIsDue(now);
     reactor_.Poll(spin ? 0ns : std::min(idle, kHousekeepingInterval));
+    const bool worked =
+        mailbox_.filling().samples.size() > samples || accesses_.in_use() > unfinished;
+    if (spin && worked) busy_ += Reactor::Now() - now;
   }
   while (!mailbox_.TryPost()) std::this_thread::sleep_for(kHousekeepingInterval);
 }
@@ -140,11 +149,9 @@ void Generator::Send(Group& group, bool is_write) {
   access = {&group, picker_.Pick(random_, absent), is_write};
   client::Operation operation{.verb = client::Verb::kGet, .key = access.key.key.text()};
   if (is_write) {
-    MakeValue(checker_.BeginWrite(access.key), plan_.workload.value_sizes.Draw(random_), value_);
-    operation.verb = client::Verb::kSet;
-    operation.value = value_;
+    PrepareWrite(access, operation);
   } else {
-    access.oldest_allowed = checker_.OldestAllowed(access.key);
+    access.read = checker_.BeginRead(access.key, group.due);
   }
   outages_[is_write].NoteAsked(access.key.key.slot(), group.due);
   const auto done = [this, &access](const client::Result& result) { OnResult(access, result); };
@@ -153,11 +160,26 @@ void Generator::Send(Group& group, bool is_write) {
   }
 }
 
+void Generator::PrepareWrite(const Access& access, client::Operation& operation) {
+  const AnswerChecker::Write write = checker_.BeginWrite(access.key, access.group->due);
+  if (write.kind == WriteKind::kDelete) {
+    operation.verb = client::Verb::kDelete;
+    return;
+  }
+  MakeValue(write.label, plan_.workload.value_sizes.Draw(random_), value_);
+  operation.verb = client::Verb::kSet;
+  operation.value = value_;
+  if (write.kind == WriteKind::kSetExpiring) {
+    operation.options.expiry =
+        std::chrono::ceil<std::chrono::milliseconds>(plan_.workload.churn.ttl);
+  }
+}
+
 void Generator::OnResult(Access& access, const client::Result& result) {
   const Instant now = Reactor::Now();
   Group& group = *access.group;
   const Slot slot = access.key.key.slot();
-  const bool served = result.outcome == Outcome::kOk || result.outcome == Outcome::kNotFound;
+  const bool served = Served(result);
   client::Counters& reported = group.caller->reported;
   const client::Counters& actual = group.caller->router.counters();
   Samples& out = mailbox_.filling();
@@ -167,7 +189,8 @@ void Generator::OnResult(Access& access, const client::Result& result) {
       .outage = outages_[access.is_write].NoteFinished(slot, served, now),
       .counts = {CatchUp(reported.redirects, actual.redirects),
                  CatchUp(reported.retries, actual.retries), CatchUp(reported.hedges, actual.hedges),
-                 CatchUp(reported.map_loads, actual.map_loads)},
+                 CatchUp(reported.map_loads, actual.map_loads), 0,
+                 CatchUp(busy_microseconds_reported_, busy_ / 1us)},
       .series = access.is_write ? kWrites : kReads,
       .moving = moving_[slot],
   });
@@ -175,18 +198,18 @@ void Generator::OnResult(Access& access, const client::Result& result) {
     out.failure_examples.emplace_back(WhyFailed(result));
   }
   if (access.is_write) {
-    checker_.EndWrite(access.key, EndOf(result));
+    checker_.EndWrite(access.key, EndOf(result), now);
   } else if (served) {
-    Check(access, result);
+    Check(access, result, now);
   }
   accesses_.Release(access);
   group.failed |= !served;
   if (--group.unfinished == 0) FinishGroup(group, now);
 }
 
-void Generator::Check(const Access& access, const client::Result& result) {
+void Generator::Check(const Access& access, const client::Result& result, Instant now) {
   const auto value = result.outcome == Outcome::kOk ? std::optional(result.value) : std::nullopt;
-  const auto fault = checker_.Judge(access.key, access.oldest_allowed, value);
+  const auto fault = checker_.Judge(access.key, access.read, value, now);
   if (!fault) return;
   Samples& out = mailbox_.filling();
   if (out.wrong_answers++ < kExamplesPerPostMax) {

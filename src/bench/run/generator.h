@@ -2,6 +2,7 @@
 
 #include <absl/status/status.h>
 
+#include <atomic>
 #include <bitset>
 #include <deque>
 #include <stop_token>
@@ -22,7 +23,7 @@ class Generator {
 
   absl::Status Connect();
   // `start` is second 0 of the workload. Returns once all that it sent has finished.
-  void Run(Instant start, const std::stop_token& stop);
+  void Run(Instant start, const std::atomic<double>& rate, const std::stop_token& stop);
 
   SampleMailbox& mailbox() { return mailbox_; }
 
@@ -48,21 +49,22 @@ class Generator {
     Group* group;
     PickedKey key;
     bool is_write;
-    uint32_t oldest_allowed;
+    AnswerChecker::Read read;
   };
 
   Duration SendWhatIsDue(Instant now);
   void SendGroup(Instant due);
   void Send(Group& group, bool is_write);
+  void PrepareWrite(const Access& access, client::Operation& operation);
   void OnResult(Access& access, const client::Result& result);
-  void Check(const Access& access, const client::Result& result);
+  void Check(const Access& access, const client::Result& result, Instant now);
   void FinishGroup(Group& group, Instant now);
 
   const Plan& plan_;
   AnswerChecker& checker_;
   const size_t concurrency_;
   const double lone_write_chance_;
-  const double group_gap_seconds_;
+  double group_gap_seconds_ = 0;
   std::bitset<kSlotCount> moving_;
 
   Random random_;
@@ -72,6 +74,8 @@ class Generator {
   client::ObjectPool<Group> groups_;
   client::ObjectPool<Access> accesses_;
   Instant next_due_;
+  Duration busy_{};
+  uint64_t busy_microseconds_reported_ = 0;
   std::string value_;
   std::array<OutageMeter, 2> outages_;  // Of reads, and of writes.
   SampleMailbox mailbox_;

@@ -21,11 +21,15 @@ constexpr uint64_t kKeysPerBlock = 1 << 20;
 
 // Every `step`th key of a range from `first`, in the order of their slots. So the writes in flight
 // go to a few shards in full packets, where in a large cluster each would have a packet to itself.
-std::vector<Key> BlockOfKeys(const KeyRange& range, uint64_t first, uint64_t step, Random& random) {
+std::vector<Key> BlockOfKeys(const KeyRange& range, const Churn& churn, uint64_t first,
+                             uint64_t step, Random& random) {
   std::vector<Key> keys;
-  for (uint64_t index = first; index < range.keys && keys.size() < kKeysPerBlock; index += step) {
-    keys.emplace_back(range.slots, index);
+  for (uint64_t index = first; index < range.keys && index < first + kKeysPerBlock * step;
+       index += step) {
+    const Key key(range.slots, index);
+    if (churn.IsLoaded(key.id())) keys.push_back(key);
   }
+  if (keys.empty()) return keys;
   std::ranges::stable_sort(keys, {}, &Key::slot);
   // Each thread starts at another shard.
   std::ranges::rotate(keys, keys.begin() + random.Below(keys.size()));
@@ -55,7 +59,8 @@ class Loader {
   void WriteRange(const KeyRange& range) {
     Random starts(Key(range.slots, thread_).id());
     for (uint64_t first = thread_; first < range.keys; first += kKeysPerBlock * plan_.threads) {
-      for (const Key& key : BlockOfKeys(range, first, plan_.threads, starts)) {
+      for (const Key& key :
+           BlockOfKeys(range, plan_.workload.churn, first, plan_.threads, starts)) {
         if (!status_.ok()) return;
         Write(key);
       }

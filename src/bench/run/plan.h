@@ -20,6 +20,8 @@ struct Schedule {
   std::string settle;  // If given, an event's after period lasts while this runs.
   std::string reset;   // Run after that, and not measured.
   bool control = true;
+  bool driven =
+      false;  // Instead of all the above but the warm-up, standard input names the periods.
   WallMs start_at = 0;  // When the warm-up ends, for machines that run together.
 };
 

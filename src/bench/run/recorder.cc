@@ -51,9 +51,15 @@ void Recorder::Add(const Samples& samples) {
   KeepExamples(samples.failure_examples, recording_.failure_examples);
 }
 
+void Recorder::NextEvent() {
+  const std::scoped_lock lock(mutex_);
+  ++event_;
+}
+
 void Recorder::BeginPeriod(Phase phase) {
   const std::scoped_lock lock(mutex_);
   recording_.periods.back().phase = phase;
+  recording_.periods.back().event = event_;
 }
 
 Duration Recorder::EndPeriod(CommandOutcome outcome) {

@@ -15,6 +15,8 @@ class Recorder {
 
   void Add(const Samples& samples);
 
+  // The periods that begin from now on belong to another event.
+  void NextEvent();
   void BeginPeriod(Phase phase);
   // Returns its length. The next one starts here, so that no request falls between the two.
   Duration EndPeriod(CommandOutcome outcome);
@@ -25,6 +27,7 @@ class Recorder {
   const Instant start_;
   std::mutex mutex_;
   Recording recording_;
+  size_t event_ = 0;
 };
 
 }  // namespace gimbal::bench

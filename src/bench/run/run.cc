@@ -29,20 +29,23 @@ absl::Status SendTraffic(const Plan& plan, const Generators& generators, Instant
                          Recorder& recorder) {
   const std::jthread collector(Collect, std::cref(generators), std::ref(recorder));
   std::stop_source traffic;
+  std::atomic<double> rate = plan.rate;
   auto running = OnEachThread(plan, [&](size_t thread) {
-    generators[thread]->Run(start, traffic.get_token());
+    generators[thread]->Run(start, rate, traffic.get_token());
     return absl::OkStatus();
   });
   std::this_thread::sleep_for(start - client::Reactor::Now());
-  Follow(plan.schedule, recorder);
+  absl::Status status = Follow(plan.schedule, recorder, rate);
   traffic.request_stop();
-  return Join(std::move(running));
+  status.Update(Join(std::move(running)));
+  return status;
 }
 
 }  // namespace
 
 absl::StatusOr<Recording> Run(const Plan& plan) {
-  AnswerChecker checker(KeyPicker(plan.workload).key_count(), plan.other_writers);
+  AnswerChecker checker(KeyPicker(plan.workload).key_count(), plan.other_writers,
+                        plan.workload.churn);
   Generators generators(plan.threads);
   const absl::Status connected = Join(OnEachThread(plan, [&](size_t thread) {
     generators[thread] = std::make_unique<Generator>(plan, thread, checker);

@@ -1,9 +1,12 @@
 #include "bench/run/schedule.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <cstdio>
+#include <iostream>
 #include <thread>
 
 namespace gimbal::bench {
@@ -45,6 +48,7 @@ class Conductor {
     // As long as the event, and a process too: it differs only in that nothing happens.
     if (schedule.control) Run(kControl, fmt::format("sleep {:.4f}", Seconds(length)));
     ++event_;
+    recorder_.NextEvent();
     return !failed_;
   }
 
@@ -61,9 +65,31 @@ class Conductor {
   bool failed_ = false;
 };
 
-}  // namespace
+// Each line is `event NAME`, `rate KEYS_PER_SECOND`, a phase's name, or `unmeasured`.
+absl::Status FollowStandardInput(Recorder& recorder, std::atomic<double>& rate) {
+  std::cout << "ready\n" << std::flush;
+  std::string event;
+  for (std::string line; std::getline(std::cin, line);) {
+    double number = 0;
+    if (line.starts_with("rate ") && absl::SimpleAtod(line.substr(5), &number) && number > 0) {
+      rate = number;
+      continue;
+    }
+    recorder.EndPeriod({.command = event});
+    const auto phase = std::ranges::find(kPhaseNames, line) - kPhaseNames.begin();
+    if (line.starts_with("event ")) {
+      event = line.substr(6);
+      recorder.NextEvent();
+    } else if (phase == kUnmeasured && line != "unmeasured") {
+      return absl::InvalidArgumentError(fmt::format("--driven does not understand '{}'", line));
+    }
+    recorder.BeginPeriod(static_cast<Phase>(phase));
+  }
+  recorder.EndPeriod({.command = event});
+  return absl::OkStatus();
+}
 
-void Follow(const Schedule& schedule, Recorder& recorder) {
+void FollowEvents(const Schedule& schedule, Recorder& recorder) {
   Conductor conductor(recorder);
   if (schedule.events.empty()) return conductor.Wait(kBefore, schedule.duration);
   for (size_t round = 0; round < schedule.repeat; ++round) {
@@ -71,6 +97,14 @@ void Follow(const Schedule& schedule, Recorder& recorder) {
       if (!conductor.RunEvent(schedule, command)) return;
     }
   }
+}
+
+}  // namespace
+
+absl::Status Follow(const Schedule& schedule, Recorder& recorder, std::atomic<double>& rate) {
+  if (schedule.driven) return FollowStandardInput(recorder, rate);
+  FollowEvents(schedule, recorder);
+  return absl::OkStatus();
 }
 
 }  // namespace gimbal::bench

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -36,6 +37,8 @@ class KeyPicker {
   };
 
   std::vector<Source> sources_;
+  std::bitset<kSlotCount> hot_slots_;
+  double hot_share_;
   double shift_seconds_;
   uint64_t key_count_ = 0;
 };

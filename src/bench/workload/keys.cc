@@ -28,11 +28,17 @@ std::vector<Suffix> FindSuffixes() {
   return suffixes;
 }
 
+uint64_t IdOf(SlotRange slots, uint64_t index) {
+  return uint64_t{slots.first} << 50 | uint64_t{slots.last} << 36 | index;
+}
+
 }  // namespace
 
-Key::Key(SlotRange slots, uint64_t index)
-    : id_(uint64_t{slots.first} << 50 | uint64_t{slots.last} << 36 | index),
-      slot_(static_cast<Slot>(slots.first + Random::Mix(id_) % slots.Size())) {
+Slot Key::SlotOf(SlotRange slots, uint64_t index) {
+  return static_cast<Slot>(slots.first + Random::Mix(IdOf(slots, index)) % slots.Size());
+}
+
+Key::Key(SlotRange slots, uint64_t index) : id_(IdOf(slots, index)), slot_(SlotOf(slots, index)) {
   static const std::vector<Suffix> kSuffixes = FindSuffixes();
   text_[0] = 'b';
   text_[1] = ':';

@@ -19,6 +19,8 @@ class Key {
   Key() = default;
   Key(SlotRange slots, uint64_t index);
 
+  // The same as slot(), without the cost of making the text.
+  static Slot SlotOf(SlotRange slots, uint64_t index);
   // The id() of the key with this text, if it is one that gets written.
   static std::optional<uint64_t> IdUnlessAbsent(std::string_view text);
 

@@ -60,6 +60,17 @@ double KeyRange::ShareAt(double seconds) const {
   return inside >= ramp ? share : share * inside / ramp;
 }
 
+bool Churn::IsTransient(uint64_t key_id) const { return Random(key_id).Chance(transient_share); }
+
+bool Churn::IsLoaded(uint64_t key_id) const { return !Random(key_id).Chance(transient_share / 2); }
+
+WriteKind Churn::KindOf(uint64_t key_id, uint32_t run, uint32_t generation) const {
+  if (!IsTransient(key_id)) return WriteKind::kSet;
+  const double point = Random(Random::Mix(key_id) ^ (uint64_t{run} << 32 | generation)).Fraction();
+  if (point < delete_share) return WriteKind::kDelete;
+  return point < delete_share + expiring_share ? WriteKind::kSetExpiring : WriteKind::kSet;
+}
+
 absl::StatusOr<ValueSizes> ValueSizes::Parse(std::string_view text) {
   ValueSizes sizes;
   double total = 0;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/slot.h"
+#include "base/time.h"
 #include "bench/workload/random.h"
 
 namespace gimbal::bench {
@@ -44,9 +45,30 @@ class ValueSizes {
   std::vector<Band> bands_;
 };
 
+enum class WriteKind : uint8_t { kSet, kSetExpiring, kDelete };
+
+// How keys come and go. Only transient keys do, so that any other that is missing has been lost.
+// Which keys are transient follows from their ids, so all runs agree about it.
+struct Churn {
+  double transient_share = 0;  // Of the keys.
+  double delete_share = 0.3;   // Of the writes to transient keys.
+  double expiring_share = 0.3;
+  Duration ttl = 2s;
+
+  bool IsTransient(uint64_t key_id) const;
+  // Half of the transient keys are left for the traffic to create.
+  bool IsLoaded(uint64_t key_id) const;
+  // What the writes of one generation of a key do; see AnswerChecker.
+  WriteKind KindOf(uint64_t key_id, uint32_t run, uint32_t generation) const;
+};
+
 struct Workload {
   std::vector<KeyRange> ranges;
   ValueSizes value_sizes;
+  Churn churn;
+  // This share of the requests goes only to keys in the hot slots, and the rest to any key.
+  std::vector<SlotRange> hot_slots;
+  double hot_share = 0.5;
   double zipf = 0;           // The exponent, within each range.
   double shift_seconds = 0;  // How often other keys become the popular ones; 0 for never.
   double write_share = 1.0 / 9;

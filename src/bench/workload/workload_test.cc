@@ -66,6 +66,15 @@ TEST(KeyPicker, TheHottestKeyShifts) {
   EXPECT_NE(hottest_at(4), hottest_at(6));
 }
 
+TEST(KeyPicker, HotSlotsGetTheirShareAndTheirPartOfTheRest) {
+  const KeyPicker picker(
+      {.ranges = {{.keys = 100'000}}, .hot_slots = {{0, 4095}}, .hot_share = 0.5});
+  Random random(1);
+  int hot = 0;
+  for (int i = 0; i < 8000; ++i) hot += picker.Pick(random, false).key.slot() < 4096;
+  EXPECT_NEAR(hot, 5000, 200);
+}
+
 TEST(Workload, RefusesBadText) {
   for (const char* text : {"", "5-1", "0-16384", "0-9,keys=0", "0-9,share=x", "0-9,colour=1"}) {
     EXPECT_FALSE(KeyRange::Parse(text, 1).ok()) << text;
@@ -94,14 +103,14 @@ class AnswerCheckerTest : public testing::Test {
     MakeValue(label, 101, value);
     return value;
   }
-  std::string BeginWrite() { return Value(checker_.BeginWrite(key_)); }
+  std::string BeginWrite() { return Value(checker_.BeginWrite(key_, {}).label); }
   std::string Write(AnswerChecker::WriteEnd end = kApplied) {
     const std::string value = BeginWrite();
-    checker_.EndWrite(key_, end);
+    checker_.EndWrite(key_, end, {});
     return value;
   }
   std::string_view Read(std::optional<std::string_view> value) {
-    return checker_.Judge(key_, checker_.OldestAllowed(key_), value).value_or("right");
+    return checker_.Judge(key_, checker_.BeginRead(key_, {}), value, {}).value_or("right");
   }
 
   AnswerChecker checker_{1, false};
@@ -119,7 +128,7 @@ TEST_F(AnswerCheckerTest, CatchesWhatIsNotTheKeysValue) {
     flipped[i] ^= 1;
     EXPECT_EQ(Read(flipped), "damaged") << i;
   }
-  EXPECT_TRUE(checker_.Judge({key_.key, std::nullopt}, 0, loaded_));
+  EXPECT_TRUE(checker_.Judge({key_.key, std::nullopt}, {}, loaded_, {}));
 }
 
 TEST_F(AnswerCheckerTest, AValueIsStaleOnlyOnceALaterWriteIsAcknowledged) {
@@ -129,10 +138,10 @@ TEST_F(AnswerCheckerTest, AValueIsStaleOnlyOnceALaterWriteIsAcknowledged) {
   const std::string second = BeginWrite();
   EXPECT_EQ(Read(first), "right");
   EXPECT_EQ(Read(second), "right");
-  const uint32_t earlier_read = checker_.OldestAllowed(key_);
-  checker_.EndWrite(key_, kApplied);
+  const AnswerChecker::Read earlier_read = checker_.BeginRead(key_, {});
+  checker_.EndWrite(key_, kApplied, {});
   EXPECT_EQ(Read(first), "stale");
-  EXPECT_FALSE(checker_.Judge(key_, earlier_read, first));
+  EXPECT_FALSE(checker_.Judge(key_, earlier_read, first, {}));
 }
 
 TEST_F(AnswerCheckerTest, AWriteInDoubtMayLandAtAnyLaterTime) {
@@ -141,6 +150,44 @@ TEST_F(AnswerCheckerTest, AWriteInDoubtMayLandAtAnyLaterTime) {
   Write();
   EXPECT_EQ(Read(doubtful), "right");
   EXPECT_EQ(Read(loaded_), "stale");
+}
+
+class TransientKeyTest : public AnswerCheckerTest {
+ protected:
+  // Writes at second 10 until a write is of this kind, and returns its value.
+  std::string WriteUntil(WriteKind kind) {
+    while (true) {
+      const AnswerChecker::Write write = churning_.BeginWrite(key_, Instant{10s});
+      churning_.EndWrite(key_, kApplied, Instant{10s});
+      if (write.kind == kind) return Value(write.label);
+    }
+  }
+  std::string_view ReadAt(Duration time, std::optional<std::string_view> value) {
+    const Instant now{time};
+    return churning_.Judge(key_, churning_.BeginRead(key_, now), value, now).value_or("right");
+  }
+
+  AnswerChecker churning_{1, false, {.transient_share = 1, .ttl = 2s}};
+};
+
+TEST_F(TransientKeyTest, IsMissingOnlyAfterADeletion) {
+  EXPECT_EQ(ReadAt(1s, std::nullopt), "right");
+  const std::string value = WriteUntil(WriteKind::kSet);
+  EXPECT_EQ(ReadAt(99s, std::nullopt), "missing");
+  EXPECT_EQ(ReadAt(99s, value), "right");
+  const AnswerChecker::Read earlier_read = churning_.BeginRead(key_, Instant{10s});
+  WriteUntil(WriteKind::kDelete);
+  EXPECT_EQ(ReadAt(11s, std::nullopt), "right");
+  EXPECT_EQ(ReadAt(11s, value), "stale");
+  EXPECT_FALSE(churning_.Judge(key_, earlier_read, std::nullopt, Instant{11s}));
+}
+
+TEST_F(TransientKeyTest, ExpiresNeitherEarlyNorLate) {
+  const std::string value = WriteUntil(WriteKind::kSetExpiring);
+  EXPECT_EQ(ReadAt(11s, value), "right");
+  EXPECT_EQ(ReadAt(11s, std::nullopt), "expired early");
+  EXPECT_EQ(ReadAt(13s, value), "present after it expired");
+  EXPECT_EQ(ReadAt(13s, std::nullopt), "right");
 }
 
 }  // namespace

@@ -65,8 +65,10 @@ absl::Status Measure(const Flags& flags) {
   return recording.ok() ? Report(flags, *recording) : recording.status();
 }
 
+// Recordings that overlap in time are one run from several machines. Other runs are joined end to
+// end.
 absl::Status Merge(const Flags& flags) {
-  std::optional<bench::Recording> merged;
+  std::vector<bench::Recording> runs;
   for (const std::string& path : flags.merged_paths) {
     std::ifstream file(path);
     auto recording = bench::Recording::Decode(file);
@@ -74,13 +76,19 @@ absl::Status Merge(const Flags& flags) {
       return absl::DataLossError(fmt::format("{} is not from --save: {}", path,
                                              std::string(recording.status().message())));
     }
-    if (merged) {
-      merged->Absorb(*recording);
+    const auto meanwhile = std::ranges::find_if(runs, [&](const bench::Recording& run) {
+      return !run.EndsBefore(*recording) && !recording->EndsBefore(run);
+    });
+    if (meanwhile != runs.end()) {
+      meanwhile->Absorb(*recording);
+    } else if (runs.empty() || runs.front().window == recording->window) {
+      runs.push_back(*std::move(recording));
     } else {
-      merged = *std::move(recording);
+      return absl::InvalidArgumentError(path + " is a separate run with another --window");
     }
   }
-  return Report(flags, *merged);
+  for (size_t i = 1; i < runs.size(); ++i) runs.front().Append(std::move(runs[i]));
+  return Report(flags, runs.front());
 }
 
 absl::Status ServeFloor(Flags& flags) {
@@ -108,8 +116,8 @@ void DefineFloor(CLI::App& app, Flags& flags) {
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
-  CLI::App* merge = app.add_subcommand("merge", "Report on a run from several machines");
-  merge->add_option("files", flags->merged_paths, "From --save; first the one that ran the events")
+  CLI::App* merge = app.add_subcommand("merge", "Report on several machines or runs together");
+  merge->add_option("files", flags->merged_paths, "From --save; first those that ran the events")
       ->required()
       ->check(CLI::ExistingFile);
   DefineOutput(*merge, *flags);

@@ -28,6 +28,15 @@ CLI::App& AddGroup(CLI::App& app, const std::string& name) {
   return group;
 }
 
+absl::Status ParseSlots(const std::vector<std::string>& texts, std::vector<SlotRange>& slots) {
+  for (const std::string& text : texts) {
+    const auto range = bench::KeyRange::Parse(text, 1);
+    if (!range.ok()) return range.status();
+    slots.push_back(range->slots);
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 void BenchPlanFlags::Define(CLI::App& app) {
@@ -68,6 +77,20 @@ void BenchPlanFlags::DefineWorkload(CLI::App& app) {
   app.add_option("--writes", workload.write_share, "The share of keys written")->check(kFraction);
   app.add_option("--absent", workload.absent_share, "The share of reads for keys that do not exist")
       ->check(kFraction);
+  app.add_option("--hot", hot_, "Slots whose keys get extra traffic, FIRST-LAST. Repeatable")
+      ->default_str("");
+  app.add_option("--hot-share", workload.hot_share, "The share of requests that go only to those")
+      ->check(kFraction);
+  bench::Churn& churn = workload.churn;
+  app.add_option("--transient", churn.transient_share,
+                 "The share of keys that are created, deleted and left to expire")
+      ->check(kFraction);
+  app.add_option("--deletes", churn.delete_share, "The share of writes to those that delete")
+      ->check(kFraction);
+  app.add_option("--expiring", churn.expiring_share,
+                 "The share of writes to those that set an expiry; needs Gimbal's servers")
+      ->check(kFraction);
+  AddSeconds(app, "--ttl", churn.ttl, "Such a key expires after this long", 0.001);
   auto* auction =
       app.add_option("--auction", workload.auction_keys, "Read in auctions of this many keys")
           ->check(kCount);
@@ -111,9 +134,14 @@ void BenchPlanFlags::DefineSchedule(CLI::App& app) {
   app.add_option("--reset", schedule.reset, "A command to run after that, not measured");
   app.add_flag("!--no-control", schedule.control,
                "Do not follow each event with an equal time in which nothing happens");
+  app.add_flag(
+      "--driven", schedule.driven,
+      "Instead of running events, read the name of each period from standard input as it begins");
   AddSeconds(app, "--window", plan_.window, "The timeline's resolution", 0.001);
   app.add_option("--start-at", start_at_,
                  "Unix time at which the warm-up ends, for a run from several machines");
+  app.add_flag("--other-writers", other_writers_,
+               "Other generators write the same keys meanwhile; --start-at implies it");
 }
 
 absl::StatusOr<bench::Plan> BenchPlanFlags::MakePlan() const {
@@ -124,7 +152,7 @@ absl::StatusOr<bench::Plan> BenchPlanFlags::MakePlan() const {
   if (client_ == "gimbal") plan.client.policy = client::Policy::kGimbal;
   if (!plan.cpus.empty()) plan.threads = plan.cpus.size();
   plan.schedule.start_at = static_cast<WallMs>(start_at_ * 1000);
-  plan.other_writers = start_at_ != 0;
+  plan.other_writers = other_writers_ || start_at_ != 0;
 
   auto sizes = bench::ValueSizes::Parse(value_sizes_);
   if (!sizes.ok()) return sizes.status();
@@ -137,11 +165,9 @@ absl::StatusOr<bench::Plan> BenchPlanFlags::MakePlan() const {
     }
     plan.workload.ranges.push_back(*range);
   }
-  for (const std::string& text : moving_) {
-    const auto range = bench::KeyRange::Parse(text, keys_);
-    if (!range.ok()) return range.status();
-    plan.moving.push_back(range->slots);
-  }
+  absl::Status status = ParseSlots(moving_, plan.moving);
+  status.Update(ParseSlots(hot_, plan.workload.hot_slots));
+  if (!status.ok()) return status;
   return plan;
 }
 

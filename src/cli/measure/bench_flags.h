@@ -29,6 +29,8 @@ class BenchPlanFlags {
   uint64_t keys_ = 1'000'000;
   std::vector<std::string> ranges_;
   std::vector<std::string> moving_;
+  std::vector<std::string> hot_;
+  bool other_writers_ = false;
   std::string value_sizes_ = "200";
   double start_at_ = 0;
 };
