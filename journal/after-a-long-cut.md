@@ -49,3 +49,13 @@ Now any holder that comes back clears a fill's marks, and the sweep sets them ag
 The price is that a holder with nothing useful also clears them, and for a while a real loss answers `TRYAGAIN` and is missing from `gimbal status`. No test has that case.
 
 Each of the three bugs now has a story, and a planted switch that the story catches. **The lesson** is that a check which passes may still have something to say: all three came from following up one slow move.
+
+## A loss is a fact about the map
+
+The rule that was kept above still trusted an old map in two places. A filler could be fooled as the table says. And any server whose map called all of a tablet's members down went on answering `CLUSTERDOWN` for as long as it was
+cut off, however soon the members came back; the story `an-old-map-shows-no-loss` showed that. Promises cannot help there, since that server is no member.
+
+So both now use one rule. Before a shard reports a loss it asks the coordinators whether its map is current. The active one answers with its version and the age of its last successful write to etcd, so a deposed coordinator can confirm nothing
+recent. The shard asks only while requests meet a loss. The price is that a real loss answers `TRYAGAIN` while no coordinator is active, and that the first request waits up to one beat of the coordinator.
+
+`DBSIZE` had read the shard's counters with no check at all. It is now a procedure with one step for each tablet, and each step is an ordinary read.

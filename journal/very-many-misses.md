@@ -24,3 +24,16 @@ writes, and of the fill whose end would free them. Now, with less than a quarter
 as it may be shown a record ([the cost of a miss](the-cost-of-a-miss.md)).
 
 **Not solved:** commands of several keys, and writes that write nothing, still store theirs, since their keys may come in different turns.
+
+## Absent keys are cached, not stored
+
+Reads of several absent keys still left a tombstone for each in the copy, since the keys of one request can arrive in different turns. Those went only when the fill ended, and the fill needed the room that they held. So a user who could
+only read could stop a repair for good.
+
+| option | |
+|---|---|
+| Refuse such reads when memory is short | Rejected: by then the tombstones have taken the room, and they stay. |
+| Keep glimpses for longer | Rejected: their table and buffer grow by doubling, which stalls the shard, and are not charged to the budget. |
+| **Two generations of a slot store, apart from the copies** | Kept. A slot store already grows and is freed in slices, and is charged to the budget. |
+
+A generation is dropped after 1.5 to 3 s, or when the next one has reached a 32nd of the shard's share of the memory. One request with more absent keys than that may time out with `TRYAGAIN` until its slot has arrived.

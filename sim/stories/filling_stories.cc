@@ -329,11 +329,14 @@ void TwoSweepsOfOnePullAreNotMixed(Story& s) {
     for (int i = 0; i < 8; ++i) s.Ask({"SET", key(slot, i), std::string(50, 'x')});
   }
   std::set<uint64_t> repeated;
-  const auto repeat = s.Watch<SlotPull>([&](const Envelope& envelope, SlotPull again) {
-    if (!repeated.insert(again.id).second) return;
+  const auto repeat = s.Hold<SlotPull>(5ms, [&](const Envelope& envelope) {
+    SlotPull again = *envelope.As<SlotPull>();
+    if (!repeated.insert(again.id).second) return false;
     // Begins one slot further on, so that its chunks are ahead of the first sweep's.
     if (again.asks.size() > 1) again.asks.erase(again.asks.begin());
     s.Forge(envelope, again);
+    // The first pull is overtaken for certain. The others race their repeats.
+    return repeated.size() == 1;
   });
   s.MoveTo(s.Outsider());
   s.AwaitSettled();

@@ -167,6 +167,31 @@ void AReplacedFillerClaimsNoLoss(Story& s) {
   s.Saw("fill.found_no_donor");
 }
 
+// A bystander hears of a loss, and is cut off before the loss ends.
+void AnOldMapShowsNoLoss(Story& s) {
+  const Nodes members = SetSlotApart(s);
+  s.See("SET k kept", "+OK");
+  for (const NodeId member : members) s.Pause(member);
+  SeeClusterDownOnlyThere(s);
+  const NodeId bystander = s.cluster.TabletOf(Story::kSlot + 1).Owner();
+  s.See(s.BeginAt(bystander, "GET k"), "-CLUSTERDOWN");
+  s.faults.Isolate(NumberOf(bystander));
+  for (const NodeId member : members) s.ServerOf(member).Resume();
+  s.RunFor(kRecoveryBound);
+  s.See("GET k", "kept");
+  s.See(s.BeginAt(bystander, "GET k"), "-TRYAGAIN");
+}
+
+void AReplacedOwnerCountsNoKeys(Story& s) {
+  s.See("SET k old", "+OK");
+  const Tablet before = s.tablet();
+  Expect(IntegerIn(s.Await(s.BeginAt(before.Owner(), "DBSIZE"))) > 0, "the key was not counted");
+  s.faults.Isolate(NumberOf(before.Owner()));
+  s.AwaitEpochAfter(before.epoch);
+  s.See("DEL k", ":1");
+  s.See(s.BeginAt(before.Owner(), "DBSIZE"), "-TRYAGAIN");
+}
+
 void ADeepPipelineIsAnsweredInTime(Story& s) {
   const NodeId owner = s.tablet().Owner();
   s.faults.Isolate(NumberOf(owner));
@@ -187,6 +212,8 @@ void ADeepPipelineIsAnsweredInTime(Story& s) {
 std::vector<Script> LossStories() {
   return {{"an-epoch-that-may-have-served-is-not-skipped", AnEpochThatMayHaveServedIsNotSkipped},
           {"a-replaced-filler-claims-no-loss", AReplacedFillerClaimsNoLoss},
+          {"an-old-map-shows-no-loss", AnOldMapShowsNoLoss},
+          {"a-replaced-owner-counts-no-keys", AReplacedOwnerCountsNoKeys},
           {"a-deep-pipeline-is-answered-in-time", ADeepPipelineIsAnsweredInTime},
           {"three-members-return", ThreeMembersReturn},
           {"three-members-are-given-up", ThreeMembersAreGivenUp},

@@ -50,6 +50,12 @@ class Coordinator::Parts {
     if (news) Hurry();
   }
 
+  void OnMapCheck(NodeId from, const MapCheck& check) {
+    if (!term || !term->amnesia().empty() || IsStray(from.server)) return;
+    const Duration age = senses.real_clock.Now() - term->ledger().confirmed_at();
+    outbox.Send(from, MapChecked{check.sent_at, map().version(), age});
+  }
+
   void Hurry() {
     const Duration rest = kRestPerTablet * map().tablets().size();
     next_round = std::min(next_round, last_round + rest);
@@ -109,6 +115,8 @@ void Coordinator::OnMessage(NodeId from, const Message& message) {
     if (!parts_->IsStray(from.server)) parts_->senses.load.Take(from, *load, map());
   } else if (const auto* latency = std::get_if<LatencyReport>(&message)) {
     if (!parts_->IsStray(from.server)) parts_->senses.pulse.Take(latency->requests);
+  } else if (const auto* check = std::get_if<MapCheck>(&message)) {
+    parts_->OnMapCheck(from, *check);
   }
 }
 

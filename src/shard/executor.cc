@@ -23,12 +23,6 @@ bool HasNotRun(const Wait& wait) {
   return wait.what == Wait::For::kChange || wait.what == Wait::For::kKey;
 }
 
-Executor::Result ReplyLost(Slot slot, Reply& reply) {
-  Mark("request.cluster_down");
-  reply.Error(fmt::format("CLUSTERDOWN too many copies of slot {} are out of reach", slot));
-  return {};
-}
-
 // No member of some epoch that may have served is left to say what it committed.
 bool HasLostItsLog(const ClusterMap& map, const Tablet& tablet, Slot slot) {
   const auto all_down = [&](const Nodes& nodes) {
@@ -86,11 +80,9 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
   Replica& replica = *state.replica;
   const size_t begin = out.size();
   Reply reply(out, call.protocol);
-  if (!state.copy->IsComplete() && tablets_.fills().IsLost(replica, slot)) {
-    // Its donors also have nothing for a member that was replaced long ago, and has not heard so.
-    const bool is_current =
-        replica.promises().HoldsAllOfTheLive(context_.map, context_.clock.Now());
-    return is_current || Planted("loss.needs_no_promise") ? ReplyLost(slot, reply) : Hold(slot);
+  if (!state.copy->IsComplete()) {
+    const Fill& fill = *tablets_.fills().Find(replica.ref());
+    if (fill.IsLost(slot)) return ReplyLost(slot, fill.lost_at, reply);
   }
 
   const bool may_skip_pending = replica.IsOwner()
@@ -167,12 +159,21 @@ Executor::Result Executor::FinishRead(Replica& replica, Slot slot) {
   return {ForCommit(slot, transaction_.depends_on())};
 }
 
+// Only a current map shows a loss. An old one may call servers down that are back, or name donors
+// that have rightly freed their copies since.
+Executor::Result Executor::ReplyLost(Slot slot, Instant noticed_at, Reply& reply) {
+  if (!map_follower_.IsCurrent(noticed_at) && !Planted("loss.trusts_an_old_map")) return Hold(slot);
+  Mark("request.cluster_down");
+  reply.Error(fmt::format("CLUSTERDOWN too many copies of slot {} are out of reach", slot));
+  return {};
+}
+
 // Holds the request whenever the owner is about to be this shard, or is about to change.
 Executor::Result Executor::Redirect(const Call& call, Reply& reply) {
   const Slot slot = *call.route.slot;
   const Tablet* tablet = context_.map.FindTablet(slot);
   if (tablet == nullptr) return Hold(slot);
-  if (HasLostItsLog(context_.map, *tablet, slot)) return ReplyLost(slot, reply);
+  if (HasLostItsLog(context_.map, *tablet, slot)) return ReplyLost(slot, Instant::min(), reply);
   const bool map_is_behind = tablets_.slots()[slot].fence > tablet->epoch;
   if (map_is_behind || tablet->Owner() == context_.self) return Hold(slot);
   if (Includes(tablet->members, context_.self)) {

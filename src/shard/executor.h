@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "shard/map_follower.h"
 #include "shard/request.h"
 #include "shard/waitlist.h"
 #include "tablet/slots/slot_transaction.h"
@@ -16,9 +17,10 @@ void ReplyTryAgain(Reply& reply, std::string_view why);
 // reply must wait for. The rules for linearizable reads and writes are all applied here.
 class Executor {
  public:
-  Executor(Context& context, Tablets& tablets, const Waitlist& waitlist)
+  Executor(Context& context, Tablets& tablets, MapFollower& map_follower, const Waitlist& waitlist)
       : context_(context),
         tablets_(tablets),
+        map_follower_(map_follower),
         waitlist_(waitlist),
         transaction_(context.clock, tablets.slots()) {}
 
@@ -47,11 +49,13 @@ class Executor {
   Result PullMissedKeys(const Route& route, Reply& reply);
   Result Order(Owner& owner, Slot slot);
   Result FinishRead(Replica& replica, Slot slot);
+  Result ReplyLost(Slot slot, Instant noticed_at, Reply& reply);
   Result Redirect(const Call& call, Reply& reply);
   Result RedirectTo(NodeId owner, Slot slot, Reply& reply) const;
 
   Context& context_;
   Tablets& tablets_;
+  MapFollower& map_follower_;
   const Waitlist& waitlist_;
   SlotTransaction transaction_;
 };

@@ -1,5 +1,8 @@
 #include "shard/map_follower.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/marks.h"
 #include "wire/timing.h"
 
@@ -35,6 +38,27 @@ void MapFollower::OnPeerVersion(NodeId peer, MapVersion version) {
 
 void MapFollower::OnWanted(NodeId peer, const MapWanted& wanted) {
   if (wanted.have < map_.version()) outbox_.Send(peer, map_.Snapshot());
+}
+
+bool MapFollower::IsCurrent(Instant since) {
+  const Instant now = clock_.Now();
+  checks_end_at_ = now + kHoldMax;
+  const bool current = current_at_ > std::max(since, now - kPromise);
+  check_failed_ |= !current;
+  return current;
+}
+
+bool MapFollower::OnChecked(const MapChecked& checked) {
+  const bool plausible = checked.age >= Duration{} && checked.check_sent_at <= clock_.Now();
+  if (!plausible || checked.version > map_.version()) return false;
+  current_at_ = std::max(current_at_, checked.check_sent_at - checked.age);
+  return std::exchange(check_failed_, false);
+}
+
+void MapFollower::Advance(Instant now) {
+  if (now >= checks_end_at_ || now < next_check_at_) return;
+  next_check_at_ = now + kPingInterval;
+  for (uint16_t i = 0; i < coordinators_; ++i) outbox_.Send(NodeId::Coordinator(i), MapCheck{now});
 }
 
 }  // namespace gimbal

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 
 #include "base/time.h"
@@ -11,7 +12,8 @@ namespace gimbal {
 // coordinator cannot reach learns from pings that it is behind, and asks a peer.
 class MapFollower {
  public:
-  MapFollower(const Clock& clock, Outbox& outbox) : clock_(clock), outbox_(outbox) {}
+  MapFollower(const Clock& clock, Outbox& outbox, uint16_t coordinators)
+      : clock_(clock), outbox_(outbox), coordinators_(coordinators) {}
 
   const ClusterMap& map() const { return map_; }
 
@@ -20,13 +22,27 @@ class MapFollower {
   void OnPeerVersion(NodeId peer, MapVersion version);
   void OnWanted(NodeId peer, const MapWanted& wanted);
 
+  // Whether the map is known to have been the latest at some moment after `since`, and within the
+  // length of a promise. Each call also has the coordinators asked, for as long as a request may
+  // be held.
+  bool IsCurrent(Instant since);
+  // Returns whether a call of IsCurrent() that failed may succeed now.
+  bool OnChecked(const MapChecked& checked);
+  void Advance(Instant now);
+
  private:
   const Clock& clock_;
   Outbox& outbox_;
+  uint16_t coordinators_;
   ClusterMap map_;
   std::optional<Instant> behind_since_;
   // Those that have not answered.
   Nodes asked_;
+
+  Instant current_at_ = Instant::min();
+  Instant checks_end_at_ = Instant::min();
+  Instant next_check_at_ = Instant::min();
+  bool check_failed_ = false;
 };
 
 }  // namespace gimbal

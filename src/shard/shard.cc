@@ -10,7 +10,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
              const ShardDisk::Setup* disk)
     : options_(options),
       started_at_(clock.Now()),
-      map_follower_(clock, outbox),
+      map_follower_(clock, outbox, options.coordinators),
       store_(pool),
       context_{{options.server.id, options.index}, clock, outbox, pool, store_, map(), *this},
       tablets_(context_, options.server.shards, options.chunk_bytes),
@@ -20,7 +20,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       reporter_(context_, tablets_, meters_, disk_.get(), options_.server, options.coordinators),
       expirer_(context_, tablets_),
       commands_(*this, options.users),
-      executor_(context_, tablets_, waitlist_),
+      executor_(context_, tablets_, map_follower_, waitlist_),
       services_{clock, commands_, executor_, waitlist_, meters_, Lookahead(tablets_.slots())} {}
 
 std::unique_ptr<Session> Shard::Connect(ClientLink& link, Role role) {
@@ -51,6 +51,10 @@ void Shard::On(NodeId /*from*/, const MapUpdate& update) {
   tablets_.OnMapChanged(took_part ? update.tablets : map().tablets());
   // A move is done when its former members say, of the new map, that they have nothing to free.
   if (tablets_.slots().HasFreeingWork()) reporter_.OnNews();
+}
+
+void Shard::On(NodeId from, const MapChecked& checked) {
+  if (from.IsCoordinator() && map_follower_.OnChecked(checked)) waitlist_.OnChanged(kAllSlots);
 }
 
 void Shard::On(NodeId from, const Ping& ping) {
@@ -88,6 +92,7 @@ void Shard::EndTurn() {
   } while (waitlist_.AnySessionWoken());
   services_.turn_timer = {};
   if (disk_ != nullptr) disk_->Advance(now);
+  map_follower_.Advance(now);
   reporter_.Advance(now);
   expirer_.Advance(now);
 }

@@ -51,6 +51,10 @@ class FillingShardTest : public testing::Test, Clock, Outbox, ClientLink {
     while (!answers_.empty()) Turn();
   }
 
+  void DoBackgroundWork() {
+    while (shard_.HasWork()) shard_.Work();
+  }
+
   static constexpr std::string_view kOneNil = "*1\r\n$-1\r\n";
 
   std::string donors_record_;
@@ -92,8 +96,20 @@ TEST_F(FillingShardTest, ReadsOfAbsentKeysLeaveRoomForWritesAndTheFill) {
   for (size_t bytes = 0; bytes < pool_.Budget(); bytes += kKeyBytes) {
     Read(1, kKeyBytes);
     LetPeersAnswer();
+    DoBackgroundWork();
     ASSERT_EQ(output_, kOneNil);
     ASSERT_GT(pool_.Room(), 0);
+  }
+}
+
+TEST_F(FillingShardTest, ReadsOfSeveralAbsentKeysTakeLittleMemory) {
+  constexpr size_t kKeyBytes = 10'000;
+  for (size_t bytes = 0; bytes < pool_.Budget(); bytes += 2 * kKeyBytes) {
+    Read(2, kKeyBytes);
+    LetPeersAnswer();
+    DoBackgroundWork();
+    ASSERT_EQ(output_, "*2\r\n$-1\r\n$-1\r\n");
+    ASSERT_LT(pool_.Used(), pool_.Budget() / 4);
   }
 }
 

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/slot.h"
 #include "base/time.h"
 #include "store/record/record.h"
 
@@ -36,6 +37,13 @@ class Transaction {
   // whole slot to have arrived.
   virtual std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
                                        absl::FunctionRef<void(const Record&)> visit) = 0;
+
+  // The keys that have arrived and are committed, from this slot to the end of its tablet.
+  struct KeyCount {
+    size_t keys = 0;
+    Slot last_slot = 0;
+  };
+  virtual KeyCount CountKeysToEndOfTablet() = 0;
 
   // Both copy their arguments. Sizes must be within the limits in store/record/record.h.
   virtual void Put(const Key& key, ValueType type, std::string_view value, WallMs expires_at) = 0;

@@ -17,7 +17,7 @@ namespace gimbal {
 // The position in this list is the tag on the wire: add only at the end.
 using Message = std::variant<Append, Ack, Ping, Pong, Seal, Sealed, Install, Outcome, KeyPull,
                              KeyReply, SlotPull, SlotChunk, Report, LoadReport, MapWanted,
-                             MapUpdate, Probe, Echo, Relayed, LatencyReport>;
+                             MapUpdate, Probe, Echo, Relayed, LatencyReport, MapCheck, MapChecked>;
 
 inline constexpr size_t kMessageBytesMax = 64 * 1024 * 1024;
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// What shards tell the coordinators. All that comes back is MapUpdate.
+// What shards tell the coordinators. All that comes back is MapUpdate and MapChecked.
 
 #include <cstdint>
 #include <vector>
@@ -108,6 +108,20 @@ struct LatencyReport {
 struct MapWanted {
   MapVersion have = 0;
   GIMBAL_FIELDS(have)
+};
+
+// To every coordinator, from a shard that must know whether its map is current before it answers.
+struct MapCheck {
+  Instant sent_at;
+  GIMBAL_FIELDS(sent_at)
+};
+
+// The active coordinator's answer: `age` before it was sent, etcd held no later map than `version`.
+struct MapChecked {
+  Instant check_sent_at;
+  MapVersion version = 0;
+  Duration age{};
+  GIMBAL_FIELDS(check_sent_at, version, age)
 };
 
 }  // namespace gimbal

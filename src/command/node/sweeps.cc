@@ -4,9 +4,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "command/arguments.h"
@@ -157,19 +157,47 @@ class FlushSlots final : public Procedure {
   std::map<Slot, Progress> active_;
 };
 
-// Has no steps: being a procedure is what makes it wait for the connection's earlier writes.
-class CountLater final : public Procedure {
+// Takes one step for each tablet, so that each count is a read under that tablet's promises.
+class CountKeys final : public Procedure {
  public:
-  explicit CountLater(std::function<size_t()> count) : count_(std::move(count)) {}
+  explicit CountKeys(const NodeView& node) : node_(node) {}
 
+  std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) override {
+    // A tablet that has moved away meanwhile is its new owner's to count.
+    if (!last.error.empty() && !last.error.starts_with("-MOVED")) {
+      reply.Raw(last.error);
+      return {};
+    }
+    if (step_ && last.error.empty()) {
+      keys_ += step_->keys;
+      from_ = size_t{step_->last_slot} + 1;
+    }
+    step_.reset();
+    const size_t slot = NextOwnedSlot(node_, from_);
+    if (slot < kSlotCount) return {static_cast<Slot>(slot)};
+    reply.Integer(static_cast<int64_t>(keys_));
+    return {};
+  }
+
+  void RunStep(Slot /*slot*/, Transaction& transaction) override {
+    step_ = transaction.CountKeysToEndOfTablet();
+  }
+
+ private:
+  const NodeView& node_;
+  size_t from_ = 0;
+  size_t keys_ = 0;
+  std::optional<Transaction::KeyCount> step_;
+};
+
+// Has no steps: being a procedure is what makes it wait for the connection's earlier writes.
+class CountBackups final : public Procedure {
+ public:
   std::vector<Slot> NextRound(const RoundOutcome& /*last*/, Reply& reply) override {
-    reply.Integer(static_cast<int64_t>(count_()));
+    reply.Integer(kCopies - 1);
     return {};
   }
   void RunStep(Slot /*slot*/, Transaction& /*transaction*/) override {}
-
- private:
-  std::function<size_t()> count_;
 };
 
 // Returns true, having written the error, if the client would take this backup's answer for that of
@@ -207,15 +235,14 @@ void FlushAll(NodeCall& call) {
 void DbSize(NodeCall& call) {
   if (RefuseToStandIn(call)) return;
   if (call.AtBackup()) return call.reply.Integer(0);
-  call.client.procedure =
-      std::make_unique<CountLater>([&node = call.node] { return node.Facts().keys; });
+  call.client.procedure = std::make_unique<CountKeys>(call.node);
 }
 
 void Wait(NodeCall& call) {
   if (!IntegerArgument(call.args[1], call.reply) || !IntegerArgument(call.args[2], call.reply)) {
     return;
   }
-  call.client.procedure = std::make_unique<CountLater>([] { return kCopies - 1; });
+  call.client.procedure = std::make_unique<CountBackups>();
 }
 
 }  // namespace gimbal::handlers

@@ -43,6 +43,8 @@ class Ledger {
 
   // A write has succeeded lately, so it is unlikely that anyone has taken over.
   bool Confirmed() const;
+  // When the latest call that succeeded was made. Nobody had recorded a later map by then.
+  Instant confirmed_at() const { return confirmed_at_; }
   // Doubted from now until a call that is made later succeeds.
   void Doubt() { doubted_at_ = clock_.Now(); }
   bool doubted() const { return confirmed_at_ <= doubted_at_; }

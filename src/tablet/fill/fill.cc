@@ -141,12 +141,9 @@ void Fills::SetLost(Fill& fill, Slot slot, bool lost) {
   auto flag = fill.lost[slot - fill.tablet.slots.first];
   if (flag == lost) return;
   flag = lost;
+  if (lost) fill.lost_at = context_.clock.Now();
   fill.slots_lost += lost ? 1 : -1;
   context_.events.OnChanged({slot, slot});
-}
-
-bool Fills::IsLost(const Replica& replica, Slot slot) const {
-  return Find(replica.ref())->lost[slot - replica.ref().slots.first];
 }
 
 }  // namespace gimbal

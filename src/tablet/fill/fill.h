@@ -38,6 +38,8 @@ struct Fill {
   // By offset in the tablet: stuck, with no progress since.
   std::vector<bool> lost;
   uint32_t slots_lost = 0;
+  // When a slot was last found to be lost.
+  Instant lost_at;
   // Members and donors, as of the last map.
   Nodes live_holders;
   FillCounts counts;
@@ -48,6 +50,8 @@ struct Fill {
 
   Allowance allowance;
   Instant pulled_at;
+
+  bool IsLost(Slot slot) const { return lost[slot - tablet.slots.first]; }
 };
 
 // The fills of a shard's replicas. A fill lasts as long as its replica; the next epoch's starts
@@ -81,7 +85,6 @@ class Fills {
   // Brings the slots with the most misses to the front of each fill.
   void PutHotSlotsFirst();
   void SetLost(Fill& fill, Slot slot, bool lost);
-  bool IsLost(const Replica& replica, Slot slot) const;
 
  private:
   void Add(const TabletRef& tablet);

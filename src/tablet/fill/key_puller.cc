@@ -27,8 +27,8 @@ constexpr size_t kGlimpseBytesMax = 2048;
 constexpr Duration kPatienceMin = 50ms;
 constexpr Duration kPatienceMax = 800ms;
 
-// Stands for "absent": any real record of the key, or deletion, is newer.
-constexpr Version kAbsentVersion{1};
+// A generation of absent keys may take one part in this many of the shard's share of the memory.
+constexpr size_t kAbsentKeysShare = 32;
 
 }  // namespace
 
@@ -38,6 +38,7 @@ KeyPuller::KeyPuller(Context& context, SlotTable& slots, Fills& fills, int shard
       fills_(fills),
       donors_(context),
       batches_per_round_trip_(std::max(kBatchesPerRoundTrip / shards, 1)),
+      absent_bytes_max_(context.pool.Budget() / shards / kAbsentKeysShare),
       patience_(kPatienceMin) {}
 
 void KeyPuller::Want(Slot slot, const MissedKey& key, Use use) {
@@ -208,7 +209,8 @@ void KeyPuller::Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer) {
     return Finish(wanted);
   }
   if (answer.since == Version{} || Planted("key_pull.takes_unseen_for_absent")) {
-    NoteAbsent(wanted, copy);
+    Mark("key_pull.absent");
+    slots_.absent_keys().Add(copy.id, key, absent_bytes_max_);
     return Finish(wanted);
   }
   if (answer.since < wanted.since) {
@@ -221,21 +223,8 @@ void KeyPuller::Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer) {
   Enqueue(std::move(wanted));
 }
 
-// There is no end to absent keys, and their tombstones go only when the fill has had room to end.
-void KeyPuller::NoteAbsent(const Wanted& wanted, const Copy& copy) {
-  Mark("key_pull.absent");
-  const Record tombstone{
-      .key = wanted.missed.key(), .version = kAbsentVersion, .type = ValueType::kTombstone};
-  if (wanted.use == Use::kLasting || context_.pool.Room() > context_.pool.Budget() / 4) {
-    copy.records->Merge(tombstone);
-    return;
-  }
-  std::string encoded;
-  AppendRecord(tombstone, encoded);
-  slots_.glimpses().Add(copy.id, wanted.missed.hash(), encoded);
-}
-
 void KeyPuller::Tick(Instant now) {
+  slots_.absent_keys().Tick(now);
   for (const Wanted& wanted : std::exchange(unanswerable_, {})) Finish(wanted);
   const Duration patience = patience_;
   while (!batches_.empty() && now - batches_.front().sent_at >= patience) {

@@ -27,7 +27,7 @@ class KeyPuller {
   };
 
   // The slot must have a replica. TabletEvents::OnKeyPulled() follows; a key that turns out to be
-  // absent is given a tombstone.
+  // absent joins the table's AbsentKeys.
   void Want(Slot slot, const MissedKey& key, Use use);
   // No further request should want any. One can miss a great many, and they outlast its time-out.
   bool IsFull() const;
@@ -72,7 +72,6 @@ class KeyPuller {
   bool Suits(const Batch& batch, const Wanted& wanted, const Fill& fill) const;
   void NoteRoundTrip(Duration sample);
   void Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer);
-  void NoteAbsent(const Wanted& wanted, const Copy& copy);
   void Finish(const Wanted& wanted);
   void Retire(Batches::iterator batch);
 
@@ -81,6 +80,7 @@ class KeyPuller {
   Fills& fills_;
   DonorChoice donors_;
   int batches_per_round_trip_;
+  size_t absent_bytes_max_;
 
   absl::flat_hash_set<std::pair<Slot, uint64_t>> wanted_;
   size_t wanted_bytes_ = 0;

@@ -113,7 +113,7 @@ void Owner::Commit() {
   const bool was_full = !CanOrder();
   CommitThrough(everywhere);
   if (starting) AnnounceStart();
-  if (was_full) context_.events.OnChanged(ref().slots);
+  if (was_full || starting) context_.events.OnChanged(ref().slots);
 }
 
 void Owner::AnnounceStart() {

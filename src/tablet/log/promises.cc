@@ -27,12 +27,6 @@ void Promises::Take(NodeId giver, Instant asked_at) {
   }
 }
 
-bool Promises::HoldsAllOfTheLive(const ClusterMap& map, Instant now) const {
-  return std::ranges::all_of(others_, [&](const Other& other) {
-    return now < other.held_until || !map.IsLive(other.node.server);
-  });
-}
-
 bool Promises::EverHeldFrom(NodeId giver) const {
   return std::ranges::any_of(others_, [&](const Other& other) {
     return other.node == giver && other.held_until != Instant::min();

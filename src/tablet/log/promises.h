@@ -22,7 +22,6 @@ class Promises {
   void Take(NodeId giver, Instant asked_at);
 
   bool HoldsAll(Instant now) const { return now < held_until_; }
-  bool HoldsAllOfTheLive(const ClusterMap& map, Instant now) const;
   bool EverHeldFrom(NodeId giver) const;
 
   // Promises that earlier epochs gave to members who could not be sealed.

@@ -9,6 +9,7 @@
 
 #include "base/slot.h"
 #include "tablet/context.h"
+#include "tablet/slots/absent_keys.h"
 #include "tablet/slots/copy.h"
 #include "tablet/slots/deletion_counts.h"
 #include "tablet/slots/glimpses.h"
@@ -36,12 +37,15 @@ struct SlotState {
 // belongs to a tablet: a seal leaves single slots, and an install gathers them again.
 class SlotTable {
  public:
-  explicit SlotTable(Context& context) : context_(context), slots_(kSlotCount) {}
+  explicit SlotTable(Context& context)
+      : context_(context), slots_(kSlotCount), absent_keys_(context.store) {}
 
   SlotState& operator[](Slot slot) { return slots_[slot]; }
   const SlotState& operator[](Slot slot) const { return slots_[slot]; }
 
   Glimpses& glimpses() { return glimpses_; }
+  AbsentKeys& absent_keys() { return absent_keys_; }
+  const AbsentKeys& absent_keys() const { return absent_keys_; }
   DeletionCounts& deletions() { return deletions_; }
 
   // An empty copy that follows the log from `commit`; any present one becomes its `older`.
@@ -87,6 +91,7 @@ class SlotTable {
   std::vector<SlotState> slots_;
   DeletionCounts deletions_;
   Glimpses glimpses_;
+  AbsentKeys absent_keys_;
   uint64_t copies_made_ = 0;
   size_t loaded_count_ = 0;
   CopyWatcher* watcher_ = nullptr;

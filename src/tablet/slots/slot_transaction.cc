@@ -81,7 +81,9 @@ std::optional<Record> SlotTransaction::FindStored(const Key& key, Version since)
   }
   const bool guess = key.space == KeySpace::kOnce ? Planted("read.does_not_pull_once_records")
                                                   : Planted("read.takes_missing_for_absent");
-  if (!stored && copy_->since > since && !guess) missed_.emplace_back(key);
+  if (!stored && copy_->since > since && !guess && !slots_.absent_keys().Contains(copy_->id, key)) {
+    missed_.emplace_back(key);
+  }
   return stored;
 }
 
@@ -120,6 +122,15 @@ std::optional<uint32_t> SlotTransaction::Scan(uint32_t hash_from, size_t count,
     if (const std::optional<Record> record = Get(key)) visit(*record);
   }
   return next;
+}
+
+Transaction::KeyCount SlotTransaction::CountKeysToEndOfTablet() {
+  // Another owner may have acknowledged the inherited entries, which are not in the store yet.
+  missed_slot_ |= !replica_->HasStarted();
+  const SlotRange slots{slot_, replica_->ref().slots.last};
+  KeyCount count{.last_slot = slots.last};
+  for (const Slot slot : slots.Each()) count.keys += slots_[slot].copy->records->RecordCount();
+  return count;
 }
 
 void SlotTransaction::AddPendingKeys(uint64_t from, uint64_t end, std::vector<Key>& keys) const {

@@ -28,7 +28,7 @@ class SlotTransaction final : public Transaction {
   };
 
   SlotTransaction(const Clock& clock, SlotTable& slots)
-      : clock_(clock), deletions_(slots.deletions()), glimpses_(slots.glimpses()) {}
+      : clock_(clock), slots_(slots), deletions_(slots.deletions()), glimpses_(slots.glimpses()) {}
 
   void Begin(const Replica& replica, Slot slot, const Copy& copy, View view);
 
@@ -36,6 +36,7 @@ class SlotTransaction final : public Transaction {
   uint64_t StampOf(const Key& key) override;
   std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
                                absl::FunctionRef<void(const Record&)> visit) override;
+  KeyCount CountKeysToEndOfTablet() override;
   void Put(const Key& key, ValueType type, std::string_view value, WallMs expires_at) override;
   void Delete(const Key& key) override;
   size_t WrittenBytes() const override { return written_bytes_; }
@@ -45,7 +46,7 @@ class SlotTransaction final : public Transaction {
 
   // Keys that have not arrived. If there are any, the run means nothing.
   const std::vector<MissedKey>& missed() const { return missed_; }
-  // Nor does it if it scanned a slot that is still filling.
+  // Nor does it if it scanned a slot that is still filling, or counted before the epoch started.
   bool missed_slot() const { return missed_slot_; }
 
   // The newest pending entry that it read, if any.
@@ -72,6 +73,7 @@ class SlotTransaction final : public Transaction {
   void IndexWrites();
 
   const Clock& clock_;
+  const SlotTable& slots_;
   DeletionCounts& deletions_;
   const Glimpses& glimpses_;
   const Replica* replica_ = nullptr;
