@@ -8,13 +8,13 @@ from harness import Cluster, Connection, PortBlock, Process, wait_until
 
 @pytest.fixture
 def new_cluster(tmp_path):
-    """new_cluster(servers=5, coordinators=1, etcd=1, init=True, threads=1, memory="256M", kind=Cluster)"""
+    """new_cluster(servers=5, coordinators=1, etcd=1, init=True, threads=1, memory="256M", disks=True, kind=Cluster)"""
     clusters = []
 
-    def start(threads=1, memory="256M", kind=Cluster, **shape):
+    def start(threads=1, memory="256M", disks=True, kind=Cluster, **shape):
         folder = tmp_path / f"cluster{len(clusters)}"
         folder.mkdir()
-        clusters.append(kind(folder, threads, memory))
+        clusters.append(kind(folder, threads, memory, disks))
         clusters[-1].start(**shape)
         return clusters[-1]
 

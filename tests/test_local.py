@@ -118,3 +118,9 @@ def test_the_advice_of_a_secure_cluster_works_and_it_resumes_secure(tmp_path, po
                                   env={"PATH": f"{GIMBAL.parent}:{os.environ['PATH']}"})
         assert followed.returncode == 0 and followed.stdout.startswith("OK"), followed.stderr
     assert (tmp_path / "secrets").stat().st_mode & 0o077 == 0
+
+
+def test_down_does_not_wait_for_servers_without_disks_to_hand_over(tmp_path, port):
+    assert run_gimbal("local", "up", "--dir", tmp_path, "--port", port, "--servers", 3, "--no-disk").returncode == 0
+    assert run_gimbal("local", "down", "--dir", tmp_path).returncode == 0
+    assert all("stopping at once" in (tmp_path / name / "log").read_text() for name in ("s1", "s2", "s3"))

@@ -5,10 +5,12 @@ import json
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 
-from harness import GIMBAL, Cluster, SecureCluster, assert_holds, load, run_gimbal, wait_until
+from harness import GIMBAL, Cluster, SecureCluster, assert_holds, load, members, run_gimbal, wait_until
+from harness.http import get
 from harness.process import PATIENCE
 
 
@@ -76,6 +78,42 @@ def test_a_server_owns_nothing_by_the_time_it_exits(cluster):
     assert repairs and all(text.endswith("s1 is leaving") for text in repairs)
     cluster.wait_settled()
     assert_holds(cluster.client("s2"), records)
+
+
+def probe(cluster, server, path):
+    return get(cluster.http_port(server), path).status
+
+
+def test_a_leaver_stays_and_its_successor_is_unready_until_the_copies_are_made(new_cluster):
+    cluster = new_cluster(servers=4, disks=False)
+    records = load(cluster.client(), (0, 16383), 3000)
+    leaver = cluster["s1"]
+    with cluster["s4"].thread_stopped("bulk"):  # So s4 cannot fill the tablets that it is given.
+        leaver.terminate()
+        cluster.wait_for(lambda status: all("s1" not in members(t) for t in status["tablets"]), "the handover")
+        time.sleep(1)
+        assert leaver.running()
+        assert (probe(cluster, "s1", "/servingz"), probe(cluster, "s1", "/readyz")) == (200, 503)
+
+        leaver.restart()  # As Kubernetes does when the grace period ends.
+        wait_until(lambda: probe(cluster, "s1", "/servingz") == 200, "the new process to join")
+        assert [probe(cluster, server.name, "/readyz") for server in cluster.servers] == [503, 200, 200, 200]
+    wait_until(lambda: probe(cluster, "s1", "/readyz") == 200, "the repair to end")
+    assert cluster.status()["healthy"]
+    assert_holds(cluster.client(), records)
+
+
+@pytest.mark.parametrize("lack", ["servers", "coordinator"])
+def test_servers_without_disks_keep_the_last_copies_until_a_second_signal(new_cluster, lack):
+    cluster = new_cluster(servers=3, disks=False)
+    records = load(cluster.client(), (0, 16383), 300)
+    if lack == "coordinator":
+        cluster["c1"].kill()
+    for server in cluster.servers:
+        server.terminate()
+    wait_until(lambda: all("leaving: it stays" in server.log() for server in cluster.servers), "the refusals")
+    assert_holds(cluster.client(), records)
+    assert [server.kill(signal.SIGTERM) for server in cluster.servers] == [0, 0, 0]
 
 
 def test_a_server_exits_anyway_with_too_few_others(new_cluster):

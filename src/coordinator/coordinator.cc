@@ -45,6 +45,10 @@ class Coordinator::Parts {
     if (report.map_version <= map().version()) {
       term->publisher().CatchUp(from, report.map_version);
     }
+    // An empty update tells a server that is waiting to exit that its handover is being seen to.
+    if (report.leaving && term->ledger().Confirmed()) {
+      outbox.Send(from, MapUpdate{map().cluster(), report.map_version, report.map_version});
+    }
     const bool news = !report.replicas.empty() || !report.silent.empty() || report.leaving ||
                       !map().IsLive(from.server) || report.map_version > map().version();
     if (news) Hurry();

@@ -56,6 +56,7 @@ void Term::Decide() {
   RecallAbsentees(context_);
   repair_.ReplaceStragglers();
   repair_.ReplaceLeavers();
+  repair_.UncapMovesFromLeavers();
   moves_.Review(ledger_.map().version());
   balancer_.Review();
 

@@ -36,6 +36,8 @@ class ShardDisk {
   // The shard has been sealed for good: saves what is missing, and marks the stream as exact.
   void Close();
   bool IsClosed() const { return closed_at_ && stream_.done() >= *closed_at_; }
+  // It is neither failing nor far behind, so Close() can be expected to save everything.
+  bool IsWorking() const { return stream_.Trouble(context_.clock.Now()).empty(); }
   // The disk has hung, or failed again and again, since Close().
   bool HasGivenUp() const;
 

@@ -5,46 +5,85 @@
 namespace gimbal {
 namespace {
 
-// Outlasts the loss of a coordinator.
-constexpr Duration kAnswerWaitMax = 2s;
-// Leaves time to close the disk within the 30 s that Kubernetes allows.
-constexpr Duration kLeaveWaitMax = 15s;
-// Meanwhile its clients are redirected, which costs them less than a broken connection.
+// Long enough for a standby coordinator to take over.
+constexpr Duration kFirstAnswerTimeout = 2s;
+// Once a handover has begun, it is worth waiting for etcd to recover too. This still leaves time to
+// close the disk within the 30 s that Kubernetes allows.
+constexpr Duration kAnswerTimeout = 15s;
+// The server redirects its clients for this long, which costs them less than a broken connection.
 constexpr Duration kLinger = 300ms;
-
-bool IsUp(const ClusterMap& map, ServerId id) {
-  const ServerInfo* server = map.FindServer(id);
-  return server != nullptr && server->state == ServerState::kUp;
-}
+// A review looks at every tablet, and a departure can last for minutes.
+constexpr Duration kReviewInterval = 20ms;
 
 }  // namespace
 
-std::string_view Departure::Outcome(const ClusterMap& map, Instant now) {
-  if (!map.IsLive(self_) || map.tablets().empty()) return "it is a member of nothing";
-  if (std::ranges::none_of(map.tablets(), [&](const Tablet& t) { return IsNeededBy(t, map); })) {
-    if (!relieved_at_) relieved_at_ = now;
-    return now - *relieved_at_ >= kLinger ? "its tablets are handed over" : "";
-  }
-  const size_t others = std::ranges::count_if(map.servers(), [&](const auto& entry) {
-    return entry.first != self_ && IsUp(map, entry.first);
-  });
-  if (others < kCopies) return "too few other servers are up to take its tablets";
-  if (IsUp(map, self_) && now - began_ >= kAnswerWaitMax) return "no coordinator answers";
-  return now - began_ >= kLeaveWaitMax ? "its tablets were not all taken in time" : "";
+void Departure::OnCoordinatorHeard(Instant now) {
+  answered_ = true;
+  heard_at_ = now;
 }
 
-bool Departure::IsNeededBy(const Tablet& tablet, const ClusterMap& map) const {
+void Departure::Advance(Instant now) {
+  if (now < next_review_) return;
+  next_review_ = now + kReviewInterval;
+  stage_ = FindStage(now);
+}
+
+Departure::Stage Departure::FindStage(Instant now) {
+  if (!IsNeeded()) return now - needed_at_ >= kLinger ? Stage::kHandedOver : Stage::kHandingOver;
+  needed_at_ = now;
+
+  const bool saves = disk_ != nullptr && disk_->IsWorking();
+  if (LacksServers()) return saves ? Stage::kSavesForLackOfServers : Stage::kLacksServers;
+  if (now - heard_at_ >= (answered_ ? kAnswerTimeout : kFirstAnswerTimeout)) {
+    return saves ? Stage::kSavesForLackOfCoordinator : Stage::kLacksCoordinator;
+  }
+  return Stage::kHandingOver;
+}
+
+bool Departure::IsNeeded() const {
   const auto has_self = [this](const Nodes& nodes) {
     return std::ranges::count(nodes, self_, &NodeId::server) > 0;
   };
-  if (has_self(tablet.members)) return true;
-  if (!has_self(tablet.donors)) return false;
-  // Unless it answers the seal, the new owner has to wait for its promises to run out. And its
-  // going may count as one failure, but no more.
-  const size_t copies_staying = std::ranges::count_if(tablet.members, [&](NodeId member) {
-    return IsUp(map, member.server) && !Includes(tablet.filling, member);
+  return std::ranges::any_of(map_.tablets(), [&](const Tablet& tablet) {
+    return has_self(tablet.members) || has_self(tablet.donors);
   });
-  return !tablet.started || copies_staying < kCopies - 1;
+}
+
+// Only a map that has this server draining is known to be newer than the signal.
+bool Departure::LacksServers() const {
+  const ServerInfo* self = map_.FindServer(self_);
+  if (self == nullptr || self->state != ServerState::kDraining) return false;
+  const size_t up = std::ranges::count_if(
+      map_.servers(), [](const auto& entry) { return entry.second.state == ServerState::kUp; });
+  return up < kCopies;
+}
+
+std::string_view Describe(Departure::Stage stage) {
+  switch (stage) {
+    case Departure::Stage::kHandingOver:
+      return "it serves until other servers have complete copies of its tablets";
+    case Departure::Stage::kLacksServers:
+      return "it stays, because fewer than three other servers are up and no disk would keep its "
+             "copies; a second signal stops it at once";
+    case Departure::Stage::kLacksCoordinator:
+      return "it stays, because no coordinator answers and no disk would keep its copies; a second "
+             "signal stops it at once";
+    case Departure::Stage::kHandedOver:
+      return "its tablets are handed over";
+    case Departure::Stage::kSavesForLackOfServers:
+      return "too few other servers are up to take its tablets, so it saves them to its disk";
+    case Departure::Stage::kSavesForLackOfCoordinator:
+      return "no coordinator answers, so it saves its tablets to its disk";
+  }
+  return "";
+}
+
+bool IsFullyReplicated(const ClusterMap& map) {
+  const auto is_live = [&](NodeId member) { return map.IsLive(member.server); };
+  return std::ranges::all_of(map.tablets(), [&](const Tablet& tablet) {
+    return std::ranges::all_of(tablet.members, is_live) &&
+           (tablet.IsSettled() || !map.IsRestoring(tablet));
+  });
 }
 
 }  // namespace gimbal

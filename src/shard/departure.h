@@ -1,27 +1,65 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string_view>
 
 #include "base/time.h"
+#include "disk/shard_disk.h"
 #include "wire/cluster_map.h"
 
 namespace gimbal {
 
-// Follows the map of a server that has asked to leave, and says when it may stop.
+// Decides when a server that has been told to stop may exit. See docs/upgrades.md.
+//
+// A copy is needed for as long as a tablet names the server as a member or a donor, even if the map
+// has the server down. No timeout ever gives up a needed copy. The server exits with one only if
+// nothing can take it, as when the whole cluster is stopped, and only if its disk will keep it.
 class Departure {
  public:
-  Departure(ServerId self, Instant now) : self_(self), began_(now) {}
+  enum class Stage : uint8_t {
+    // It goes on serving.
+    kHandingOver,
+    kLacksServers,
+    kLacksCoordinator,
+    // It may exit.
+    kHandedOver,
+    kSavesForLackOfServers,
+    kSavesForLackOfCoordinator,
+  };
 
-  // Why there is no more to wait for; empty while there is.
-  std::string_view Outcome(const ClusterMap& map, Instant now);
+  // `disk` is null on a server without one.
+  Departure(ServerId self, const ClusterMap& map, const ShardDisk* disk, Instant now)
+      : self_(self), map_(map), disk_(disk), heard_at_(now), needed_at_(now) {}
+
+  // The active coordinator answers each report of a server that is leaving.
+  void OnCoordinatorHeard(Instant now);
+  void Advance(Instant now);
+
+  // It can change back, if the server is given a tablet again before it has exited.
+  bool MayExit() const { return stage_ >= Stage::kHandedOver; }
+  Stage stage() const { return stage_; }
 
  private:
-  bool IsNeededBy(const Tablet& tablet, const ClusterMap& map) const;
+  Stage FindStage(Instant now);
+  bool IsNeeded() const;
+  bool LacksServers() const;
 
   const ServerId self_;
-  const Instant began_;
-  std::optional<Instant> relieved_at_;
+  const ClusterMap& map_;
+  const ShardDisk* const disk_;
+  Stage stage_ = Stage::kHandingOver;
+  bool answered_ = false;
+  Instant heard_at_;
+  Instant needed_at_;
+  Instant next_review_;
 };
+
+// For the log.
+std::string_view Describe(Departure::Stage stage);
+
+// Whether one more server may be stopped or killed: every tablet's members are live, and none is
+// being repaired.
+bool IsFullyReplicated(const ClusterMap& map);
 
 }  // namespace gimbal

@@ -41,8 +41,12 @@ void Shard::OnMessage(NodeId from, const Message& message) {
       message);
 }
 
-void Shard::On(NodeId /*from*/, const MapUpdate& update) {
+void Shard::On(NodeId from, const MapUpdate& update) {
+  if (departure_ && from.IsCoordinator()) departure_->OnCoordinatorHeard(context_.clock.Now());
   if (!map_follower_.Apply(update)) return;
+  if (!has_seen_full_replication_ && map().IsLive(options_.server.id)) {
+    has_seen_full_replication_ = IsFullyReplicated(map());
+  }
   const ServerInfo* self = map().FindServer(options_.server.id);
   if (self != nullptr && self->state == ServerState::kStopping) return Stop();
   const bool took_part = TakesPart();
@@ -72,6 +76,12 @@ void Shard::On(NodeId /*from*/, const Outcome& outcome) {
   }
 }
 
+void Shard::AskToLeave() {
+  if (departure_) return;
+  reporter_.SayLeaving();
+  departure_.emplace(options_.server.id, map(), disk_.get(), context_.clock.Now());
+}
+
 void Shard::Stop() {
   if (std::exchange(stopped_, true)) return;
   tablets_.SealAll();
@@ -95,6 +105,7 @@ void Shard::EndTurn() {
   map_follower_.Advance(now);
   reporter_.Advance(now);
   expirer_.Advance(now);
+  if (departure_) departure_->Advance(now);
 }
 
 // Requests time out on the tablets' ticks, which are frequent enough.
@@ -124,6 +135,8 @@ Vitals Shard::TakeVitals() const {
   return {.meters = meters_,
           .map_version = map().version(),
           .admitted = !stopped_ && map().IsLive(context_.self.server),
+          .ready = has_seen_full_replication_,
+          .leaving = departure_.has_value(),
           .clients = services_.sessions,
           .requests = services_.requests,
           .requests_waiting = waitlist_.size(),

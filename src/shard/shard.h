@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "disk/shard_disk.h"
+#include "shard/departure.h"
 #include "shard/executor.h"
 #include "shard/expirer.h"
 #include "shard/map_follower.h"
@@ -58,8 +59,10 @@ class Shard : private TabletEvents, private NodeView {
   // For background threads; it has one until told otherwise.
   void SetHasSpareCore(bool has) { tablets_.SetHasSpareCore(has); }
 
-  // Asks the coordinator to take the server out of its tablets; a Departure tells when it has.
-  void AskToLeave() { reporter_.SayLeaving(); }
+  // Asks the coordinator to take the server out of its tablets. The shard goes on serving, and its
+  // departure() tells when the process may exit.
+  void AskToLeave();
+  const std::optional<Departure>& departure() const { return departure_; }
   // Seals everything and falls silent to its peers, for good; it also does so when the map says.
   // Turns should go on until the disk, if there is one, is closed.
   void Stop();
@@ -116,6 +119,9 @@ class Shard : private TabletEvents, private NodeView {
   Executor executor_;
   SessionServices services_;
   uint64_t requests_noted_ = 0;
+  std::optional<Departure> departure_;
+  // See Vitals::ready.
+  bool has_seen_full_replication_ = false;
   bool stopped_ = false;
   // Whose turn it is at background work.
   unsigned work_turn_ = 0;

@@ -15,6 +15,10 @@ struct Vitals {
   MapVersion map_version = 0;
   // The map has this incarnation as live.
   bool admitted = false;
+  // Since it was admitted, it has seen a map in which no tablet lacks a copy. This stays true
+  // through later repairs, or one crash would make every server unready at once.
+  bool ready = false;
+  bool leaving = false;
   size_t clients = 0;
   uint64_t requests = 0;
   size_t requests_waiting = 0;

@@ -76,12 +76,12 @@ class Cluster:
     def wait_admitted(self):
         """Until the map has each server's present incarnation. Before that, `status` may still
         call the cluster healthy on the strength of one that has been killed."""
-        wait_until(lambda: all(map(self._is_ready, self.servers)), "every server to be admitted")
+        wait_until(lambda: all(map(self._is_serving, self.servers)), "every server to be admitted")
 
-    def _is_ready(self, name):
+    def _is_serving(self, name):
         try:
             with self.network.connect(name, PORT + 2 * THREADS) as connection:
-                connection.sendall(f"GET /readyz HTTP/1.0\r\nHost: {self.network.hosts[name].address}\r\n\r\n".encode())
+                connection.sendall(f"GET /servingz HTTP/1.0\r\nHost: {self.network.hosts[name].address}\r\n\r\n".encode())
                 return b" 200 " in connection.recv(64)
         except OSError:
             return False

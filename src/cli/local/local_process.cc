@@ -8,6 +8,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <initializer_list>
 #include <thread>
 
 #include "io/system_clock.h"
@@ -17,8 +18,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Outlasts a server's wait to hand its tablets over and its wait for a stuck disk. Killed before it
-// has closed its disk, it would lose its last writes.
+// Outlasts a server's wait for a stuck disk. Killed before it has closed its disk, it would lose
+// its last writes.
 constexpr Duration kStopPatience = 60s;
 constexpr const char* kScriptMark = "# Written by `gimbal local up`.";
 
@@ -50,9 +51,9 @@ bool HasExited(pid_t pid) {
   return true;
 }
 
-void SignalAndWait(std::vector<pid_t>& pids, int signal) {
+void SignalAndWait(std::vector<pid_t>& pids, std::initializer_list<int> signals) {
   for (const pid_t pid : pids) {
-    kill(pid, signal);
+    for (const int signal : signals) kill(pid, signal);
     kill(pid, SIGCONT);
   }
   const Instant deadline = SystemClock().Now() + kStopPatience;
@@ -78,8 +79,9 @@ void LocalProcess::Stop(const std::vector<LocalProcess>& processes) {
   for (const LocalProcess& process : processes) {
     if (const auto pid = process.RunningPid()) pids.push_back(*pid);
   }
-  SignalAndWait(pids, SIGTERM);
-  SignalAndWait(pids, SIGKILL);
+  // The second signal tells a server not to wait for others to take its data.
+  SignalAndWait(pids, {SIGINT, SIGTERM});
+  SignalAndWait(pids, {SIGKILL});
 }
 
 absl::Status LocalProcess::Start(const std::vector<std::string>& command) const {

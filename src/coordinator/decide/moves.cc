@@ -168,6 +168,10 @@ void Moves::ShareRateAgain(const Record& record) {
   if (std::ranges::find(old, record.status.id, &Tablet::move) == old.end()) return;
   std::vector<Tablet> tablets(old.begin(), old.end());
   DivideRate(context_.load, request.rate_max, record.status.id, tablets);
+  // A cap that was lifted for a server that is leaving stays lifted.
+  for (size_t i = 0; i < old.size(); ++i) {
+    if (old[i].rate_max == 0) tablets[i].rate_max = 0;
+  }
   const auto about_the_same = [](const Tablet& before, const Tablet& after) {
     return after.rate_max <= before.rate_max + before.rate_max / 4;
   };

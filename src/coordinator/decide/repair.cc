@@ -93,6 +93,18 @@ void Repair::ReplaceLeavers() {
   }
 }
 
+void Repair::UncapMovesFromLeavers() {
+  const auto is_leaving = [&](NodeId donor) { return context_.IsLeaving(donor.server); };
+  std::vector<Tablet> uncapped;
+  for (const Tablet& tablet : context_.map().tablets()) {
+    if (tablet.rate_max == 0 || std::ranges::none_of(tablet.donors, is_leaving)) continue;
+    uncapped.emplace_back(tablet).rate_max = 0;
+    context_.events.Add("move", "{} move without their --max-rate: a donor is waiting to exit",
+                        Describe(tablet.slots));
+  }
+  if (!uncapped.empty()) context_.draft.PutTablets(std::move(uncapped));
+}
+
 absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLoss(SlotRange slots) {
   std::vector<Tablet> lost;
   for (const Tablet& tablet : context_.map().Overlapping(slots)) {

@@ -23,6 +23,8 @@ class Repair {
   void ReplaceStragglers();
   // Does now what their stopping would force later, while they can still answer a seal.
   void ReplaceLeavers();
+  // A donor cannot exit until its tablets have settled, so a cap on their rate would hold it up.
+  void UncapMovesFromLeavers();
   absl::StatusOr<std::vector<SlotRange>> AcceptLoss(SlotRange slots);
 
  private:

@@ -19,8 +19,8 @@ constexpr size_t kRequestBytesMax = 2 * kBodyBytesMax;
 // Probes cannot be given a token, and the dashboard's files must load before it can ask for one.
 bool IsOpenToAll(const httplib::Request& request) {
   const std::string& path = request.path;
-  return request.method == "GET" &&
-         (path == "/healthz" || path == "/readyz" || path == "/" || path.starts_with("/web/"));
+  return request.method == "GET" && (path == "/healthz" || path == "/servingz" ||
+                                     path == "/readyz" || path == "/" || path.starts_with("/web/"));
 }
 
 class BoundedStream final : public httplib::Stream {

@@ -81,7 +81,7 @@ absl::StatusOr<Checkup> CheckUpCoordinator(const std::string& name, CoordinatorT
   }
   const Snapshot snapshot = answer.get();
 
-  Checkup checkup{snapshot.readiness, {"coordinator", name}};
+  Checkup checkup{snapshot.readiness, snapshot.readiness, {"coordinator", name}};
   Metrics& out = checkup.metrics;
   out.Add("coordinator_active", "1 if it is the one in charge.", snapshot.cluster.has_value());
   if (const auto& cluster = snapshot.cluster) {

@@ -17,6 +17,7 @@ constexpr Page kPages[] = {
     {"/metrics", "text/plain; version=0.0.4",
      [](const Checkup& c) -> Text { return c.metrics.Text(); }},
     {"/healthz", "text/plain", [](const Checkup&) -> Text { return "alive"; }},
+    {"/servingz", "text/plain", [](const Checkup& c) { return c.serving; }},
     {"/readyz", "text/plain", [](const Checkup& c) { return c.readiness; }},
 };
 

@@ -15,6 +15,8 @@ namespace gimbal {
 // How a process is at one moment.
 struct Checkup {
   // What it is doing, or why it cannot serve.
+  absl::StatusOr<std::string> serving;
+  // As `serving`, but it also fails until a rolling restart may go on to the next process.
   absl::StatusOr<std::string> readiness;
   Metrics metrics;
 };
@@ -22,8 +24,8 @@ struct Checkup {
 // A thread that takes longer to answer is stuck.
 inline constexpr Duration kCheckupWaitMax = 2s;
 
-// Adds /metrics, /healthz and /readyz. `examine` runs on HTTP threads, and fails only if the
-// process is stuck.
+// Adds /metrics, /healthz, /servingz and /readyz. `examine` runs on HTTP threads, and fails
+// only if the process is stuck.
 void AddMonitorRoutes(HttpServer& http, const std::function<absl::StatusOr<Checkup>()>& examine);
 
 }  // namespace gimbal

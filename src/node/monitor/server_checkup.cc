@@ -5,10 +5,18 @@
 namespace gimbal {
 namespace {
 
-absl::StatusOr<std::string> WhetherReady(std::span<const Vitals> shards) {
+absl::StatusOr<std::string> WhetherServing(std::span<const Vitals> shards) {
   if (shards.empty()) return absl::UnavailableError("loading its disk");
   if (std::ranges::all_of(shards, &Vitals::admitted)) return "serving";
   return absl::UnavailableError("not a live member of a cluster");
+}
+
+absl::StatusOr<std::string> WhetherReady(std::span<const Vitals> shards) {
+  absl::StatusOr<std::string> serving = WhetherServing(shards);
+  if (!serving.ok()) return serving;
+  if (std::ranges::any_of(shards, &Vitals::leaving)) return absl::UnavailableError("leaving");
+  if (std::ranges::all_of(shards, &Vitals::ready)) return serving;
+  return absl::UnavailableError("serving, but some tablets do not have three complete copies yet");
 }
 
 // Summed over the shards, since each histogram is some thirty series.
@@ -52,7 +60,7 @@ void AddShard(Metrics& out, size_t index, const Vitals& shard) {
 
 Checkup CheckUpServer(const std::string& name, const MemoryPool& pool,
                       std::span<const Vitals> shards) {
-  Checkup checkup{WhetherReady(shards), {"server", name}};
+  Checkup checkup{WhetherServing(shards), WhetherReady(shards), {"server", name}};
   Metrics& out = checkup.metrics;
   out.Add("memory_used_bytes", "Memory taken by records and indexes.", pool.Used());
   out.Add("memory_overhead_bytes", "Other resident memory that counts against the budget.",

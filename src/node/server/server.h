@@ -44,7 +44,7 @@ class Server {
   Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security, SpareCore spare);
   ~Server();
 
-  // Hands its tablets over, as far as it can. HasLeft() is true within a bounded time.
+  // Hands its tablets over. HasLeft() stays false for as long as exiting would lose a copy.
   void Leave();
   bool HasLeft() const;
 

@@ -47,18 +47,14 @@ ShardThread::~ShardThread() {
 }
 
 void ShardThread::Leave() {
-  loop_.Post([this] {
-    shard_.AskToLeave();
-    departure_.emplace(shard_.id().server, clock_.Now());
-  });
+  loop_.Post([this] { shard_.AskToLeave(); });
 }
 
 void ShardThread::FollowDeparture() {
-  const std::string_view outcome = departure_->Outcome(shard_.map(), clock_.Now());
-  if (outcome.empty()) return;
-  if (shard_.id().shard == 0) spdlog::info("leaving: {}", outcome);
-  departure_.reset();
-  has_left_ = true;
+  const Departure& departure = *shard_.departure();
+  if (std::exchange(stage_logged_, departure.stage()) == departure.stage()) return;
+  if (shard_.id().shard == 0) spdlog::info("leaving: {}", Describe(departure.stage()));
+  has_left_ = departure.MayExit();
 }
 
 void ShardThread::Stop() {
@@ -79,7 +75,7 @@ void ShardThread::Run(uint16_t index) {
   while (!stopping_ && !shard_.stopped()) {
     Turn();
     if (crowding_.IsLookDue(turn_ended_at_)) LookAtCrowding(waits);
-    if (departure_) FollowDeparture();
+    if (shard_.departure()) FollowDeparture();
   }
   has_left_ = true;
   if (!stopping_) StopTheProcess();

@@ -19,7 +19,6 @@
 #include "node/server/disk_thread.h"
 #include "node/server/map_log.h"
 #include "node/server/vigil.h"
-#include "shard/departure.h"
 #include "shard/shard.h"
 
 namespace gimbal {
@@ -86,7 +85,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
   MapVersion map_version_ = 0;
   Instant turn_ended_at_;
   bool bulk_goes_next_ = false;
-  std::optional<Departure> departure_;
+  std::optional<Departure::Stage> stage_logged_;
   std::atomic<bool> has_left_ = false;
   bool stopping_ = false;
   std::thread thread_;
