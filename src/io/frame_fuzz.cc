@@ -25,7 +25,7 @@ void TryPayload(std::string_view payload) {
   AppendFrame(*message, framed);
   std::string_view input = framed;
   std::string_view again;
-  CHECK(TakeFrame(input, kMessageBytesMax, again) == FrameStatus::kWhole && input.empty());
+  CHECK(TakeFrame(input, kFramePayloadBytesMax, again) == FrameStatus::kWhole && input.empty());
   CHECK(DecodeMessage(again).has_value());
 
   if (const auto* update = std::get_if<MapUpdate>(&*message)) ClusterMap().Apply(*update);
@@ -33,7 +33,8 @@ void TryPayload(std::string_view payload) {
 
 void TryStream(std::string_view input) {
   std::string_view payload;
-  while (TakeFrame(input, kMessageBytesMax, payload) == FrameStatus::kWhole) TryPayload(payload);
+  while (TakeFrame(input, kFramePayloadBytesMax, payload) == FrameStatus::kWhole)
+    TryPayload(payload);
 }
 
 }  // namespace

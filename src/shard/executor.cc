@@ -110,6 +110,11 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
     out.resize(begin);
     return RedirectTo(replica.members().front(), slot, reply);
   }
+  if (transaction_.WrittenBytes() > kEntryBytesMax) {
+    out.resize(begin);
+    reply.Error("ERR the request would write too much at once: split it up");
+    return {};
+  }
   auto& owner = static_cast<Owner&>(replica);
   const Admission::Verdict verdict = Admit(owner);
   if (verdict == Admission::Verdict::kNow) return Order(owner, slot);

@@ -69,6 +69,25 @@ void Encode(const T& value, std::string& out) {
   }
 }
 
+// How many bytes Encode() would append.
+template <typename T>
+size_t EncodedBytes(const T& value) {
+  if constexpr (codec::Plain<T>) {
+    return sizeof value;
+  } else if constexpr (codec::Struct<T>) {
+    return std::apply([](const auto&... field) { return (EncodedBytes(field) + ... + 0); },
+                      value.Fields());
+  } else if constexpr (codec::Choice<T>) {
+    return 1 + std::visit([](const auto& chosen) { return EncodedBytes(chosen); }, value);
+  } else if constexpr (codec::Text<T>) {
+    return sizeof(uint32_t) + value.size();
+  } else {
+    size_t bytes = sizeof(uint32_t);
+    for (const auto& element : value) bytes += EncodedBytes(element);
+    return bytes;
+  }
+}
+
 // Takes one value off the front of `in`. Safe on any bytes; memory stays in proportion to them.
 template <typename T>
 [[nodiscard]] bool Decode(std::string_view& in, T& value) {

@@ -2,6 +2,7 @@
 
 // What the members of a tablet say to each other: replication, promises and handover.
 
+#include <cstddef>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -37,6 +38,15 @@ struct BasicEntry {
 };
 using Entry = BasicEntry<std::string>;
 using EntryView = BasicEntry<std::string_view>;
+
+// Of one entry's records. The largest request makes a little over half of this.
+inline constexpr size_t kEntryBytesMax = size_t{16} << 20;
+// An owner orders another entry only while less than this is pending. It is enough to keep a 1 GB/s
+// link with a 2 ms round trip full, and little enough that a handover, which carries it all, stays
+// short.
+inline constexpr size_t kPendingBytesMax = size_t{2} << 20;
+// The handover of a merged tablet carries the logs of all its parts.
+inline constexpr size_t kTabletsPerMergeMax = 16;
 
 // A server's memory for writes: MemoryPool::Unreserved() and MemoryPool::Allowance().
 struct Room {

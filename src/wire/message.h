@@ -14,12 +14,25 @@
 
 namespace gimbal {
 
-// The position in this list is the tag on the wire: add only at the end.
-using Message = std::variant<Append, Ack, Ping, Pong, Seal, Sealed, Install, Outcome, KeyPull,
-                             KeyReply, SlotPull, SlotChunk, Report, LoadReport, MapWanted,
-                             MapUpdate, Probe, Echo, Relayed, LatencyReport, MapCheck, MapChecked>;
+// A part of a long message's encoding. The pieces of one message come in order on one connection,
+// and only whole messages come between them. Connections make and join them; the protocol never
+// sees one. Format 2 does not have this.
+struct Piece {
+  bool last = false;
+  std::string_view bytes;
+  GIMBAL_FIELDS(last, bytes)
+};
 
-inline constexpr size_t kMessageBytesMax = 64 * 1024 * 1024;
+// The position in this list is the tag on the wire: add only at the end.
+using Message =
+    std::variant<Append, Ack, Ping, Pong, Seal, Sealed, Install, Outcome, KeyPull, KeyReply,
+                 SlotPull, SlotChunk, Report, LoadReport, MapWanted, MapUpdate, Probe, Echo,
+                 Relayed, LatencyReport, MapCheck, MapChecked, Piece>;
+
+// The longest message is the Install or Sealed of a merge. A backup may hold two of the owner's
+// windows, since it hears of commits late, and encoding less than triples the smallest entries.
+inline constexpr size_t kMessageBytesMax = size_t{1} << 30;
+static_assert(kTabletsPerMergeMax * 2 * (3 * kPendingBytesMax + kEntryBytesMax) < kMessageBytesMax);
 
 void EncodeMessage(const Message& message, std::string& out);
 

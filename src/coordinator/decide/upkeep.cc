@@ -4,6 +4,7 @@
 
 #include "base/marks.h"
 #include "coordinator/decide/proposal.h"
+#include "wire/log_messages.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -40,7 +41,8 @@ void MergeTablets(const Context& context) {
 
   std::vector<Tablet> merged;
   for (size_t first = 0, end = 1; end < tablets.size(); first = end++) {
-    while (end < tablets.size() && tablets[end].members == tablets[first].members &&
+    while (end < tablets.size() && end - first < kTabletsPerMergeMax &&
+           tablets[end].members == tablets[first].members &&
            size_t{tablets[end].slots.last} - tablets[first].slots.first < slots_max &&
            may_merge(tablets[first]) && may_merge(tablets[end])) {
       ++end;

@@ -175,6 +175,26 @@ TEST_F(Move, OutlivesItsCoordinatorAndItsSource) {
   EXPECT_EQ(EndOf(id).filled.bytes, 100 * bytes_per_slot_);
 }
 
+// The handover of a merge carries the pending entries of every part, in one message.
+TEST_F(Move, ItsSplitsAreMergedAFewAtATime) {
+  Form(5);
+  const std::string target = Outsider(kRange.first);
+  const Slot last = kRange.first + 3 * kTabletsPerMergeMax;
+  for (Slot slot = kRange.first; slot <= last; ++slot) {
+    ASSERT_TRUE(StartMove({{slot, slot}, target}).ok());
+  }
+  size_t most_parts = 0;
+  ASSERT_TRUE(RunUntil(
+      [&] {
+        for (const Tablet& tablet : map().tablets()) {
+          most_parts = std::max(most_parts, tablet.history.size());
+        }
+        return map().FindTablet(kRange.first)->slots.last == last;
+      },
+      60s));
+  EXPECT_EQ(most_parts, kTabletsPerMergeMax);
+}
+
 TEST_F(Move, IsRefusedWithTheReasonBeforeAnythingChanges) {
   Form(4);
   memory_budget_ = 50 * bytes_per_slot_;

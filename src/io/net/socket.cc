@@ -94,6 +94,10 @@ void Socket::GiveUpAfter(Duration silence) {
   SetOption(fd(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveSeconds);
 }
 
+void Socket::LimitUnsent(size_t bytes) {
+  SetOption(fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
+}
+
 bool Socket::HasPeerClosed() const {
   tcp_info info{};
   socklen_t size = sizeof info;

@@ -35,6 +35,8 @@ class Socket {
   // The kernel ends the connection when what was sent stays unacknowledged for this long, and
   // probes an idle one so that a vanished host is noticed.
   void GiveUpAfter(Duration silence);
+  // The kernel takes no more while about this much waits to be sent. Bytes in flight do not count.
+  void LimitUnsent(size_t bytes);
 
   // The other end has closed it, as its kernel does when a process ends: in good order or, with
   // input left unread, by a reset.

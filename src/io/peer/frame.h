@@ -13,6 +13,8 @@
 namespace gimbal {
 
 inline constexpr size_t kFrameHeaderBytes = 8;
+// A longer message goes in pieces.
+inline constexpr size_t kFramePayloadBytesMax = size_t{64} * 1024 * 1024;
 
 void AppendFrame(std::string_view payload, std::string& out);
 void AppendFrame(const Message& message, std::string& out);

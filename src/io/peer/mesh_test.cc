@@ -17,6 +17,9 @@ class TestNode final : public Mesh::Node {
   void OnMessage(NodeId from, const Message& message) override {
     last_sender = from;
     if (const auto* wanted = std::get_if<MapWanted>(&message)) numbers.push_back(wanted->have);
+    if (std::holds_alternative<Ping>(message)) entries_before_pings.push_back(entries);
+    if (const auto* append = std::get_if<Append>(&message)) entries += append->entries.size();
+    if (const auto* install = std::get_if<Install>(&message)) installs.push_back(*install);
     if (const auto* chunk = std::get_if<SlotChunk>(&message)) {
       chunks.emplace_back(chunk->parts.at(0).records);
     }
@@ -32,6 +35,9 @@ class TestNode final : public Mesh::Node {
   std::vector<NodeId> hung_up;
   std::vector<uint64_t> numbers;
   std::vector<std::string> chunks;
+  size_t entries = 0;
+  std::vector<size_t> entries_before_pings;
+  std::vector<Install> installs;
 
  private:
   TestNode(EventLoop& loop, NodeId self, Socket listener)
@@ -181,6 +187,84 @@ TEST_F(MeshTest, LargeMessagesArriveWholeAndInOrder) {
   }
   RunUntil([&] { return b_->chunks.size() == sent.size(); });
   EXPECT_TRUE(b_->chunks == sent);
+}
+
+class LongMessageTest : public GatheringTest {
+ protected:
+  static std::string Records(size_t mebibytes) {
+    const std::string value(kValueBytesMax, 'v');
+    std::string records;
+    for (size_t i = 0; i < mebibytes; ++i) AppendRecord({.key = {"k"}, .value = value}, records);
+    return records;
+  }
+
+  static Install InstallOf(size_t mebibytes) {
+    return {.members = Nodes(kCopies), .tails = {{.pending = {{.records = Records(mebibytes)}}}}};
+  }
+
+  void AwaitAllThatWasSent() {
+    RunUntil([&] {
+      a_.mesh.Send(b_->id, MapWanted{9});
+      return b_->numbers.back() == 9;
+    });
+  }
+};
+
+TEST_F(LongMessageTest, APingOvertakesAnEntryThatIsPartlySent) {
+  a_.mesh.Send(b_->id, Entries(Records(15)));
+  a_.mesh.Flush();
+  a_.mesh.Send(b_->id, Ping{});
+  AwaitAllThatWasSent();
+  EXPECT_THAT(b_->entries_before_pings, ElementsAre(0));
+  EXPECT_EQ(b_->entries, 1);
+}
+
+TEST_F(LongMessageTest, TheLogsOfAMergeMayExceedAFrame) {
+  const Install install = InstallOf(65);
+  a_.mesh.Send(b_->id, install);
+  AwaitAllThatWasSent();
+  ASSERT_EQ(b_->installs.size(), 1);
+  EXPECT_TRUE(b_->installs[0].tails[0].pending[0].records == install.tails[0].pending[0].records);
+}
+
+TEST_F(LongMessageTest, ARepeatIsDroppedOnlyWhileTheOriginalWaits) {
+  for (int repeat = 0; repeat < 3; ++repeat) a_.mesh.Send(b_->id, InstallOf(1));
+  AwaitAllThatWasSent();
+  EXPECT_EQ(b_->installs.size(), 1);
+  a_.mesh.Send(b_->id, InstallOf(1));
+  RunUntil([&] { return b_->installs.size() == 2; });
+}
+
+TEST_F(LongMessageTest, AFullQueueLosesTheNewestEntriesButNoPing) {
+  const std::string records = Records(10);
+  Append append = Entries(records);
+  for (int i = 0; i < 10; ++i) {
+    append.previous = Next(append.previous);
+    a_.mesh.Send(b_->id, append);
+  }
+  a_.mesh.Send(b_->id, Ping{});
+  AwaitAllThatWasSent();
+  EXPECT_THAT(b_->entries_before_pings, ElementsAre(0));
+  EXPECT_EQ(b_->entries, 7);
+}
+
+TEST_F(LongMessageTest, APeerOfFormatTwoIsSentNoPieces) {
+  const NodeId old{ServerId{7}};
+  Socket socket = *Socket::Connect(b_->address);
+  const std::string greeting = Greeting({.format = 2, .from = old, .to = b_->id});
+  RunUntil([&] { return socket.Send(greeting) == greeting.size(); });
+  RunUntil([&] { return b_->last_sender == old; });
+
+  const Message install = InstallOf(1);
+  std::string whole;
+  AppendFrame(install, whole);
+  b_->mesh.Send(old, install);
+  std::string received;
+  std::vector<char> buffer(whole.size());
+  RunUntil([&] {
+    received.append(buffer.data(), socket.Receive(buffer).value());
+    return received.ends_with(whole);
+  });
 }
 
 TEST_F(MeshTest, DialsAgainAfterTheConnectionBreaks) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "wire/codec.h"
+
 namespace gimbal {
 namespace {
 
@@ -15,8 +17,10 @@ constexpr Duration kBulkSilenceMax = 1500ms;
 constexpr Duration kHelloWaitMax = 5s;
 constexpr size_t kHandshakeReadBytesMax = 4096;
 
-// The protocol's own windows are far smaller, so only repeats to a stuck peer can fill it.
-constexpr size_t kBacklogBytesMax = kMessageBytesMax;
+// Of what has skipped the queue. Bulk windows are far smaller, so only a stuck peer can fill it.
+constexpr size_t kBacklogBytesMax = 2 * kFramePayloadBytesMax;
+
+constexpr uint32_t kFirstFormatWithPieces = 3;
 
 // Links are few and busy: keep buffers that a window of chunks fits in.
 constexpr size_t kSpareBytes = size_t{1024} * 1024;
@@ -30,6 +34,12 @@ constexpr Duration kGatheringMax = 400us;
 bool CarriesEntries(const Message& message) {
   const auto* append = std::get_if<Append>(&message);
   return append != nullptr && !append->entries.empty();
+}
+
+// These are short, and a peer takes their delay for a failure or holds its writes for them.
+bool Overtakes(const Message& message) {
+  return std::holds_alternative<Ping>(message) || std::holds_alternative<Pong>(message) ||
+         std::holds_alternative<Ack>(message);
 }
 
 Duration SilenceMax(Lane lane) {
@@ -68,15 +78,24 @@ PeerLink::PeerLink(EventLoop& loop, Stream stream, Owner& owner, const PeerSecur
 void PeerLink::Introduce(NodeId peer, Lane lane) {
   introduced_ = true;
   peer_ = peer;
+  lane_ = lane;
   stream_.socket().GiveUpAfter(SilenceMax(lane));
-  if (lane == Lane::kUrgent) loop_.SetPriority(stream_.socket().fd(), Priority::kUrgent);
+  if (lane != Lane::kUrgent) return;
+  loop_.SetPriority(stream_.socket().fd(), Priority::kUrgent);
+  stream_.socket().LimitUnsent(2 * SendQueue::kPieceBytes);
+}
+
+bool PeerLink::MaySkipQueue(const Message& message) const {
+  if (!handshake_.MaySend()) return false;
+  if (Overtakes(message)) return true;
+  return queue_.empty() && (lane_ == Lane::kBulk ||
+                            stream_.Unsent() + EncodedBytes(message) <= SendQueue::kPieceBytes);
 }
 
 void PeerLink::Send(const Message& message) {
-  if (stream_.Unsent() + held_.size() > kBacklogBytesMax) return Close();
-  if (!handshake_.MaySend()) return AppendFrame(message, held_);
-  AppendFrame(message, stream_.Output());
-  if (!stream_.Blocked()) AskForFlush(!CarriesEntries(message));
+  if (stream_.Unsent() > kBacklogBytesMax) return Close();
+  MaySkipQueue(message) ? AppendFrame(message, stream_.Output()) : queue_.Push(message);
+  if (!stream_.Blocked()) AskForFlush(!CarriesEntries(message) || !queue_.empty());
 }
 
 bool PeerLink::MayGather(Instant now) const {
@@ -93,6 +112,10 @@ void PeerLink::Flush() {
   flushed_at_ = loop_.Now();
   if (closed_ || !stream_.Flush()) return Close();
   if (stream_.HasSent()) connecting_ = false;
+  while (!queue_.empty() && handshake_.done() && stream_.Unsent() == 0) {
+    queue_.PopFrames(handshake_.peer_format() >= kFirstFormatWithPieces, stream_.Output());
+    if (!stream_.Flush()) return Close();
+  }
 }
 
 void PeerLink::OnReady(Readiness ready) {
@@ -116,7 +139,7 @@ size_t PeerLink::TakeFrames(std::string_view input) {
   while (!closed_) {
     std::string_view payload;
     const FrameStatus status =
-        TakeFrame(rest, handshake_.done() ? kMessageBytesMax : kHandshakeBytesMax, payload);
+        TakeFrame(rest, handshake_.done() ? kFramePayloadBytesMax : kHandshakeBytesMax, payload);
     if (status == FrameStatus::kPartial) break;
     if (status == FrameStatus::kWhole && TakePayload(payload)) continue;
     if (introduced_ && handshake_.done()) {
@@ -129,11 +152,25 @@ size_t PeerLink::TakeFrames(std::string_view input) {
 
 bool PeerLink::TakePayload(std::string_view payload) {
   if (!handshake_.done()) return TakeHandshake(payload);
-  if (const std::optional<Message> message = DecodeMessage(payload)) {
-    owner_.OnMessage(*this, *message);
-    return true;
-  }
-  return handshake_.peer_format() > OwnFormat() && IsUnknownMessage(payload);
+  const std::optional<Message> message = DecodeMessage(payload);
+  const Piece* piece = message ? std::get_if<Piece>(&*message) : nullptr;
+  return piece != nullptr ? TakePiece(*piece) : Deliver(message, payload);
+}
+
+bool PeerLink::TakePiece(const Piece& piece) {
+  if (joined_.size() + piece.bytes.size() > kMessageBytesMax) return false;
+  joined_ += piece.bytes;
+  if (!piece.last) return true;
+  const bool sound = Deliver(DecodeMessage(joined_), joined_);
+  joined_.clear();
+  if (joined_.capacity() > 2 * kSpareBytes) joined_.shrink_to_fit();
+  return sound;
+}
+
+bool PeerLink::Deliver(const std::optional<Message>& message, std::string_view encoded) {
+  if (!message) return handshake_.peer_format() > OwnFormat() && IsUnknownMessage(encoded);
+  owner_.OnMessage(*this, *message);
+  return true;
 }
 
 bool PeerLink::TakeHandshake(std::string_view payload) {
@@ -144,9 +181,7 @@ bool PeerLink::TakeHandshake(std::string_view payload) {
     return false;
   }
   AskForFlush();
-  if (!handshake_.done()) return true;
-  stream_.Output() += std::exchange(held_, {});
-  if (introduced_) return true;
+  if (!handshake_.done() || introduced_) return true;
   const Hello& hello = handshake_.hello();
   if (!owner_.OnHello(*this, hello)) return false;
   Introduce(hello.from, hello.lane);

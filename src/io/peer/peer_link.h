@@ -5,6 +5,7 @@
 #include "io/net/stream.h"
 #include "io/peer/frame.h"
 #include "io/peer/handshake.h"
+#include "io/peer/send_queue.h"
 
 namespace gimbal {
 
@@ -15,6 +16,10 @@ struct PeerSecurity {
 };
 
 // One connection to a peer, on one lane. Once closed it does nothing, and waits to be destroyed.
+//
+// Messages leave in order, except that pings, pongs and acks overtake those that are queued. On the
+// urgent lane, the stream and the kernel each hold only a piece or two that is not sent yet, so a
+// ping waits for no more than that, however slow the link and however long the entries.
 class PeerLink final : private Watcher {
  public:
   class Owner {
@@ -55,6 +60,9 @@ class PeerLink final : private Watcher {
   void Read(size_t bytes_max);
   size_t TakeFrames(std::string_view input);
   bool TakePayload(std::string_view payload);
+  bool TakePiece(const Piece& piece);
+  bool Deliver(const std::optional<Message>& message, std::string_view encoded);
+  bool MaySkipQueue(const Message& message) const;
   bool TakeHandshake(std::string_view payload);
   bool IsOpen() const;
   void AskForFlush(bool pressing = true);
@@ -63,12 +71,15 @@ class PeerLink final : private Watcher {
   Owner& owner_;
   Stream stream_;
   Handshake handshake_;
-  // Messages that wait for the handshake.
-  std::string held_;
+  // Messages that wait for the handshake, or for the stream to take more.
+  SendQueue queue_;
+  // The pieces that have come of a long message.
+  std::string joined_;
   const Instant opened_at_;
   Instant open_by_;
   Instant flushed_at_;
   NodeId peer_;
+  Lane lane_ = Lane::kUrgent;
   bool introduced_ = false;
   bool connecting_ = false;
   bool flush_asked_ = false;

@@ -8,10 +8,6 @@
 namespace gimbal {
 namespace {
 
-// Enough to keep a 1 GB/s link with a 2 ms round trip full, and little enough that a handover,
-// which carries it all, stays short. One more entry of any size is let in.
-constexpr size_t kPendingBytesMax = 2 * 1024 * 1024;
-
 // Only a broken connection loses messages, so reminders can be slow.
 constexpr Duration kReminderInterval = 40ms;
 

@@ -1,0 +1,51 @@
+#include "io/peer/send_queue.h"
+
+#include <string_view>
+#include <variant>
+
+#include "io/peer/frame.h"
+#include "wire/codec.h"
+
+namespace gimbal {
+
+std::optional<SendQueue::Subject> SendQueue::SubjectOf(const Message& message) {
+  if (const auto* install = std::get_if<Install>(&message)) {
+    return Subject(message.index(), install->tablet, {}, 0);
+  }
+  if (const auto* sealed = std::get_if<Sealed>(&message)) {
+    return Subject(message.index(), sealed->proposal, {}, 0);
+  }
+  const auto* append = std::get_if<Append>(&message);
+  if (append == nullptr || append->entries.empty()) return std::nullopt;
+  return Subject(message.index(), append->tablet, append->previous, append->entries.size());
+}
+
+void SendQueue::Push(const Message& message) {
+  const std::optional<Subject> subject = SubjectOf(message);
+  if (bytes_ > kBytesMax || (subject && !subjects_.insert(*subject).second)) return;
+  std::string& encoded = waiting_.emplace_back(Waiting{.subject = subject}).encoded;
+  encoded.reserve(EncodedBytes(message));
+  EncodeMessage(message, encoded);
+  bytes_ += encoded.size();
+}
+
+void SendQueue::PopFrames(bool in_pieces, std::string& out) {
+  for (const size_t enough = out.size() + kPieceBytes; !empty() && out.size() < enough;) {
+    const Waiting& first = waiting_.front();
+    if (in_pieces && first.encoded.size() > kPieceBytes) {
+      const auto bytes = std::string_view(first.encoded).substr(bytes_popped_, kPieceBytes);
+      bytes_popped_ += bytes.size();
+      const bool last = bytes_popped_ == first.encoded.size();
+      AppendFrame(Piece{last, bytes}, out);
+      if (!last) return;
+    } else {
+      AppendFrame(first.encoded, out);
+    }
+    if (first.subject) subjects_.erase(*first.subject);
+    bytes_ -= first.encoded.size();
+    bytes_popped_ = 0;
+    waiting_.pop_front();
+  }
+}
+
+}  // namespace gimbal
