@@ -45,5 +45,4 @@ parsing was inlined and the run was prefetched. `Export` does 20 M and 30 M.
 
 ## Limits
 
-The hash has no secret seed, since copies must agree on the order. Someone who can choose keys can
-crowd one table, and make that slot slow.
+Copies must agree on the order, so the hash is keyed with a secret of the whole cluster: see [keyed hashing](keyed-hashing.md).

@@ -50,12 +50,28 @@ std::optional<SlotRange> FindUnequalCopies(Scenario& scenario) {
   return std::nullopt;
 }
 
+// A scan goes on at whichever server owns the slot by then.
+void ExpectOneScanOrder(Scenario& scenario) {
+  const ClusterMap& map = scenario.cluster.map();
+  const Key key{"any"};
+  const uint32_t expected = IndexHashOf(StretchSecret(map.cluster()), key);
+  for (const Tablet& tablet : map.tablets()) {
+    for (const NodeId member : tablet.members) {
+      const SlotState& state =
+          scenario.cluster.ShardOf(member).tablets().slots()[tablet.slots.first];
+      if (state.copy->records->IndexHashOf(key) == expected) continue;
+      throw Failure(Describe(member) + " has another order of keys in " + Describe(tablet.slots));
+    }
+  }
+}
+
 // Digests are taken at slightly different moments, so one may fall on each side of an expiry.
 void ExpectEqualCopies(Scenario& scenario) {
   std::optional<SlotRange> unequal;
   for (int attempt = 0; attempt < 10; ++attempt) {
     // A move that was kept waiting by a fault may have begun only now.
     scenario.AwaitSettled();
+    ExpectOneScanOrder(scenario);
     unequal = FindUnequalCopies(scenario);
     if (!unequal) return;
     scenario.RunFor(100ms);

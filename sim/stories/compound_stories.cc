@@ -110,6 +110,38 @@ void AFlushOfLargeKeysMakesSmallEntries(Story& s) {
   s.See("SLOTDUMP k 0", "*2\r\n:0\r\n$0");
 }
 
+// XXH3 multiplies the second word of these keys by zero, because the first is that of its secret.
+// A scan cannot stop among keys of one hash.
+void KeysThatWereMadeToCollideDoNot(Story& s) {
+  Command mset{"MSET"};
+  for (int key = 0; key < 1000; ++key) {
+    const std::string tag = KeyIn(Story::kSlot, "");
+    mset.push_back(fmt::format("\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe{:08}{:>16}", key, tag));
+    mset.push_back("v");
+  }
+  Expect(s.Ask(mset).starts_with("+OK"), "the keys were not stored");
+  Expect(!s.Do("SLOTFLUSH k 0").starts_with("*3\r\n:0\r\n"), "one step deleted every key");
+}
+
+// Every run ends by checking that all copies have the cluster's order of keys.
+void AMemberAwaitsTheClustersSecret(Story& s) {
+  const ServerNumber newcomer = s.Outsider();
+  s.faults.Crash(s.cluster.server(newcomer));
+  s.AwaitSettled();
+  auto maps = s.Lose<MapUpdate>([=](const Envelope& e) { return NumberOf(e.to) == newcomer; });
+  s.cluster.StartServer(newcomer);
+  s.Await("the newcomer to join", [&] { return s.cluster.HasEveryServer(); });
+  bool offered = false;
+  const auto installs = s.Watch<Install>([&](const Envelope& envelope, const Install&) {
+    offered |= NumberOf(envelope.to) == newcomer;
+  });
+  s.Move({.slots = Story::kSlots, .to = NameOf(newcomer), .copy_first = true});
+  s.Await("an install", [&] { return offered; });
+  s.RunFor(100ms);
+  maps.Lift();
+  s.AwaitSettled();
+}
+
 // WATCH waits for the write before it, and what follows is not even read meanwhile.
 void APipelineAroundAWatchIsAnsweredInTime(Story& s) {
   const NodeId owner = s.tablet().Owner();
@@ -139,6 +171,8 @@ std::vector<Script> CompoundStories() {
           {"a-scan-sees-an-inherited-key-above-its-tombstone",
            AScanSeesAnInheritedKeyAboveItsTombstone},
           {"a-flush-of-large-keys-makes-small-entries", AFlushOfLargeKeysMakesSmallEntries},
+          {"keys-that-were-made-to-collide-do-not", KeysThatWereMadeToCollideDoNot},
+          {"a-member-awaits-the-clusters-secret", AMemberAwaitsTheClustersSecret},
           {"a-pipeline-around-a-watch-is-answered-in-time", APipelineAroundAWatchIsAnsweredInTime}};
 }
 

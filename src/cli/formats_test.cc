@@ -139,8 +139,10 @@ TEST(Formats, WhatPeersSendAndEtcdHoldsChangesOnlyWithItsNumber) {
   const coordination::Keys keys;
   description.AddText("etcd: keys",
                       fmt::format("{} {} {}", keys.HeadKey(), keys.MapKey(1), keys.NoteKey("n")));
-  // Pulls name keys by it, and a SCAN goes on at another server.
-  description.AddText("sample: a key's hash", std::to_string(HashOf({"key"})));
+  // Copies on different servers are compared by the first. A scan goes on at another by the second.
+  description.AddText("sample: a key's hash", std::to_string(DigestOf("key")));
+  description.AddText("sample: a key's place in a scan",
+                      std::to_string(IndexHashOf(StretchSecret(1), {"key"})));
 
   std::string hello;
   std::string answer;

@@ -103,7 +103,7 @@ class FakeNode : public NodeView, private Transaction {
       const Record& record = stored.record;
       if (name.first == KeySpace::kUser && SlotOfKey(name.second) == slot_ &&
           !record.ExpiredAt(now)) {
-        by_hash.emplace(IndexHashOf(record.key), record);
+        by_hash.emplace(ScanPositionOf(record.key), record);
       }
     }
     for (auto at = by_hash.lower_bound(hash_from); at != by_hash.end(); ++at) {
@@ -112,6 +112,9 @@ class FakeNode : public NodeView, private Transaction {
     }
     return std::nullopt;
   }
+
+  KeyCount CountKeysToEndOfTablet() override { return {records_.size(), kAllSlots.last}; }
+  uint32_t ScanPositionOf(const Key& key) const override { return IndexHashOf({}, key); }
 
   void Put(const Key& key, ValueType type, std::string_view value, WallMs expires_at) override {
     CHECK(key.bytes.size() <= kKeyBytesMax && value.size() <= kValueBytesMax);

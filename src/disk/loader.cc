@@ -28,7 +28,7 @@ uint64_t ChooseStream(const std::vector<std::string>& names, const std::string& 
 class Loader {
  public:
   Loader(Folder& folder, const StreamOwner& owner, Store& store)
-      : folder_(folder), owner_(owner), replay_(store) {}
+      : folder_(folder), owner_(owner), store_(store), replay_(store) {}
 
   Loaded Run();
 
@@ -44,6 +44,7 @@ class Loader {
 
   Folder& folder_;
   const StreamOwner& owner_;
+  Store& store_;
   Replay replay_;
   Loaded loaded_;
   uint64_t stream_ = 0;
@@ -120,6 +121,7 @@ std::string Loader::LoadBlock(std::string_view payload) {
     replay_.Gap();
   }
   const StreamPosition items_at = head.position + (payload.size() - items.size());
+  store_.SetCluster(head.cluster);
   loaded_.end = std::move(head);
   loaded_.end.position += payload.size();
   loaded_.ends_soundly = replay_.Take(items, items_at);

@@ -61,7 +61,7 @@ void Replay::PrefetchAhead() const {
     const Copy* copy = Following(applied.copy);
     if (copy == nullptr || applied.records.empty()) return;
     const Record first = EncodedRecord(applied.records.data()).Decode();
-    probes.at(count++) = {copy->records.get(), HashOf(first.key)};
+    probes.at(count++) = {copy->records.get(), IndexHashOf(store_.secret(), first.key)};
   });
   SlotStore::Prefetch(std::span(probes).first(count), SlotStore::Purpose::kMerge);
 }

@@ -47,6 +47,7 @@ void Shard::On(NodeId from, const MapUpdate& update) {
   if (!has_seen_full_replication_ && map().IsLive(options_.server.id)) {
     has_seen_full_replication_ = IsFullyReplicated(map());
   }
+  store_.SetCluster(map().cluster());
   const ServerInfo* self = map().FindServer(options_.server.id);
   if (self != nullptr && self->state == ServerState::kStopping) return Stop();
   const bool took_part = TakesPart();

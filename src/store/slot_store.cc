@@ -10,7 +10,7 @@ namespace {
 // About as many cache misses as a core keeps in flight.
 constexpr size_t kPrefetchBatch = 16;
 
-// Of a SlotStore: its index, and the start of its log.
+// Of a SlotStore: its secret, its index, and the start of its log.
 constexpr size_t kLinesToFind = 3;
 
 constexpr size_t kTombstoneShareMax = 4;
@@ -28,7 +28,11 @@ bool CanOverwrite(const Record& old, const Record& record) {
 }  // namespace
 
 SlotStore::SlotStore(Store& store, Account account)
-    : account_(account), index_(account_), log_(account_), store_(&store) {}
+    : account_(account),
+      secret_(store.secret()),
+      index_(account_),
+      log_(account_),
+      store_(&store) {}
 
 SlotStore::~SlotStore() {
   if (store_ != nullptr) store_->Forget(*this);
@@ -51,20 +55,20 @@ void SlotStore::Prefetch(std::span<const Probe> probes, Purpose purpose) {
     if (merging) {
       PrefetchObject(*store);
     } else {
-      PrefetchLines(&store->index_, kLinesToFind);
+      PrefetchLines(&store->secret_, kLinesToFind);
     }
   }
   for (const auto [store, hash] : probes) {
-    store->index_.PrefetchTable(IndexHashOf(hash));
+    store->index_.PrefetchTable(hash);
     if (merging) store->log_.PrefetchHead();
   }
   for (const auto [store, hash] : probes) {
-    store->index_.Prefetch(IndexHashOf(hash));
+    store->index_.Prefetch(hash);
     if (merging) store->log_.PrefetchEnd();
   }
   absl::InlinedVector<std::pair<const SlotLog*, Location>, 2 * kPrefetchBatch> found;
   for (const auto [store, hash] : probes) {
-    const IndexEntry* entry = store->index_.Find(IndexHashOf(hash), [](Location) { return true; });
+    const IndexEntry* entry = store->index_.Find(hash, [](Location) { return true; });
     if (entry == nullptr) continue;
     found.emplace_back(&store->log_, entry->Where());
     store->log_.PrefetchSegment(entry->Where().segment);
@@ -133,7 +137,7 @@ uint64_t SlotStore::Digest() const {
   index_.Scan(0, std::numeric_limits<size_t>::max(), [&](const IndexEntry& entry) {
     const Location at = entry.Where();
     const Record record = log_.Read(at);
-    if (IsUsers(record)) digest += HashOf({{log_.BytesAt(at), EncodedSize(record)}});
+    if (IsUsers(record)) digest += DigestOf({log_.BytesAt(at), EncodedSize(record)});
   });
   return digest;
 }

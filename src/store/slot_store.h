@@ -29,6 +29,9 @@ class SlotStore {
   // Frees everything at once; Store::Discard() does it in slices.
   ~SlotStore();
 
+  // With the secret that its Store had when it was made.
+  uint32_t IndexHashOf(const Key& key) const { return gimbal::IndexHashOf(secret_, key); }
+
   // Finds kept tombstones too.
   std::optional<Record> Find(const Key& key) const;
 
@@ -36,7 +39,7 @@ class SlotStore {
   enum class Purpose : uint8_t { kFind, kMerge };
   struct Probe {
     const SlotStore* store;
-    uint64_t key_hash;
+    uint32_t index_hash;
   };
   static void Prefetch(std::span<const Probe> probes, Purpose purpose);
 
@@ -133,6 +136,7 @@ class SlotStore {
   bool FreeSome() { return index_.FreeSome() || log_.FreeSome(); }
 
   Account account_;
+  const HashSecret secret_;
   SlotIndex index_;
   SlotLog log_;
 

@@ -71,12 +71,13 @@ void SlotStore::Expect(size_t records) { index_.Expect(records); }
 
 bool SlotStore::MergeBulk(std::string_view run) {
   BulkRun surveyed;
-  if (!surveyed.Survey(run)) return false;
+  if (!surveyed.Survey(run, secret_)) return false;
   MergeBulk(surveyed);
   return true;
 }
 
 void SlotStore::MergeBulk(BulkRun& run) {
+  run.Rehash(secret_);
   for (BulkRun::Piece& piece : run.pieces()) {
     const std::span<const BulkRun::Entry> entries = run.EntriesOf(piece);
     if (piece.IsWorthASegment() && (piece.tombstone_bytes == 0 || log_.KeepsTombstones())) {

@@ -104,7 +104,8 @@ class ModelledSlot {
     // Only a sweep that has not begun can bear records being written over.
     if (cursor_ == LogCursor{} && run.size() % 2 == 0) return slot_->Restore(run);
     BulkRun surveyed;
-    ASSERT_TRUE(surveyed.Survey(run));
+    // The relay may not know the slot's secret yet.
+    ASSERT_TRUE(surveyed.Survey(run, {.low = random_() % 2}));
     const bool lent = random_() % 2 == 0 && store_.Lend(surveyed);
     store_.Work();
     surveyed.FillBlocks();
@@ -151,7 +152,8 @@ class ModelledSlot {
     uint64_t last_hash = 0;
     for (std::optional<uint32_t> from = 0; from;) {
       from = slot_->Scan(*from, random_() % 40, [&](const Record& record) {
-        EXPECT_LE(std::exchange(last_hash, HashOf(record.key) >> 32), HashOf(record.key) >> 32);
+        const uint32_t hash = slot_->IndexHashOf(record.key);
+        EXPECT_LE(std::exchange(last_hash, hash), hash);
         EXPECT_TRUE(seen.emplace(NameOf(record.key), Encoded(record)).second);
       });
     }

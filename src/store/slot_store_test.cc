@@ -66,7 +66,8 @@ TEST_F(SlotStoreTest, MovesNoBlockWhileItIsLent) {
   const std::string record = Encoded({.key = {"k"}, .value = value, .version = Version{1}});
   BulkRun run;
   BulkRun another;
-  ASSERT_TRUE(run.Survey(record) && another.Survey(record) && store.Lend(run));
+  ASSERT_TRUE(run.Survey(record, store.secret()) && another.Survey(record, store.secret()) &&
+              store.Lend(run));
   const char* lent_at = run.pieces()[0].block.Data();
   store.Discard(std::move(slot));
   Settle(store);
@@ -87,7 +88,7 @@ TEST(Lending, LeavesRoomToMergeWhatWasLent) {
   const std::string value(kValueBytesMax, 'v');
   const std::string record = Encoded({.key = {key}, .value = value, .version = Version{1}});
   BulkRun run;
-  ASSERT_TRUE(run.Survey(record));
+  ASSERT_TRUE(run.Survey(record, {}));
   int loans = 0;
   for (uint64_t number = 0; pool.RoomForCopies() > record.size(); ++number) {
     data.Write(number);
@@ -118,7 +119,7 @@ std::pair<std::string, std::string> KeysOfOneIndexHash() {
   std::map<uint32_t, std::string> by_hash;
   for (uint64_t i = 0;; ++i) {
     const std::string key = fmt::to_string(i);
-    const auto [twin, is_new] = by_hash.emplace(IndexHashOf(Key{key}), key);
+    const auto [twin, is_new] = by_hash.emplace(IndexHashOf(HashSecret{}, Key{key}), key);
     if (!is_new) return {key, twin->second};
   }
 }

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "store/memory/account.h"
@@ -17,6 +19,14 @@ namespace gimbal {
 class Store {
  public:
   explicit Store(MemoryPool& pool);
+
+  // Slots that are made from now on hash their keys with that cluster's secret. The secret is
+  // derived from the cluster's number, which is random, is in every map and every block on disk,
+  // and must never be shown to a client.
+  void SetCluster(uint64_t cluster) {
+    if (std::exchange(cluster_, cluster) != cluster) secret_ = StretchSecret(cluster);
+  }
+  const HashSecret& secret() const { return secret_; }
 
   // Cheap: an empty slot takes nothing from the pool.
   std::unique_ptr<SlotStore> Create();
@@ -69,6 +79,8 @@ class Store {
   void CleanSlice();
 
   MemoryPool& pool_;
+  uint64_t cluster_ = 0;
+  HashSecret secret_;
   size_t negligible_bytes_;
   Arena arena_;
   Footprint usage_;

@@ -137,7 +137,7 @@ void Move(benchmark::State& state) {
       for (bool done = false; !done; chunk.clear()) {
         exports.Time([&] { done = source.slots[i]->Export(cursor, kChunkBytes, {}, chunk); });
         while (!target_pool.Warm(0)) std::this_thread::sleep_for(50us);
-        surveys.Time([&] { run.Survey(chunk); });
+        surveys.Time([&] { run.Survey(chunk, target.store.secret()); });
         bool lent = false;
         merges.Time([&] { lent = target.store.Lend(run); });
         surveys.Time([&] { run.FillBlocks(); });

@@ -76,7 +76,7 @@ class NumberedRecords {
   }
 
   std::unique_ptr<SlotStore>& SlotOf(uint64_t number) {
-    return slots[HashOf({{reinterpret_cast<const char*>(&number), sizeof number}}) % slots.size()];
+    return slots[DigestOf({reinterpret_cast<const char*>(&number), sizeof number}) % slots.size()];
   }
 
   void Write(uint64_t number) {

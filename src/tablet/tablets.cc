@@ -83,6 +83,11 @@ void Tablets::On(NodeId from, const Sealed& sealed) {
 }
 
 void Tablets::On(NodeId from, const Install& install) {
+  // A copy needs the cluster's secret, which comes with the map. The owner will send this again.
+  if (context_.map.version() == 0 && !Planted("install.needs_no_map")) {
+    Mark("backup.awaited_its_first_map");
+    return;
+  }
   if (from != install.members.front() || from == context_.self ||
       !Includes(install.members, context_.self)) {
     return;

@@ -37,6 +37,8 @@ class Transaction {
   // whole slot to have arrived.
   virtual std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
                                        absl::FunctionRef<void(const Record&)> visit) = 0;
+  // The `hash_from` with which a scan begins at this key.
+  virtual uint32_t ScanPositionOf(const Key& key) const = 0;
 
   // The keys that have arrived and are committed, from this slot to the end of its tablet.
   struct KeyCount {

@@ -114,6 +114,7 @@ using MapVersion = uint64_t;
 // between. From version 0 it is a snapshot, which replaces any older map.
 struct MapUpdate {
   // Drawn when the map is first written, so that another cluster's map is never taken for ours.
+  // It is also the seed of the index's secret, so no client may learn it.
   uint64_t cluster = 0;
   MapVersion from = 0;
   MapVersion to = 0;

@@ -8,6 +8,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/keyed_hash.h"
+
 namespace gimbal {
 
 // A hash is one record, so it has one version and moves as one. Its value is its fields in the
@@ -39,7 +41,7 @@ class HashValue {
   size_t PositionOf(std::string_view name) const;
 
   Fields fields_;
-  std::optional<absl::flat_hash_map<std::string_view, size_t>> index_;
+  std::optional<absl::flat_hash_map<std::string_view, size_t, KeyedHash>> index_;
 };
 
 }  // namespace gimbal

@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "base/keyed_hash.h"
 #include "command/arguments.h"
 #include "command/data/floats.h"
 #include "command/data/handlers.h"
@@ -125,7 +126,7 @@ void HSetNx(Args args, Transaction& transaction, Reply& reply) {
 void HDel(Args args, Transaction& transaction, Reply& reply) {
   OpenHash hash(args, transaction, reply);
   if (hash.refused()) return;
-  const absl::flat_hash_set<std::string_view> doomed(args.begin() + 2, args.end());
+  const absl::flat_hash_set<std::string_view, KeyedHash> doomed(args.begin() + 2, args.end());
   std::string kept;
   int64_t removed = 0;
   for (const HashValue::Field& field : hash->fields()) {

@@ -13,6 +13,20 @@ namespace {
 constexpr size_t kStepRecords = 128;
 constexpr size_t kDumpBytes = 32 * 1024;
 
+// A cursor is a position in the slot's scan, with this bit set. Servers of format 2 scan in another
+// order and give cursors without the bit. Each kind refuses the other's, and so skips no keys.
+constexpr uint64_t kKeyedOrder = uint64_t{1} << 32;
+
+int64_t CursorOf(std::optional<uint32_t> next) {
+  return next ? static_cast<int64_t>(kKeyedOrder | *next) : 0;
+}
+
+std::optional<uint32_t> ParseCursor(std::string_view text) {
+  const std::optional<uint64_t> cursor = ParseInteger<uint64_t>(text);
+  if (!cursor || (*cursor != 0 && *cursor / kKeyedOrder != 1)) return std::nullopt;
+  return static_cast<uint32_t>(*cursor);
+}
+
 bool AreUsersRecordsOf(Slot slot, std::string_view run) {
   while (const std::optional<Record> record = TakeRecord(run)) {
     if (record->key.space != KeySpace::kUser || record->IsTombstone() ||
@@ -27,11 +41,11 @@ bool AreUsersRecordsOf(Slot slot, std::string_view run) {
 }  // namespace
 
 void SlotDump(Args args, Transaction& transaction, Reply& reply) {
-  const std::optional<uint32_t> cursor = ParseInteger<uint32_t>(args[2]);
+  const std::optional<uint32_t> cursor = ParseCursor(args[2]);
   if (!cursor) return reply.Error(kInvalidCursor);
   std::vector<std::pair<uint32_t, Record>> records;
   std::optional<uint32_t> next = transaction.Scan(*cursor, kStepRecords, [&](const Record& record) {
-    records.emplace_back(IndexHashOf(record.key), record);
+    records.emplace_back(transaction.ScanPositionOf(record.key), record);
   });
   std::ranges::sort(records, {}, &std::pair<uint32_t, Record>::first);
 
@@ -44,7 +58,7 @@ void SlotDump(Args args, Transaction& transaction, Reply& reply) {
     AppendRecord(records[i].second, run);
   }
   reply.Array(2);
-  reply.Integer(next.value_or(0));
+  reply.Integer(CursorOf(next));
   reply.Bulk(run);
 }
 
@@ -70,7 +84,7 @@ void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
 }
 
 void SlotFlush(Args args, Transaction& transaction, Reply& reply) {
-  const std::optional<uint32_t> cursor = ParseInteger<uint32_t>(args[2]);
+  const std::optional<uint32_t> cursor = ParseCursor(args[2]);
   if (!cursor) return reply.Error(kInvalidCursor);
   int64_t records = 0;
   size_t bytes = 0;
@@ -81,7 +95,7 @@ void SlotFlush(Args args, Transaction& transaction, Reply& reply) {
         transaction.Delete(record.key);
       });
   reply.Array(3);
-  reply.Integer(next.value_or(0));
+  reply.Integer(CursorOf(next));
   reply.Integer(records);
   reply.Integer(static_cast<int64_t>(bytes));
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/keyed_hash.h"
 #include "base/marks.h"
 #include "coordinator/decide/holders.h"
 #include "coordinator/decide/proposal.h"
@@ -93,7 +94,8 @@ absl::StatusOr<std::vector<SlotRange>> RebuildMap(const Context& context) {
 
   // Stands for the forgotten members, so that no owner takes the slots for new and empty.
   ServerInfo ghost = context.Server(all.front().node.server);
-  ghost.id = ServerId{context.map().cluster()};
+  // Clients may see this id, so it must not give the cluster's number away.
+  ghost.id = ServerId{HashWith(StretchSecret(context.map().cluster()), "ghost") | 1};
   ghost.state = ServerState::kDown;
   auto tablets = RebuildTablets(context, RebuiltTabletEnds(context, all), {ghost.id}, lost);
   if (!tablets.ok()) return tablets.status();

@@ -35,7 +35,7 @@ size_t Delivery::Survey(std::span<SlotPart> parts) {
   size_t cost = 0;
   for (SlotPart& part : parts) {
     BulkRun& run = runs_.emplace_back().records;
-    if (run.Survey(part.records)) part.surveyed = &run;
+    if (run.Survey(part.records, secret_)) part.surveyed = &run;
     for (const BulkRun::Piece& piece : run.pieces()) {
       cost += piece.records * (piece.IsWorthASegment() ? 1 : kCostOfCopyingARecord);
     }
@@ -59,6 +59,7 @@ std::span<const Message> Delivery::TakeSlice() {
 }
 
 void Delivery::Settle(Store& store) {
+  secret_ = store.secret();
   for (Run& run : runs_) {
     if (run.borrowed) store.EndLoan(run.records);
   }

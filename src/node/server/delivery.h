@@ -40,6 +40,8 @@ class Delivery {
   // Returns what merging them will cost.
   size_t Survey(std::span<SlotPart> parts);
 
+  // The shard's, as of this delivery's last round. If it is out of date the shard hashes again.
+  HashSecret secret_;
   NodeId from_;
   std::string encoded_;
   std::vector<Message> messages_;

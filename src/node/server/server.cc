@@ -6,6 +6,7 @@
 #include <future>
 #include <thread>
 
+#include "base/keyed_hash.h"
 #include "node/monitor/server_checkup.h"
 #include "node/server/cpus.h"
 #include "node/server/locked_code.h"
@@ -88,6 +89,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   absl::Status valid = options.identity.Check(ServerPortCount(options.threads));
   valid.Update(CheckCpus(options));
   if (!valid.ok()) return valid;
+  KeyedHash::SetSecret({DrawIncarnation(), DrawIncarnation()});
   AwaitPredecessor(options);
   const SpareCore spare = FindSpareCore(options);
   if (spare == SpareCore::kNone) {

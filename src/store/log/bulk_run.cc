@@ -1,6 +1,7 @@
 #include "store/log/bulk_run.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "store/log/slot_log.h"
 
@@ -8,7 +9,8 @@ namespace gimbal {
 
 bool BulkRun::Piece::IsWorthASegment() const { return bytes.size() >= SlotLog::kTinySegmentBytes; }
 
-bool BulkRun::Survey(std::string_view run) {
+bool BulkRun::Survey(std::string_view run, const HashSecret& secret) {
+  secret_ = secret;
   pieces_.clear();
   entries_.clear();
   while (EncodedRecord::Starts(run)) {
@@ -18,6 +20,15 @@ bool BulkRun::Survey(std::string_view run) {
   return run.empty();
 }
 
+void BulkRun::Rehash(const HashSecret& secret) {
+  if (std::exchange(secret_, secret) == secret) return;
+  for (const Piece& piece : pieces_) {
+    for (Entry& entry : std::span(entries_).subspan(piece.first_entry, piece.records)) {
+      entry.hash = IndexHashOf(secret, EncodedRecord(&piece.bytes[entry.offset]).Decode().key);
+    }
+  }
+}
+
 BulkRun::Piece BulkRun::CutPiece(std::string_view run) {
   Piece piece{.first_entry = static_cast<uint32_t>(entries_.size())};
   uint32_t size = 0;
@@ -25,7 +36,7 @@ BulkRun::Piece BulkRun::CutPiece(std::string_view run) {
     const EncodedRecord encoded(run.data() + size);
     if (size > 0 && size + encoded.Size() > SlotLog::kSegmentBytesMax) break;
     const Record record = encoded.Decode();
-    entries_.push_back({IndexHashOf(record.key), size});
+    entries_.push_back({IndexHashOf(secret_, record.key), size});
     size += encoded.Size();
     ++piece.records;
     piece.newest = std::max(piece.newest, record.version);

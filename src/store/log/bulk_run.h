@@ -41,7 +41,9 @@ class BulkRun {
   };
 
   // Keeps views of `run`. Returns false, and holds nothing, if it is malformed.
-  bool Survey(std::string_view run);
+  bool Survey(std::string_view run, const HashSecret& secret);
+  // Does nothing if the run was surveyed with this secret.
+  void Rehash(const HashSecret& secret);
 
   // Copies the pieces to the blocks that they have been lent. For any thread.
   void FillBlocks();
@@ -55,6 +57,7 @@ class BulkRun {
  private:
   Piece CutPiece(std::string_view run);
 
+  HashSecret secret_;
   std::vector<Piece> pieces_;
   std::vector<Entry> entries_;
 };

@@ -7,9 +7,7 @@
 
 namespace gimbal {
 
-uint64_t HashOf(const Key& key) {
-  return XXH3_64bits(key.bytes.data(), key.bytes.size()) + static_cast<uint64_t>(key.space);
-}
+uint64_t DigestOf(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
 size_t EncodedSize(const Record& record) { return EncodedRecord::SizeOf(record); }
 

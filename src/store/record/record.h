@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/keyed_hash.h"
 #include "base/time.h"
 
 namespace gimbal {
@@ -27,11 +28,19 @@ struct Key {
   bool operator==(const Key&) const = default;
 };
 
-// The same in every process.
-uint64_t HashOf(const Key& key);
-// The part that a slot's index keeps. It is sorted by that, so keys are scanned in this order.
-inline uint32_t IndexHashOf(uint64_t key_hash) { return static_cast<uint32_t>(key_hash >> 32); }
-inline uint32_t IndexHashOf(const Key& key) { return IndexHashOf(HashOf(key)); }
+// For tables in this process. It differs from one process to the next.
+inline uint64_t HashOf(const Key& key) {
+  return KeyedHash()(key.bytes) + static_cast<uint64_t>(key.space);
+}
+
+// What a slot's index keeps of a key. The index is sorted by it, so keys are scanned in this order,
+// and the servers of a cluster share the secret.
+inline uint32_t IndexHashOf(const HashSecret& secret, const Key& key) {
+  return static_cast<uint32_t>(HashWith(secret, key.bytes) >> 32);
+}
+
+// The same in every process, so a client can make it collide. It must not place keys in a table.
+uint64_t DigestOf(std::string_view bytes);
 
 // A view: the bytes belong to whoever produced it.
 struct Record {

@@ -11,7 +11,7 @@ namespace gimbal {
 
 void Prefetcher::Add(Slot slot, const Key& key) {
   PrefetchObject(slots_[slot]);
-  wanted_[size_++] = {slot, HashOf(key)};
+  wanted_[size_++] = {slot, IndexHashOf(slots_.secret(), key)};
 }
 
 void Prefetcher::Fetch() {

@@ -29,7 +29,7 @@ class Prefetcher {
 
   struct Wanted {
     Slot slot = 0;
-    uint64_t hash = 0;
+    uint32_t hash = 0;
   };
 
   const SlotTable& slots_;

@@ -43,6 +43,7 @@ class SlotTable {
   SlotState& operator[](Slot slot) { return slots_[slot]; }
   const SlotState& operator[](Slot slot) const { return slots_[slot]; }
 
+  const HashSecret& secret() const { return context_.store.secret(); }
   Glimpses& glimpses() { return glimpses_; }
   AbsentKeys& absent_keys() { return absent_keys_; }
   const AbsentKeys& absent_keys() const { return absent_keys_; }

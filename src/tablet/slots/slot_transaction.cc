@@ -20,12 +20,13 @@ Record Decoded(std::string_view encoded) { return *TakeRecord(encoded); }
 
 // The keys are in order. If they are too much for one scan, drops the last ones and returns where
 // those begin.
-std::optional<uint32_t> CutShort(std::vector<Key>& keys) {
+std::optional<uint32_t> CutShort(const SlotStore& slot, std::vector<Key>& keys) {
   size_t bytes = 0;
   for (size_t i = 1; i < keys.size(); ++i) {
     bytes += keys[i - 1].bytes.size();
-    if (bytes < kScanKeyBytesMax || IndexHashOf(keys[i]) == IndexHashOf(keys[i - 1])) continue;
-    const uint32_t next = IndexHashOf(keys[i]);
+    if (bytes < kScanKeyBytesMax) continue;
+    const uint32_t next = slot.IndexHashOf(keys[i]);
+    if (next == slot.IndexHashOf(keys[i - 1])) continue;
     keys.resize(i);
     return next;
   }
@@ -115,7 +116,7 @@ std::optional<uint32_t> SlotTransaction::Scan(uint32_t hash_from, size_t count,
   std::vector<Key> keys;
   std::optional<uint32_t> next = copy_->records->Scan(
       hash_from, count, [&](const Record& record) { keys.push_back(record.key); });
-  if (const std::optional<uint32_t> cut = CutShort(keys)) next = cut;
+  if (const std::optional<uint32_t> cut = CutShort(*copy_->records, keys)) next = cut;
   if (view_ == View::kLatest) AddPendingKeys(hash_from, next ? *next : uint64_t{1} << 32, keys);
   NoteWork(std::ssize(keys) * kWorkPerScannedKey);
   for (const Key& key : keys) {
@@ -139,7 +140,7 @@ void SlotTransaction::AddPendingKeys(uint64_t from, uint64_t end, std::vector<Ke
     std::string_view run = entry.records;
     while (const std::optional<Record> record = TakeRecord(run)) {
       const Key& key = record->key;
-      const uint64_t hash = IndexHashOf(key);
+      const uint64_t hash = ScanPositionOf(key);
       if (key.space != KeySpace::kUser || hash < from || hash >= end) continue;
       // The store's scan passes over a tombstone.
       const std::optional<Record> stored = copy_->records->Find(key);

@@ -37,6 +37,9 @@ class SlotTransaction final : public Transaction {
   std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
                                absl::FunctionRef<void(const Record&)> visit) override;
   KeyCount CountKeysToEndOfTablet() override;
+  uint32_t ScanPositionOf(const Key& key) const override {
+    return copy_->records->IndexHashOf(key);
+  }
   void Put(const Key& key, ValueType type, std::string_view value, WallMs expires_at) override;
   void Delete(const Key& key) override;
   size_t WrittenBytes() const override { return written_bytes_; }

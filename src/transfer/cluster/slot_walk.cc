@@ -10,7 +10,7 @@ namespace {
 // What a step is expected to go through.
 constexpr size_t kStepCost = 32 * 1024;
 
-// A slot's cursor is a 32-bit hash, so it tells how far the slot has come.
+// The low 32 bits of a slot's cursor are a hash, so they tell how far the slot has come.
 constexpr double kCursorEnd = 4294967296.0;
 
 Courier::Job StepFrom(std::string_view command, Slot slot, int64_t cursor) {
@@ -33,7 +33,7 @@ absl::StatusOr<Tally> WalkEverySlot(const Options& options, std::string_view com
     absl::Status taken = on_step(std::span(reply.elements).subspan(1), tally);
     const int64_t cursor = reply.elements[0].integer;
     if (cursor != 0) courier.Add(slot, StepFrom(command, slot, cursor));
-    const double now_done = cursor == 0 ? 1 : static_cast<double>(cursor) / kCursorEnd;
+    const double now_done = cursor == 0 ? 1 : static_cast<uint32_t>(cursor) / kCursorEnd;
     done += now_done - std::exchange(slot_done[slot], now_done);
     options.on_progress(done / kSlotCount, tally);
     return taken;
