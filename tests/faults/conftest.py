@@ -1,3 +1,4 @@
+import os
 import shutil
 
 import pytest
@@ -9,7 +10,7 @@ from .network import Network, why_unavailable
 @pytest.fixture
 def network(tmp_path):
     if reason := why_unavailable():
-        pytest.skip(reason)
+        (pytest.fail if os.environ.get("CI") else pytest.skip)(reason)
     network = Network(tmp_path)
     yield network
     network.close()
