@@ -57,6 +57,7 @@ void Term::Decide() {
   repair_.ReplaceStragglers();
   repair_.ReplaceLeavers();
   repair_.UncapMovesFromLeavers();
+  repair_.EndRound();
   moves_.Review(ledger_.map().version());
   balancer_.Review();
 

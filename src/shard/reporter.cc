@@ -14,6 +14,8 @@ constexpr size_t kStripesPerLatencyReport = 8;
 
 // News often comes in bursts, such as the tablets of one failover starting.
 constexpr Duration kNewsSpacing = 2ms;
+// A report looks at every replica, so a shard with thousands spaces its news further apart.
+constexpr Duration kNewsSpacingPerReplica = 10us;
 // Freeing ends on another thread, and a move is not done until it has.
 constexpr Duration kFreeingCheckInterval = 5ms;
 
@@ -40,7 +42,9 @@ void Reporter::OnScan() {
 }
 
 Instant Reporter::NextReportAt() const {
-  return reported_at_ + (has_news_ ? kNewsSpacing : kReportInterval);
+  if (!has_news_) return reported_at_ + kReportInterval;
+  const Duration spacing = kNewsSpacingPerReplica * std::ssize(tablets_.replicas().All());
+  return reported_at_ + std::clamp(spacing, kNewsSpacing, kReportInterval);
 }
 
 Instant Reporter::NextDeadline() const {

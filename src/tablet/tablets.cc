@@ -27,16 +27,14 @@ Tablets::Tablets(Context& context, int shards, size_t chunk_bytes)
       next_tick_(context.clock.Now()) {}
 
 void Tablets::OnMapChanged(std::span<const Tablet> changed) {
-  handovers_.remove_if(
-      [&](const Handover& handover) { return slots_.IsSuperseded(handover.ref()); });
+  std::erase_if(handovers_, [&](const auto& at) { return slots_.IsSuperseded(at.first); });
   for (const Tablet& tablet : changed) {
     const TabletRef ref{tablet.slots, tablet.epoch};
     // For a member that the seal never reached. A mere proposal leaves the old epoch serving.
     SealBefore({tablet.slots, tablet.started ? tablet.epoch : tablet.settled});
     slots_.ScheduleFreeing(tablet.slots);
-    const bool begun = std::ranges::find(handovers_, ref, &Handover::ref) != handovers_.end();
-    if (tablet.Owner() == context_.self && !tablet.started && !begun && replicas_.MayInstall(ref)) {
-      handovers_.emplace_back(context_, peers_, tablet);
+    if (tablet.Owner() == context_.self && !tablet.started && replicas_.MayInstall(ref)) {
+      handovers_.try_emplace(ref, context_, peers_, tablet);
     }
   }
   if (slots_.loaded_count() > 0) slots_.ScheduleFreeing(kAllSlots);
@@ -46,7 +44,7 @@ void Tablets::OnMapChanged(std::span<const Tablet> changed) {
 }
 
 void Tablets::SealBefore(const TabletRef& successor) {
-  if (replicas_.SealBefore(successor)) fills_.Refresh();
+  if (replicas_.SealBefore(successor)) fills_.OnSealed(successor.slots);
 }
 
 void Tablets::On(NodeId from, const Append& append) {
@@ -78,8 +76,8 @@ void Tablets::On(NodeId from, const Seal& seal) {
 }
 
 void Tablets::On(NodeId from, const Sealed& sealed) {
-  const auto handover = std::ranges::find(handovers_, sealed.proposal, &Handover::ref);
-  if (handover != handovers_.end()) handover->OnSealed(from, sealed);
+  const auto handover = handovers_.find(sealed.proposal);
+  if (handover != handovers_.end()) handover->second.OnSealed(from, sealed);
 }
 
 void Tablets::On(NodeId from, const Install& install) {
@@ -102,7 +100,7 @@ void Tablets::On(NodeId from, const Install& install) {
 }
 
 void Tablets::OnInstalled(const Replica& replica) {
-  fills_.Refresh();
+  fills_.OnInstalled(replica.ref());
   bulk_puller_.Wake();
   peers_.PingSoon(replica.members());
   next_tick_ = std::min(next_tick_, context_.clock.Now() + kBusyTickInterval);
@@ -110,18 +108,19 @@ void Tablets::OnInstalled(const Replica& replica) {
 }
 
 void Tablets::AdvanceHandovers(Instant now) {
-  for (auto handover = handovers_.begin(); handover != handovers_.end();) {
-    auto install = handover->Advance(now);
+  for (auto at = handovers_.begin(); at != handovers_.end();) {
+    Handover& handover = at->second;
+    auto install = handover.Advance(now);
     if (!install) {
-      if (handover->WasWarming()) next_tick_ = std::min(next_tick_, now + kWarmingTickInterval);
-      ++handover;
+      if (handover.WasWarming()) next_tick_ = std::min(next_tick_, now + kWarmingTickInterval);
+      ++at;
       continue;
     }
     if (replicas_.MayInstall(install->tablet)) {
-      OnInstalled(replicas_.Install<Owner>(std::move(*install), handover->earlier_members(),
-                                           handover->sealing_began()));
+      OnInstalled(replicas_.Install<Owner>(std::move(*install), handover.earlier_members(),
+                                           handover.sealing_began()));
     }
-    handover = handovers_.erase(handover);
+    at = handovers_.erase(at);
   }
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstddef>
-#include <list>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -76,7 +76,7 @@ class Tablets {
   SlotTable slots_;
   Replicas replicas_;
   Peers peers_;
-  std::list<Handover> handovers_;
+  std::map<TabletRef, Handover> handovers_;
   Fills fills_;
   BulkPuller bulk_puller_;
   KeyPuller key_puller_;

@@ -1,6 +1,7 @@
 #include "coordinator/decide/repair.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/marks.h"
 #include "coordinator/decide/diagnosis.h"
@@ -11,6 +12,9 @@
 
 namespace gimbal::coordination {
 namespace {
+
+// Thousands of events would push their own cause out of the event log.
+constexpr size_t kEventsPerRoundMax = 256;
 
 Tablet ProposeAfterFault(const Tablet& old, const Nodes& members) {
   Tablet next = Propose(old, old.slots, members);
@@ -132,12 +136,20 @@ absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLoss(SlotRange slots) {
   return accepted;
 }
 
+void Repair::EndRound() {
+  const size_t replaced = std::exchange(replaced_in_round_, 0);
+  if (replaced <= kEventsPerRoundMax) return;
+  context_.events.Add("repair", "{} more tablets change their members too",
+                      replaced - kEventsPerRoundMax);
+}
+
 void Repair::Replace(Placement& placement, const Tablet& old, const Tablet& next,
                      std::string_view why) {
   moves_.Overtake(old, why);
   placement.census().Remove(old);
   placement.census().Add(next);
   context_.draft.PutTablets({next});
+  if (++replaced_in_round_ > kEventsPerRoundMax) return;
   context_.events.Add("repair", "{} go from {} to {}: {}", Describe(old.slots),
                       context_.List(old.members), context_.List(next.members), why);
 }

@@ -25,6 +25,8 @@ class Repair {
   void ReplaceLeavers();
   // A donor cannot exit until its tablets have settled, so a cap on their rate would hold it up.
   void UncapMovesFromLeavers();
+  // Logs how many of this round's changes got no event of their own.
+  void EndRound();
   absl::StatusOr<std::vector<SlotRange>> AcceptLoss(SlotRange slots);
 
  private:
@@ -33,6 +35,7 @@ class Repair {
   const Context& context_;
   Moves& moves_;
   Stragglers stragglers_{context_};
+  size_t replaced_in_round_ = 0;
 };
 
 }  // namespace gimbal::coordination

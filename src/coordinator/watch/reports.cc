@@ -29,6 +29,7 @@ bool Reports::Take(NodeId from, const Report& report) {
     patience_.NoteSilence(from.server, now - shard.heard_at - Bounded(report.interval));
   }
   shard.report = report;
+  std::ranges::sort(shard.report.replicas, {}, &ReplicaStatus::tablet);
   shard.heard_at = now;
   shard.any = true;
   shard.hung_up_at.reset();
@@ -70,9 +71,9 @@ const Report* Reports::Latest(NodeId shard) const {
 const ReplicaStatus* Reports::StatusOf(NodeId member, const Tablet& tablet) const {
   const Report* report = Latest(member);
   if (report == nullptr) return nullptr;
-  const auto found = std::ranges::find(report->replicas, TabletRef{tablet.slots, tablet.epoch},
-                                       &ReplicaStatus::tablet);
-  return found == report->replicas.end() ? nullptr : &*found;
+  const TabletRef ref{tablet.slots, tablet.epoch};
+  const auto found = std::ranges::lower_bound(report->replicas, ref, {}, &ReplicaStatus::tablet);
+  return found != report->replicas.end() && found->tablet == ref ? &*found : nullptr;
 }
 
 Instant Reports::HeardAt(ServerId id) const {

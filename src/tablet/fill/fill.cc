@@ -15,17 +15,18 @@ constexpr ptrdiff_t kHotSlots = 16;
 
 }  // namespace
 
-void Fills::Refresh() {
-  std::erase_if(fills_, [&](const auto& at) {
-    if (replicas_.Find(at.first) != nullptr) return false;
-    ended_.Add(at.second.counts);
-    return true;
-  });
-  for (const Replica& replica : replicas_.All()) {
-    if (!fills_.contains(replica.ref())) Add(replica.ref());
+void Fills::OnSealed(SlotRange slots) {
+  auto at = fills_.lower_bound({.slots = {slots.first, slots.first}});
+  if (at != fills_.begin()) --at;
+  while (at != fills_.end() && at->first.slots.first <= slots.last) {
+    if (replicas_.Find(at->first) != nullptr) {
+      ++at;
+      continue;
+    }
+    ended_.Add(at->second.counts);
+    if (at->second.slots_incomplete > 0) --incomplete_fills_;
+    at = fills_.erase(at);
   }
-  incomplete_fills_ =
-      std::ranges::count_if(fills_, [](const auto& at) { return at.second.slots_incomplete > 0; });
 }
 
 void Fills::OnMapChanged() {
@@ -53,7 +54,8 @@ Nodes Fills::LiveHolders(const Fill& fill) const {
   return live;
 }
 
-void Fills::Add(const TabletRef& tablet) {
+void Fills::OnInstalled(const TabletRef& tablet) {
+  OnSealed(tablet.slots);
   Fill& fill = fills_[tablet];
   fill.tablet = tablet;
   fill.lost.resize(tablet.slots.Size());
@@ -64,6 +66,7 @@ void Fills::Add(const TabletRef& tablet) {
     if (!slots_[slot].copy->IsComplete()) fill.ready.push_back({slot});
   }
   fill.slots_incomplete = fill.ready.size();
+  if (fill.slots_incomplete > 0) ++incomplete_fills_;
 }
 
 const Fill* Fills::Find(const TabletRef& tablet) const {

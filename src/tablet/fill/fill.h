@@ -61,8 +61,10 @@ class Fills {
   Fills(Context& context, SlotTable& slots, Replicas& replicas)
       : context_(context), slots_(slots), replicas_(replicas) {}
 
-  // Makes the fills match the replicas, after an install or a seal.
-  void Refresh();
+  // These keep the fills matching the replicas. A failover calls them for thousands of tablets in a
+  // row, so they look only at the fills of these slots.
+  void OnSealed(SlotRange slots);
+  void OnInstalled(const TabletRef& tablet);
   // A holder that is back may have what was lost, and a sweep could take hours to show that.
   void OnMapChanged();
 
@@ -87,7 +89,6 @@ class Fills {
   void SetLost(Fill& fill, Slot slot, bool lost);
 
  private:
-  void Add(const TabletRef& tablet);
   Nodes LiveHolders(const Fill& fill) const;
 
   Context& context_;

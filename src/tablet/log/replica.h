@@ -61,6 +61,8 @@ class Replica {
   Context& context_;
 
  private:
+  friend class Replicas;
+
   void Adopt(const LogTail& tail);
   void Foresee(Version commit, Prefetcher& prefetcher);
 
@@ -75,6 +77,8 @@ class Replica {
   Version last_;
   // So many entries at the front of the log have been prefetched for.
   size_t foreseen_ = 0;
+  // It is in the list of those that Replicas flushes at the end of this turn.
+  bool touched_ = false;
 };
 
 }  // namespace gimbal

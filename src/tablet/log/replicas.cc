@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "base/marks.h"
 
@@ -34,7 +35,7 @@ bool Replicas::SealBefore(const TabletRef& successor) {
     Mark("replica.sealed");
     const SlotRange slots = replica->ref().slots;
     replica->Seal();
-    std::erase(touched_, replica);
+    if (replica->touched_) std::erase(touched_, replica);
     replicas_.erase(slots.first);
     context_.events.OnChanged(slots);
     sealed_any = true;
@@ -50,7 +51,7 @@ bool Replicas::MayInstall(const TabletRef& tablet) const {
 }
 
 void Replicas::Touch(Replica& replica) {
-  if (std::ranges::find(touched_, &replica) == touched_.end()) touched_.push_back(&replica);
+  if (!std::exchange(replica.touched_, true)) touched_.push_back(&replica);
 }
 
 // A tablet commits an entry or two in a turn, which is too few to wait for memory side by side.
@@ -62,6 +63,7 @@ void Replicas::Flush() {
     prefetcher.Fetch();
     std::for_each(first, next, std::mem_fn(&Replica::Flush));
   }
+  for (Replica* replica : touched_) replica->touched_ = false;
   touched_.clear();
 }
 

@@ -134,18 +134,14 @@ std::vector<LogTail> SlotTable::Tails(SlotRange slots) const {
 void SlotTable::ScheduleFreeing(SlotRange slots) {
   const bool holds_any =
       std::ranges::any_of(slots.Each(), [&](Slot slot) { return slots_[slot].copy != nullptr; });
-  if (holds_any && std::ranges::find(to_free_, slots) == to_free_.end()) to_free_.push_back(slots);
+  if (holds_any) to_free_.insert(slots);
 }
 
 void SlotTable::FreeSome() {
-  SlotRange& range = to_free_.front();
+  const SlotRange range = to_free_.extract(to_free_.begin()).value();
   const size_t count = std::min(range.Size(), kSlotsFreedPerSlice);
   const SlotRange slice{range.first, static_cast<Slot>(range.first + count - 1)};
-  if (slice.last == range.last) {
-    to_free_.pop_front();
-  } else {
-    range.first = slice.last + 1;
-  }
+  if (slice.last < range.last) to_free_.insert({static_cast<Slot>(slice.last + 1), range.last});
   for (const Tablet& tablet : context_.map.Overlapping(slice)) {
     const bool early = Planted("donor.frees_before_lineage_ends") && tablet.started;
     const Epoch settled = early ? tablet.epoch : tablet.settled;

@@ -3,8 +3,8 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
-#include <deque>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/slot.h"
@@ -97,7 +97,7 @@ class SlotTable {
   size_t loaded_count_ = 0;
   CopyWatcher* watcher_ = nullptr;
   // Holds no range twice, and drains far faster than maps change.
-  std::deque<SlotRange> to_free_;
+  std::set<SlotRange> to_free_;
 };
 
 }  // namespace gimbal
