@@ -1,5 +1,7 @@
 # Pacing
 
+*Superseded by [one flow controller](one-flow-controller.md).*
+
 **Problem.** A bulk stream that fills a link or a core queues requests behind it, and the safe rate changes from minute to minute
 ([the founding choices](founding-choices.md)). The first filler kept four pulls of 128 KB in flight, whatever the link. On a
 20 Mbit/s link in the fault tests a request then took 1.2 s.

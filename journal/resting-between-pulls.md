@@ -1,5 +1,7 @@
 # Resting between pulls
 
+*Superseded by [one flow controller](one-flow-controller.md).*
+
 **Problem.** On servers of one core, between machines, drains had 2.4 to 2.9 times the steady p99, and [the pacer saw nothing](growing-and-draining.md#how-many-copies-at-once) in its median.
 
 Figures are from six such servers at 9,000 requests a second, which keeps their cores 40 to 55% busy, mostly with the network's tunnel. A tablet moves there and back with `--copy-first`.

@@ -1,5 +1,7 @@
 # The extra hop, and staying awake
 
+*Superseded in part by [one scheduler](one-scheduler.md), under which shards poll by a rule that knows nothing of moves.*
+
 **Problem.** With ownership first and uniform keys, nearly every early read of the moving slots waits for a priority pull. How much of a move's
 tail is that, and how much is the bulk data? `--copy-first` moves the same bytes with no hop, so it separates the two. Single runs on a quiet
 32-core virtual machine, set up as in [slices or threads](slices-or-threads.md), with a spare core:

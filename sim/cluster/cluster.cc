@@ -86,9 +86,6 @@ ServerProcess& Cluster::StartNamesake(ServerNumber number) {
           .server = info, .coordinators = shape_.coordinators, .chunk_bytes = shape_.chunk_bytes},
       disks_[number]);
   ServerProcess& started = *process;
-  for (uint16_t index = 0; index < info.shards; ++index) {
-    started.loop(index).shard().SetHasSpareCore(shape_.has_spare_core);
-  }
   every_process_.push_back(std::move(process));
   return started;
 }

@@ -23,7 +23,6 @@ struct Shape {
   size_t servers_per_machine = 1;
   size_t tablets_per_shard = 1;
   size_t chunk_bytes = 256;
-  bool has_spare_core = true;
   uint64_t memory_budget = uint64_t{1} << 30;
   bool disks = false;
 };

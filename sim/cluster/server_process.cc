@@ -37,16 +37,15 @@ ShardLoop::~ShardLoop() { ShardLoop::OnCrash(); }
 
 void ShardLoop::OnMessage(NodeId from, const Message& message) { shard_->OnMessage(from, message); }
 
+// The process's clock stands still during a turn, so the scheduler is told that the input took the
+// time before it. A simulated shard wakes at no cost, and so has no reason to poll.
 Instant ShardLoop::EndTurn() {
-  shard_->EndTurn();
-  if (shard_->HasWork()) {
-    shard_->Work();
-    shard_->EndTurn();
-  }
-  if (std::exchange(flush_wanted_, false)) {
+  const std::optional<Duration> took = input_time();
+  shard_->FinishTurn(took ? std::optional(process().Now() - *took) : std::nullopt, [this] {
+    if (!std::exchange(flush_wanted_, false)) return;
     std::erase_if(sockets_, [](const auto& socket) { return !socket->Flush(); });
-  }
-  return shard_->HasWork() ? process().Now() : shard_->NextDeadline();
+  });
+  return shard_->scheduler().StaysAwake() ? process().Now() : shard_->NextDeadline();
 }
 
 void ShardLoop::OnCrash() {

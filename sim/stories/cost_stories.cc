@@ -119,26 +119,31 @@ void NoRequestWaitsBehindBulkData(Story& s) {
   s.world.network.weather.bulk_delay = {};
 }
 
-void WithoutASpareCoreMovesRestAndRepairsDoNot(Story& s) {
-  for (int key = 0; key < 50; ++key) {
-    s.See(fmt::format("SET {} {}", key, std::string(10'000, 'x')), "+OK");
+// The owner's writes become slow just as it begins to send bulk data.
+void ADonorWhoseRequestsSufferSlowsDown(Story& s) {
+  for (int key = 0; key < 200; ++key) {
+    s.See(fmt::format("SET {} {}", key, std::string(80'000, 'x')), "+OK");
   }
-  const auto serve_until_settled = [&] {
-    const auto slow = s.Hold<SlotChunk>(40ms);
-    while (!s.tablet().filling.empty()) {
-      s.Do("SET busy 1");
-      s.RunFor(2ms);
-    }
-  };
+  const NodeId owner = s.tablet().Owner();
+  auto not_yet = s.Lose<SlotPull>();
   s.Crash(s.tablet().members.back());
   s.AwaitEpochAfter(s.tablet().epoch);
-  serve_until_settled();
-  s.AwaitSettled();
-  Expect(!s.HasReached("fill.rested"), "a repair rested");
-  s.MoveTo(s.Outsider());
-  serve_until_settled();
-  s.Saw("fill.rested");
-  s.See("GET 0", "$10000");
+  for (int i = 0; i < 500; ++i) {
+    s.Do("SET busy 1");
+    s.RunFor(2ms);
+  }
+  const auto only_the_owner_gives = s.Lose<SlotPull>(To(s.tablet().members[1]));
+  bool is_sending = false;
+  const auto long_fill = s.Hold<SlotChunk>(5ms, [&](const Envelope& envelope) {
+    const Slot slot = envelope.As<SlotChunk>()->parts.back().slot;
+    is_sending |= envelope.from == owner && slot == Story::kSlot;
+    return true;
+  });
+  const auto slow_writes = s.Hold<Ack>(4ms, [&](const Envelope&) { return is_sending; });
+  not_yet.Lift();
+  while (!s.tablet().filling.empty()) s.Do("SET busy 1");
+  s.Saw("flow.cut_the_rate");
+  s.See("GET 0", "$80000");
 }
 
 }  // namespace
@@ -149,9 +154,7 @@ std::vector<Script> CostStories() {
           {"a-move-reads-only-its-own-slots", AMoveReadsOnlyItsOwnSlots},
           {"a-filler-is-told-of-once-records-too", AFillerIsToldOfOnceRecordsToo},
           {"no-request-waits-behind-bulk-data", NoRequestWaitsBehindBulkData},
-          {"without-a-spare-core-moves-rest-and-repairs-do-not",
-           WithoutASpareCoreMovesRestAndRepairsDoNot,
-           {.has_spare_core = false}}};
+          {"a-donor-whose-requests-suffer-slows-down", ADonorWhoseRequestsSufferSlowsDown}};
 }
 
 }  // namespace gimbal::sim

@@ -84,7 +84,7 @@ void Loop::Receive(NodeId from, std::string bytes) {
     // The usual case, which saves an event.
     world_.trace.SetActor(name_);
     Dispatch(from, bytes);
-    Turn();
+    Turn(true);
   } else {
     Post([this, from, bytes = std::move(bytes)] { Dispatch(from, bytes); });
   }
@@ -105,13 +105,15 @@ void Loop::WakeAt(Instant when) {
   world_.scheduler.At(when, [this] {
     if (world_.now() < wake_at_) return;
     wake_at_ = Instant::max();
-    if (process_.running()) Turn();
+    if (process_.running()) Turn(!inputs_.empty());
   });
 }
 
-void Loop::Turn() {
+void Loop::Turn(bool has_input) {
   world_.trace.SetActor(name_);
-  busy_until_ = world_.now() + world_.random.Between(5us, 50us);
+  const Duration length = world_.random.Between(5us, 50us);
+  busy_until_ = world_.now() + length;
+  input_time_ = has_input ? std::optional(length) : std::nullopt;
   running_.swap(inputs_);
   for (Task& input : running_) input();
   running_.clear();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -69,13 +70,15 @@ class Loop : public Receiver, public Outbox {
   // Returns when the next turn is due, on the process's clock.
   virtual Instant EndTurn() = 0;
   virtual void OnCrash() = 0;
+  // How long the present turn takes, or nothing if it has no input.
+  std::optional<Duration> input_time() const { return input_time_; }
 
  private:
   friend class Process;
 
   void Dispatch(NodeId from, std::string_view bytes);
   void WakeAt(Instant when);
-  void Turn();
+  void Turn(bool has_input);
 
   Process& process_;
   World& world_;
@@ -83,6 +86,7 @@ class Loop : public Receiver, public Outbox {
   const std::string name_;
   std::vector<Task> inputs_;
   std::vector<Task> running_;
+  std::optional<Duration> input_time_;
   Instant busy_until_{};
   Instant wake_at_ = Instant::max();
 };

@@ -100,7 +100,7 @@ struct MoveRequest {
   std::string to;
   bool new_backups = false;
   bool copy_first = false;
-  // Bulk bytes a second for the whole move; 0 leaves it to the pacer.
+  // Bulk bytes a second for the whole move; 0 leaves it to the flow controller.
   uint64_t rate_max = 0;
   GIMBAL_FIELDS(slots, to, new_backups, copy_first, rate_max)
 };

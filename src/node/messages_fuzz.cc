@@ -42,8 +42,10 @@ void FeedShard(Inventor& inventor) {
   while (!inventor.empty()) {
     world.now += inventor.Byte() * 1ms;
     Deliver(inventor, shard);
-    shard.EndTurn();
-    for (int i = 0; i < kSlicesPerTurn && shard.HasWork(); ++i) shard.Work();
+    shard.FinishTurn(world.now, [] {});
+    for (int i = 0; i < kSlicesPerTurn && shard.scheduler().HasWork(); ++i) {
+      shard.FinishTurn(std::nullopt, [] {});
+    }
   }
 }
 

@@ -2,22 +2,47 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/latency_counts.h"
+#include "base/latency_window.h"
 #include "base/time.h"
 
 namespace gimbal {
 
-// How long one shard's requests and background slices take. Only its own thread touches these.
+// How long one shard's requests and background slices take. A request's time counts from when it
+// reached this machine, so it includes the wait in the socket. Only the shard's thread touches
+// these.
 struct Meters {
   // Requests wait behind a slice, so none should take longer.
   static constexpr Duration kSliceMax = 100us;
 
-  // Requests that did not wait share their turn's duration, which saves reading the clock for each.
-  void NoteTurn(Duration from_waking_to_sent) {
+  // The transport calls these around each Session::Receive(). Requests that are answered at once
+  // share the time of the input that they came in, which saves reading the clock for each.
+  void BeginInput(Instant arrived) { input_arrived = arrived; }
+  void EndInput() {
+    const Instant arrived = *std::exchange(input_arrived, std::nullopt);
     if (answered_this_turn == 0) return;
-    immediate.Record(from_waking_to_sent, std::exchange(answered_this_turn, 0));
+    unsent.emplace_back(arrived, std::exchange(answered_this_turn, 0));
+  }
+
+  void NoteRepliesSent(Instant turn_began, Instant now) {
+    if (answered_this_turn > 0) {
+      unsent.emplace_back(turn_began, std::exchange(answered_this_turn, 0));
+    }
+    for (const auto& [arrived, count] : unsent) {
+      immediate.Record(now - arrived, count);
+      recent.Record(now - arrived, count);
+    }
+    unsent.clear();
+  }
+
+  // Bulk data shortens the wait of a held request, so that is no reason to slow it down.
+  void NoteWaited(Duration latency, bool was_held) {
+    (was_held ? held : replicated).Record(latency);
+    if (!was_held) recent.Record(latency);
   }
 
   void NoteSlice(Duration took) {
@@ -38,7 +63,13 @@ struct Meters {
   LatencyCounts immediate;
   LatencyCounts replicated;
   LatencyCounts held;
-  uint64_t answered_this_turn = 0;
+  // What the flow controller steers by.
+  LatencyWindow recent;
+
+  std::optional<Instant> input_arrived;
+  uint32_t answered_this_turn = 0;
+  // When they arrived, and how many. One turn reads a bounded number of inputs.
+  std::vector<std::pair<Instant, uint32_t>> unsent;
 
   LatencyCounts slices;
   uint64_t stalls = 0;

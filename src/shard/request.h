@@ -50,6 +50,8 @@ struct Request {
   Session* session = nullptr;
   // In order of arrival at the shard.
   uint64_t serial = 0;
+  // When it reached this machine.
+  Instant arrived;
   Instant deadline;
   Call call;
   State state = State::kHeld;

@@ -167,9 +167,10 @@ void Session::QueueWaiting(const Call& call, Args args, const Executor::Result& 
   if (request.was_held) request.args.Assign(args);
   ++held_;
   ++queued_requests_;
-  services_.waitlist.Enter(request, call.route.procedure != nullptr
-                                        ? procedure_arrived_
-                                        : lateness_.Arrival(services_.clock.Now()));
+  const Instant now = services_.clock.Now();
+  request.arrived = services_.meters.input_arrived.value_or(now);
+  services_.waitlist.Enter(
+      request, call.route.procedure != nullptr ? procedure_arrived_ : lateness_.Arrival(now));
   Advance(request, result);
 }
 
@@ -193,10 +194,10 @@ void Session::SetState(Request& request, State state) {
 }
 
 void Session::NoteAnswered(const Request& request) {
-  const Duration waited = services_.clock.Now() - (request.deadline - kHoldMax);
+  const Duration waited = services_.clock.Now() - request.arrived;
   const Route& route = request.call.route;
   if (route.command == nullptr) return;
-  (request.was_held ? services_.meters.held : services_.meters.replicated).Record(waited);
+  services_.meters.NoteWaited(waited, request.was_held);
   if (waited < SlowLog::kThreshold) return;
   services_.commands.slow_log().Add(
       {services_.clock.WallNow(), waited, NameOf(*route.command), *route.slot, client_.name});

@@ -73,12 +73,10 @@ class Session {
   // Every request received has its reply in the output.
   bool Idle() const { return queue_.empty(); }
 
-  // More replies are due within a round trip to the backups.
-  bool AwaitsOnlyCommits() const { return awaiting_commit_ > 0 && held_ == 0 && Ready(); }
-
-  // The next reply is due within a round trip to a donor.
-  bool AwaitsAKey() const {
-    return held_ > 0 && queue_.front().wait.what == Wait::For::kKey && Ready();
+  // More replies are due within a round trip to the backups or to a donor.
+  bool ExpectsRepliesSoon() const {
+    return !queue_.empty() && (held_ == 0 || queue_.front().wait.what == Wait::For::kKey) &&
+           Ready();
   }
 
   // Close the connection once the output is sent.

@@ -5,6 +5,14 @@
 #include <variant>
 
 namespace gimbal {
+namespace {
+
+bool IsOnBehalfOfAClient(const Message& message) {
+  const auto* append = std::get_if<Append>(&message);
+  return append != nullptr ? !append->entries.empty() : std::holds_alternative<KeyPull>(message);
+}
+
+}  // namespace
 
 Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPool& pool,
              const ShardDisk::Setup* disk)
@@ -17,11 +25,39 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       disk_(disk == nullptr
                 ? nullptr
                 : std::make_unique<ShardDisk>(context_, tablets_, options.server.name, *disk)),
+      scheduler_(clock, options.busy_poll),
       reporter_(context_, tablets_, meters_, disk_.get(), options_.server, options.coordinators),
       expirer_(context_, tablets_),
       commands_(*this, options.users),
       executor_(context_, tablets_, map_follower_, waitlist_),
-      services_{clock, commands_, executor_, waitlist_, meters_, Lookahead(tablets_.slots())} {}
+      services_{clock, commands_, executor_, waitlist_, meters_, Lookahead(tablets_.slots())} {
+  AddBackgroundTasks();
+}
+
+// Whatever gives memory back has the largest shares, since writes and moves may be waiting for it.
+void Shard::AddBackgroundTasks() {
+  scheduler_.Add({.shares = 8,
+                  .has_work = [this] { return !stopped_ && tablets_.slots().HasFreeingWork(); },
+                  .run_slice = [this] { tablets_.slots().FreeSome(); }});
+  scheduler_.Add({.shares = 4,
+                  .has_work = [this] { return store_.HasWork(); },
+                  .run_slice =
+                      [this] {
+                        store_.WorkUrgently();
+                        store_.Work();
+                      },
+                  .is_urgent = [this] { return store_.HasUrgentWork(); }});
+  scheduler_.Add({.shares = 4,
+                  .has_work = [this] { return !stopped_ && tablets_.donor().HasWork(); },
+                  .run_slice = [this] { tablets_.donor().Work(); }});
+  scheduler_.Add({.shares = 2,
+                  .has_work = [this] { return expirer_.HasWork(); },
+                  .run_slice = [this] { expirer_.Work(); }});
+  if (disk_ == nullptr) return;
+  scheduler_.Add({.shares = 4,
+                  .has_work = [this] { return disk_->HasWork(); },
+                  .run_slice = [this] { disk_->Work(); }});
+}
 
 std::unique_ptr<Session> Shard::Connect(ClientLink& link, Role role) {
   return std::make_unique<Session>(services_, link, role);
@@ -29,6 +65,7 @@ std::unique_ptr<Session> Shard::Connect(ClientLink& link, Role role) {
 
 void Shard::OnMessage(NodeId from, const Message& message) {
   if (!TakesPart() && (stopped_ || !std::holds_alternative<MapUpdate>(message))) return;
+  served_a_peer_ |= IsOnBehalfOfAClient(message);
   std::visit(
       [this, from](const auto& body) {
         // What neither takes is meant for coordinators.
@@ -89,9 +126,26 @@ void Shard::Stop() {
   if (disk_ != nullptr) disk_->Close();
 }
 
-void Shard::EndTurn() {
+void Shard::FinishTurn(std::optional<Instant> input_found_at, absl::FunctionRef<void()> send) {
+  scheduler_.BeginTurn(input_found_at);
+  Advance();
+  send();
   const Instant now = context_.clock.Now();
-  tablets_.NoteRequests(services_.requests - std::exchange(requests_noted_, services_.requests));
+  meters_.NoteRepliesSent(input_found_at.value_or(now), now);
+  const bool had_requests =
+      std::exchange(requests_noted_, services_.requests) != services_.requests;
+  scheduler_.EndForeground(now, std::exchange(served_a_peer_, false) || had_requests);
+
+  const std::optional<Duration> worked = scheduler_.RunBackground();
+  if (!worked) return;
+  meters_.NoteSlice(*worked);
+  Advance();
+  send();
+}
+
+void Shard::Advance() {
+  const Instant now = context_.clock.Now();
+  tablets_.flow().Advance(now, services_.requests, meters_.recent, scheduler_.IsOverloaded());
   if (!stopped_) tablets_.Advance(now);
   waitlist_.Expire(now);
   waitlist_.WakePostponed();
@@ -116,22 +170,6 @@ Instant Shard::NextDeadline() const {
                    disk_ == nullptr ? Instant::max() : disk_->NextDeadline()});
 }
 
-bool Shard::HasWork() const {
-  return TabletsHaveWork() || store_.HasWork() || expirer_.HasWork() || DiskHasWork();
-}
-
-void Shard::Work() {
-  store_.WorkUrgently();
-  enum Kind : unsigned { kTablets, kStore, kExpiry, kDisk, kKinds };
-  for (unsigned tried = 0; tried < kKinds; ++tried) {
-    const unsigned kind = work_turn_++ % kKinds;
-    if (kind == kTablets && TabletsHaveWork()) return tablets_.Work();
-    if (kind == kStore && store_.HasWork()) return store_.Work();
-    if (kind == kExpiry && expirer_.HasWork()) return expirer_.Work();
-    if (kind == kDisk && DiskHasWork()) return disk_->Work();
-  }
-}
-
 Vitals Shard::TakeVitals() const {
   return {.meters = meters_,
           .map_version = map().version(),
@@ -144,8 +182,12 @@ Vitals Shard::TakeVitals() const {
           .records = store_.RecordCount(),
           .filled = tablets_.fills().Totals(),
           .slots_incomplete = tablets_.fills().SlotsIncomplete(),
-          .pacer_window_bytes = tablets_.pacer().window_bytes(),
-          .pacer_target = tablets_.pacer().target()};
+          .busy_time = scheduler_.busy_time(),
+          .polling = scheduler_.IsPolling(),
+          .bulk_rate = tablets_.flow().rate(),
+          .bulk_window_bytes = tablets_.flow().window_bytes(),
+          .latency_target = tablets_.flow().latency_target(),
+          .round_trip_target = tablets_.flow().round_trip_target()};
 }
 
 NodeFacts Shard::Facts() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -8,6 +10,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "disk/shard_disk.h"
+#include "scheduler/scheduler.h"
 #include "shard/departure.h"
 #include "shard/executor.h"
 #include "shard/expirer.h"
@@ -31,11 +34,12 @@ struct ShardOptions {
   // Of records in a bulk chunk: small enough to make or merge in one slice.
   size_t chunk_bytes = 32 * 1024;
   Users users;
+  BusyPoll busy_poll = BusyPoll::kOff;
 };
 
-// Everything that one thread of a server does, without the I/O. A turn of its loop is: any number
-// of OnMessage() and Session::Receive() calls; EndTurn(); sending what is in the outbox; and then,
-// if HasWork(), one Work() and another EndTurn(). With no work it may sleep until NextDeadline().
+// Everything that one thread of a server does, without the I/O. A turn of its loop is any number of
+// OnMessage() and Session::Receive() calls, and then FinishTurn(). Unless the scheduler stays
+// awake, the thread may then sleep until there is input, or until NextDeadline().
 class Shard : private TabletEvents, private NodeView {
  public:
   // With a disk, this loads it.
@@ -46,18 +50,12 @@ class Shard : private TabletEvents, private NodeView {
   std::unique_ptr<Session> Connect(ClientLink& link, Role role = Role::kPrimary);
   void OnMessage(NodeId from, const Message& message);
 
-  // Runs timers and requests that can go on, and sends the batches that the turn gathered.
-  void EndTurn();
+  // Runs timers and the requests that can go on, and then whatever background work the scheduler
+  // chooses. After each it calls `send`, which should send what is in the outbox and the sessions'
+  // replies. `input_found_at` is as for Scheduler::BeginTurn().
+  void FinishTurn(std::optional<Instant> input_found_at, absl::FunctionRef<void()> send);
   Instant NextDeadline() const;
-
-  // Background work, in slices of tens of microseconds.
-  bool HasWork() const;
-  void Work();
-  // Some of it cannot wait for idle time: the cleaner has fallen behind the writes.
-  bool HasUrgentWork() const { return store_.HasUrgentWork(); }
-
-  // For background threads; it has one until told otherwise.
-  void SetHasSpareCore(bool has) { tablets_.SetHasSpareCore(has); }
+  Scheduler& scheduler() { return scheduler_; }
 
   // Asks the coordinator to take the server out of its tablets. The shard goes on serving, and its
   // departure() tells when the process may exit.
@@ -73,7 +71,7 @@ class Shard : private TabletEvents, private NodeView {
   // To borrow blocks from, for bulk data on its way in.
   Store& store() { return store_; }
 
-  // Whoever runs the turns times them and the slices.
+  // The transport tells these how long input has waited for the shard.
   Meters& meters() { return meters_; }
   Vitals TakeVitals() const;
 
@@ -83,8 +81,8 @@ class Shard : private TabletEvents, private NodeView {
 
  private:
   bool TakesPart() const { return !stopped_ && (disk_ == nullptr || !disk_->AwaitsMap()); }
-  bool TabletsHaveWork() const { return !stopped_ && tablets_.HasWork(); }
-  bool DiskHasWork() const { return disk_ != nullptr && disk_->HasWork(); }
+  void AddBackgroundTasks();
+  void Advance();
 
   void On(NodeId from, const MapUpdate& update);
   void On(NodeId from, const MapWanted& wanted) { map_follower_.OnWanted(from, wanted); }
@@ -113,6 +111,7 @@ class Shard : private TabletEvents, private NodeView {
   Tablets tablets_;
   std::unique_ptr<ShardDisk> disk_;
   Meters meters_;
+  Scheduler scheduler_;
   Reporter reporter_;
   Expirer expirer_;
   Commands commands_;
@@ -122,9 +121,9 @@ class Shard : private TabletEvents, private NodeView {
   std::optional<Departure> departure_;
   // See Vitals::ready.
   bool has_seen_full_replication_ = false;
+  // In this turn a peer has sent something that a client is waiting for.
+  bool served_a_peer_ = false;
   bool stopped_ = false;
-  // Whose turn it is at background work.
-  unsigned work_turn_ = 0;
 };
 
 }  // namespace gimbal

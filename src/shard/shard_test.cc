@@ -38,21 +38,21 @@ class FillingShardTest : public testing::Test, Clock, Outbox, ClientLink {
     session_->Receive("READONLY\r\n");
     output_.clear();
     session_->Receive(requests);
-    shard_.EndTurn();
+    shard_.FinishTurn(Now(), [] {});
   }
 
   void Turn() {
     for (const auto& [peer, answer] : std::exchange(answers_, {})) shard_.OnMessage(peer, answer);
-    shard_.EndTurn();
+    shard_.FinishTurn(Now(), [] {});
   }
 
   void LetPeersAnswer() {
-    shard_.EndTurn();
+    shard_.FinishTurn(Now(), [] {});
     while (!answers_.empty()) Turn();
   }
 
   void DoBackgroundWork() {
-    while (shard_.HasWork()) shard_.Work();
+    while (shard_.scheduler().HasWork()) shard_.FinishTurn(std::nullopt, [] {});
   }
 
   static constexpr std::string_view kOneNil = "*1\r\n$-1\r\n";

@@ -26,8 +26,15 @@ struct Vitals {
 
   FillCounts filled;
   uint64_t slots_incomplete = 0;
-  size_t pacer_window_bytes = 0;
-  Duration pacer_target{};
+
+  Duration busy_time{};
+  bool polling = false;
+
+  // The flow controller's.
+  double bulk_rate = 0;
+  size_t bulk_window_bytes = 0;
+  Duration latency_target{};
+  Duration round_trip_target{};
 };
 
 }  // namespace gimbal

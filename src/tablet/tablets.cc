@@ -21,9 +21,10 @@ Tablets::Tablets(Context& context, int shards, size_t chunk_bytes)
       replicas_(context, slots_),
       peers_(context, replicas_),
       fills_(context, slots_, replicas_),
-      bulk_puller_(context, slots_, fills_),
+      flow_(context.clock),
+      bulk_puller_(context, slots_, fills_, flow_),
       key_puller_(context, slots_, fills_, shards),
-      donor_(context, slots_, chunk_bytes),
+      donor_(context, slots_, flow_, chunk_bytes),
       next_tick_(context.clock.Now()) {}
 
 void Tablets::OnMapChanged(std::span<const Tablet> changed) {
@@ -48,7 +49,6 @@ void Tablets::SealBefore(const TabletRef& successor) {
 }
 
 void Tablets::On(NodeId from, const Append& append) {
-  NoteRequests(append.entries.size());
   Backup* backup = replicas_.FindBackup(append.tablet);
   if (backup == nullptr || from != backup->members().front()) {
     if (Planted("seal.still_acknowledges") && !append.entries.empty()) {
@@ -150,15 +150,8 @@ void Tablets::Flush() {
 }
 
 Instant Tablets::NextDeadline() const {
-  return std::min({next_tick_, key_puller_.NextDeadline(), bulk_puller_.NextDeadline()});
-}
-
-void Tablets::Work() {
-  if (slots_.HasFreeingWork()) {
-    slots_.FreeSome();
-  } else {
-    donor_.Work();
-  }
+  return std::min(
+      {next_tick_, key_puller_.NextDeadline(), bulk_puller_.NextDeadline(), donor_.NextDeadline()});
 }
 
 std::vector<ReplicaStatus> Tablets::UnsettledReplicas() const {

@@ -9,6 +9,7 @@
 #include "tablet/fill/bulk_puller.h"
 #include "tablet/fill/donor.h"
 #include "tablet/fill/fill.h"
+#include "tablet/fill/flow_controller.h"
 #include "tablet/fill/key_puller.h"
 #include "tablet/handover/handover.h"
 #include "tablet/log/peers.h"
@@ -38,22 +39,17 @@ class Tablets {
   void On(NodeId from, const Install& install);
   void On(NodeId from, const KeyPull& pull) { donor_.OnKeyPull(from, pull); }
   void On(NodeId from, const KeyReply& reply) { key_puller_.OnReply(from, reply); }
-  void On(NodeId from, const Probe& probe) { context_.outbox.Send(from, Echo{probe.sent_at}); }
+  void On(NodeId from, const Probe& probe) {
+    context_.outbox.Send(from, Echo{probe.sent_at, flow_.overloaded()});
+  }
   void On(NodeId /*from*/, const Echo& echo) { bulk_puller_.OnEcho(echo); }
   void On(NodeId from, const SlotPull& pull) { donor_.OnSlotPull(from, pull); }
   void On(NodeId from, const SlotChunk& chunk) { bulk_puller_.OnChunk(from, chunk); }
-
-  // From clients; bulk work makes way for them.
-  void NoteRequests(uint64_t count) { bulk_puller_.rests().NoteRequests(count); }
-  void SetHasSpareCore(bool has) { bulk_puller_.rests().SetHasSpareCore(has); }
 
   // A turn ends with Advance(), then the requests that it let go on, then Flush().
   void Advance(Instant now);
   void Flush();
   Instant NextDeadline() const;
-
-  bool HasWork() const { return donor_.HasWork() || slots_.HasFreeingWork(); }
-  void Work();
 
   std::vector<ReplicaStatus> UnsettledReplicas() const;
 
@@ -63,7 +59,9 @@ class Tablets {
   const Replicas& replicas() const { return replicas_; }
   const Peers& peers() const { return peers_; }
   const Fills& fills() const { return fills_; }
-  const Pacer& pacer() const { return bulk_puller_.pacer(); }
+  FlowController& flow() { return flow_; }
+  const FlowController& flow() const { return flow_; }
+  Donor& donor() { return donor_; }
   KeyPuller& key_puller() { return key_puller_; }
 
  private:
@@ -78,6 +76,7 @@ class Tablets {
   Peers peers_;
   std::map<TabletRef, Handover> handovers_;
   Fills fills_;
+  FlowController flow_;
   BulkPuller bulk_puller_;
   KeyPuller key_puller_;
   Donor donor_;

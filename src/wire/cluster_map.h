@@ -88,7 +88,7 @@ struct Tablet {
   MoveId move{};
   // For --copy-first: the members to propose once this epoch has settled.
   Nodes next_members;
-  // Bulk bytes a second for each filling member; 0 leaves it to the pacer. See RateMaxOf().
+  // Bulk bytes a second for each filling member; 0 leaves it to flow control. See RateMaxOf().
   uint64_t rate_max = 0;
   // An operator has allowed the owner to go on without logs and intervals that it cannot reach.
   // Carried from epoch to epoch until one settles, or one more member or donor is down.

@@ -1,5 +1,8 @@
 #include "node/server/server.h"
 
+#include <map>
+#include <string>
+
 #include "cli/credential_flags.h"
 #include "cli/daemon/daemon.h"
 #include "cli/flags.h"
@@ -40,6 +43,15 @@ Action Define(CLI::App& app) {
   app.add_option("--data-dir", options->data_dir,
                  "Where it keeps its data on disk [only in memory]")
       ->type_name("DIR");
+  app.add_option("--busy-poll", options->busy_poll,
+                 "Whether a shard polls for requests instead of sleeping, which lowers latency and "
+                 "uses a whole core. With auto it does while it has requests, if the server has a "
+                 "core to spare and nothing else needs the shard's [auto]")
+      ->transform(CLI::CheckedTransformer(std::map<std::string, BusyPoll>{{"auto", BusyPoll::kAuto},
+                                                                          {"on", BusyPoll::kOn},
+                                                                          {"off", BusyPoll::kOff}})
+                      .description(""))
+      ->type_name("auto|on|off");
   app.footer(
       "It uses the ports from --port to --port + 2 * threads + 1. Clients start at --port;\n"
       "/metrics, /healthz, /servingz and /readyz are at --port + 2 * threads.\n\n"

@@ -21,6 +21,9 @@ constexpr Duration kTurnMax = 200us;
 // The kernel's wait does not count suspension, which our clock does.
 constexpr Duration kWaitMax = 1s;
 
+// An older stamp is likelier to come from a change of the wall clock than from a wait.
+constexpr Duration kStampAgeMax = 10s;
+
 // By default the kernel may wake a thread 50 us late, to save power.
 void AskForPreciseWakeUps() {
   [[maybe_unused]] static thread_local const int once = prctl(PR_SET_TIMERSLACK, 1000);
@@ -62,8 +65,7 @@ void EventLoop::Forget(int fd) {
 }
 
 bool EventLoop::Poll(Instant deadline) {
-  const bool behind = Behind();
-  if (behind) {
+  if (Behind()) {
     ServeUrgentOutOfTurn();
   } else {
     AskForPreciseWakeUps();
@@ -71,11 +73,11 @@ bool EventLoop::Poll(Instant deadline) {
     next_event_ = 0;
     const Instant now = Now();
     poller_.Wait(std::clamp(deadline, now, now + kWaitMax) - now, events_);
+    woke_at_ = Now();
+    woke_since_1970_ = SystemClock::Since1970();
     for (const Poller::Event& event : events_) Dispatch(event, Priority::kUrgent);
   }
-  const Instant turn_start = Now();
-  if (!behind) woke_at_ = turn_start;
-  const Instant turn_end = turn_start + kTurnMax;
+  const Instant turn_end = Now() + kTurnMax;
   while (Behind()) {
     Dispatch(events_[next_event_++], Priority::kOrdinary);
     if (Behind() && Now() >= turn_end) break;
@@ -83,6 +85,11 @@ bool EventLoop::Poll(Instant deadline) {
   return std::ranges::any_of(events_, [&](const Poller::Event& event) {
     return watched_[event.token & UINT32_MAX].priority != Priority::kBackground;
   });
+}
+
+Instant EventLoop::ArrivalOf(Duration stamp) const {
+  const Duration age = woke_since_1970_ - stamp;
+  return age > Duration{} && age < kStampAgeMax ? woke_at_ - age : woke_at_;
 }
 
 void EventLoop::Dispatch(const Poller::Event& event, Priority priority) {

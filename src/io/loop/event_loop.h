@@ -56,6 +56,9 @@ class EventLoop final : private Watcher {
 
   // When the last wait ended.
   Instant woke_at() const { return woke_at_; }
+  // Converts a Socket::received_at() to this clock. It is for measuring only, since the wall clock
+  // may be set at any time. Without a plausible stamp the answer is woke_at().
+  Instant ArrivalOf(Duration stamp) const;
   Instant Now() const { return clock_.Now(); }
 
  private:
@@ -79,6 +82,8 @@ class EventLoop final : private Watcher {
   std::vector<Poller::Event> events_;
   size_t next_event_ = 0;
   Instant woke_at_;
+  // The wall clock at that moment.
+  Duration woke_since_1970_{};
   std::vector<char> scratch_;
 
   Descriptor doorbell_;

@@ -6,7 +6,9 @@
 #include <netinet/tcp.h>
 #include <sys/resource.h>
 
+#include <array>
 #include <cerrno>
+#include <cstring>
 #include <system_error>
 
 namespace gimbal {
@@ -74,8 +76,32 @@ absl::StatusOr<Socket> Socket::Connect(const Address& address) {
   return Socket(std::move(descriptor));
 }
 
+void Socket::StampArrivals() {
+  SetOption(fd(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  stamps_arrivals_ = true;
+}
+
+ssize_t Socket::ReceiveStamped(std::span<char> into) {
+  iovec buffer{into.data(), into.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control;
+  msghdr message{.msg_iov = &buffer,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t count = recvmsg(fd(), &message, 0);
+  if (count <= 0) return count;
+  timespec stamp{};
+  if (const cmsghdr* header = CMSG_FIRSTHDR(&message);
+      header != nullptr && header->cmsg_type == SCM_TIMESTAMPNS) {
+    std::memcpy(&stamp, CMSG_DATA(header), sizeof stamp);
+  }
+  received_at_ = FromTimespec(stamp);
+  return count;
+}
+
 std::optional<size_t> Socket::Receive(std::span<char> into) {
-  const ssize_t count = recv(fd(), into.data(), into.size(), 0);
+  const ssize_t count =
+      stamps_arrivals_ ? ReceiveStamped(into) : recv(fd(), into.data(), into.size(), 0);
   if (count == 0) return std::nullopt;
   was_reset_ |= count < 0 && errno == ECONNRESET;
   return count > 0 ? static_cast<size_t>(count) : NothingMoved();

@@ -32,6 +32,11 @@ class Socket {
   std::optional<size_t> Receive(std::span<char> into);
   std::optional<size_t> Send(std::string_view bytes);
 
+  // From now on Receive() also learns when the last of its bytes reached this machine, as a time
+  // since 1970. It is zero when the kernel has not said.
+  void StampArrivals();
+  Duration received_at() const { return received_at_; }
+
   // The kernel ends the connection when what was sent stays unacknowledged for this long, and
   // probes an idle one so that a vanished host is noticed.
   void GiveUpAfter(Duration silence);
@@ -46,7 +51,11 @@ class Socket {
   uint16_t LocalPort() const;
 
  private:
+  ssize_t ReceiveStamped(std::span<char> into);
+
   Descriptor descriptor_;
+  bool stamps_arrivals_ = false;
+  Duration received_at_{};
   bool was_reset_ = false;
 };
 

@@ -29,7 +29,7 @@ void AddHistograms(Metrics& out, std::span<const Vitals> shards) {
   for (const auto& [path, which] : {std::pair("immediate", &Meters::immediate),
                                     {"replicated", &Meters::replicated},
                                     {"held", &Meters::held}}) {
-    out.Add("request_duration_seconds", "Time from reading a request to answering it.", sum(which),
+    out.Add("request_duration_seconds", "Time from a request's arrival to its reply.", sum(which),
             {{"path", path}});
   }
   out.Add("background_slice_duration_seconds", "Time that background work held a shard.",
@@ -52,8 +52,14 @@ void AddShard(Metrics& out, size_t index, const Vitals& shard) {
   add("priority_pulls_total", "Batches of keys that requests awaited.",
       shard.filled.priority_pulls);
   add("priority_keys_total", "Keys in those batches.", shard.filled.priority_keys);
-  add("pacer_window_bytes", "Bulk bytes that may be in flight.", shard.pacer_window_bytes);
-  add("pacer_target_seconds", "The round trip that the pacer holds to.", shard.pacer_target);
+  add("busy_seconds_total", "Time spent on requests and peers' messages.", shard.busy_time);
+  add("busy_polling", "1 while the shard polls instead of sleeping.", shard.polling ? 1 : 0);
+  add("bulk_rate_bytes", "Bulk bytes a second that the shard may pull or send.", shard.bulk_rate);
+  add("bulk_latency_target_seconds", "The p99 of requests that the bulk rate is held to.",
+      shard.latency_target);
+  add("pacer_window_bytes", "Bulk bytes that may be in flight.", shard.bulk_window_bytes);
+  add("pacer_target_seconds", "The round trip that the bulk window is held to.",
+      shard.round_trip_target);
 }
 
 }  // namespace

@@ -50,11 +50,13 @@ void BulkPort::Send(NodeId to, const Endpoint& port, const Message& message) {
 
 void BulkPort::Dispatch() { dock_.outbound.Send(std::exchange(filling_, nullptr)); }
 
-bool BulkPort::HasWork(Instant now) { return HasDelivery() || now >= relay_watcher_.step_due; }
+bool BulkPort::HasWork(const Clock& clock) {
+  return HasDelivery() || (!relay_.has_own_thread() && clock.Now() >= relay_watcher_.step_due);
+}
 
-void BulkPort::Work(Mesh::Node& node, Store& store, Instant now) {
+void BulkPort::Work(Mesh::Node& node, Store& store, const Clock& clock) {
   if (HasDelivery()) return TakeDelivery(node, store);
-  relay_watcher_.step_due = relay_.Step() ? now : now + kStepInterval;
+  relay_watcher_.step_due = relay_.Step() ? Instant::min() : clock.Now() + kStepInterval;
 }
 
 bool BulkPort::HasDelivery() {

@@ -15,9 +15,9 @@ class BulkPort final {
 
   void Send(NodeId to, const Endpoint& port, const Message& message);
 
-  bool HasWork(Instant now);
+  bool HasWork(const Clock& clock);
   // One slice: takes a delivery a step further, or else does some of the relay's I/O.
-  void Work(Mesh::Node& node, Store& store, Instant now);
+  void Work(Mesh::Node& node, Store& store, const Clock& clock);
 
  private:
   struct RelayWatcher final : Watcher {

@@ -26,7 +26,7 @@ struct Parcel {
 // background work. See journal/slices-or-threads.md.
 class BulkRelay final : private Mesh::Node {
  public:
-  // Several pacers' largest windows. Beyond that parcels are dropped, and pulled again.
+  // Several shards' largest windows. Beyond that parcels are dropped, and pulled again.
   static constexpr size_t kParcelsMax = 256;
 
   struct Dock {

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "io/peer/handshake.h"
-#include "node/server/hold_back.h"
 
 namespace gimbal {
 namespace {
@@ -26,6 +25,10 @@ constexpr size_t kReadAheadBytesMax = size_t{32} * 1024 * 1024;
 // shard, those that hold more than a small share are closed.
 constexpr size_t kBufferedBytesMax = size_t{256} * 1024 * 1024;
 constexpr size_t kSmallShareBytes = size_t{64} * 1024;
+
+// Replies are gathered for no longer than this, and more than this many bytes are worth a send.
+constexpr Duration kGatheringTimeMax = 2ms;
+constexpr size_t kGatheredBytesMax = size_t{16} * 1024;
 
 // Frees the connections of a client machine that has vanished.
 constexpr Duration kSilenceMax = 120s;
@@ -79,12 +82,15 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
     AskForFlush();
   }
 
-  bool resumed() const { return hold_back_.resumed(); }
+  bool resumed() const { return resumed_; }
 
-  std::optional<Instant> HoldBackUntil(Instant now) {
-    const bool can_wait = !stream_.Output().empty() && stream_.Unsent() < HoldBack::kBytesMax &&
-                          !input_.stalled && !broken_;
-    return hold_back_.Until(*session_, can_wait, port_.behind_at_, now);
+  bool MayGather(Instant now) {
+    if (stream_.Output().empty() || stream_.Unsent() >= kGatheredBytesMax || input_.stalled ||
+        broken_ || !session_->ExpectsRepliesSoon()) {
+      return false;
+    }
+    if (!send_by_) send_by_ = now + kGatheringTimeMax;
+    return now < *send_by_;
   }
 
   // Returns false when the connection is over.
@@ -102,8 +108,8 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
     const bool ready = !finished && session_->Ready();
     if (ready && (input_.stalled || stream_.BytesAhead() > 0)) port_.resumable_.push_back(this);
     stream_.SetReading(ready ? !input_.ended : ShouldReadAhead());
-    woken_ = false;
-    hold_back_.NoteFlushed();
+    woken_ = resumed_ = false;
+    send_by_.reset();
     return true;
   }
 
@@ -124,7 +130,7 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   std::string& Output() override { return stream_.Output(); }
 
   void Wake() override {
-    hold_back_.NoteResumed();
+    resumed_ = true;
     AskForFlush();
   }
 
@@ -165,7 +171,10 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   size_t Receive(std::string_view input) {
     if (caller_ == Caller::kUnknown) caller_ = WhoSends(input);
     if (caller_ != Caller::kClient) return 0;
+    Meters& meters = port_.shard_.meters();
+    meters.BeginInput(port_.loop_.ArrivalOf(stream_.socket().received_at()));
     const size_t taken = session_->Receive(input);
+    meters.EndInput();
     input_.stalled = taken < input.size() && !session_->Ready();
     return taken;
   }
@@ -185,9 +194,12 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   Stream stream_;
   Caller caller_;
   size_t buffered_bytes_ = 0;
-  HoldBack hold_back_;
+  // Set while its replies are being gathered.
+  std::optional<Instant> send_by_;
+  // Since the last flush, a request that had to wait has been answered.
+  bool resumed_ = false;
   Input input_;
-  // It is among the port's `woken_` or `held_back_`.
+  // It is among the port's `woken_` or `gathering_`.
   bool woken_ = false;
   // The poller has said so since the last flush.
   bool writable_ = false;
@@ -209,6 +221,7 @@ ClientPort::ClientPort(EventLoop& loop, Listeners listeners, TlsContext tls, Sha
 
 void ClientPort::Accept(Role role, Socket socket) {
   socket.GiveUpAfter(kSilenceMax);
+  socket.StampArrivals();
   connections_.insert(std::make_unique<Connection>(*this, role, std::move(socket)));
 }
 
@@ -219,23 +232,20 @@ void ClientPort::Resume() {
   resumable_.clear();
 }
 
-void ClientPort::Flush() {
+void ClientPort::Flush(bool gathers) {
   const Instant now = loop_.Now();
   while (Connection* stranger = strangers_.NextUnwelcome(now)) stranger->TurnAway();
-  if (loop_.Behind()) behind_at_ = now;
   // Replies that have waited for a peer have been through this queue once, and make the tail.
-  flushing_.swap(held_back_);
-  held_back_.clear();
+  flushing_.swap(gathering_);
+  gathering_.clear();
   for (const bool resumed : {true, false}) {
     std::ranges::copy_if(woken_, std::back_inserter(flushing_),
                          [&](const Connection* one) { return one->resumed() == resumed; });
   }
   woken_.clear();
-  send_by_ = Instant::max();
   for (Connection* connection : flushing_) {
-    if (const std::optional<Instant> until = connection->HoldBackUntil(now)) {
-      held_back_.push_back(connection);
-      send_by_ = std::min(send_by_, *until);
+    if (gathers && connection->MayGather(now)) {
+      gathering_.push_back(connection);
     } else if (!connection->Flush()) {
       std::erase(resumable_, connection);
       connections_.erase(connection);

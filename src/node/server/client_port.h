@@ -36,11 +36,12 @@ class ClientPort {
   void Resume();
   // Resume() or Flush() has more to do, whether or not a socket becomes ready.
   bool CanResume() const { return !resumable_.empty() || !woken_.empty(); }
-  // When replies that are held back must go.
-  Instant NextDeadline() const { return send_by_; }
+  // The last Flush() kept some replies back.
+  bool HasGathered() const { return !gathering_.empty(); }
 
-  // Sends replies, and closes the connections that are over.
-  void Flush();
+  // Sends replies, and closes the connections that are over. With `gathers`, a connection that
+  // expects more replies soon keeps those that it has, briefly, so that one send carries them all.
+  void Flush(bool gathers);
 
  private:
   class Connection;
@@ -52,11 +53,9 @@ class ClientPort {
   Shard& shard_;
   const std::function<void(Stream)> on_peer_;
   std::vector<Connection*> woken_;
-  std::vector<Connection*> held_back_;
+  std::vector<Connection*> gathering_;
   std::vector<Connection*> flushing_;
   std::vector<Connection*> resumable_;
-  Instant send_by_ = Instant::max();
-  Instant behind_at_ = Instant::min();
   Strangers<Connection> strangers_;
   size_t buffered_bytes_ = 0;
   absl::flat_hash_set<std::unique_ptr<Connection>> connections_;

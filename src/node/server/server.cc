@@ -112,7 +112,9 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   for (uint16_t index = 0; index < info.shards; ++index) {
     auto setup = PrepareShard(options, info, index);
     if (!setup.ok()) return setup.status();
-    setup->spare_core = spare;
+    // Shards that polled on every core would leave none for the threads that fault memory in.
+    const bool must_sleep = options.busy_poll == BusyPoll::kAuto && spare == SpareCore::kNone;
+    setup->shard.busy_poll = must_sleep ? BusyPoll::kOff : options.busy_poll;
     setups.push_back(*std::move(setup));
   }
   auto http = HttpServer::Listen(options.identity, info.HttpPort(), kHttpThreads);

@@ -12,6 +12,7 @@
 #include "io/net/resolver.h"
 #include "node/identity.h"
 #include "node/server/bulk_relay.h"
+#include "node/server/cpus.h"
 #include "node/server/data_dir.h"
 #include "node/server/shard_thread.h"
 #include "store/memory/memory_pool.h"
@@ -31,6 +32,7 @@ struct ServerOptions {
   std::vector<int> cpus;
   // Empty to keep the data only in memory.
   std::string data_dir;
+  BusyPoll busy_poll = BusyPoll::kAuto;
 };
 
 // How many ports a server may use, from its --port up.

@@ -8,13 +8,28 @@
 #include <csignal>
 #include <mutex>
 
+#include "node/server/cpus.h"
 #include "wire/timing.h"
 
 namespace gimbal {
 namespace {
 
-// Of slices in one turn, when several are overdue.
-constexpr Duration kBackgroundTimeMax = 50us;
+// Bulk data that has arrived takes memory until it is merged.
+constexpr int kBulkShares = 4;
+
+// Between two polls that find nothing, for a microsecond or two. It leaves the CPU to whoever waits
+// for it, and the core to its other hardware thread.
+void PauseBetweenPolls() {
+  constexpr int kPauses = 48;
+  std::this_thread::yield();
+  for (int i = 0; i < kPauses; ++i) {
+#if defined(__x86_64__)
+    __builtin_ia32_pause();
+#elif defined(__aarch64__)
+    asm volatile("isb");
+#endif
+  }
+}
 
 // Each shard hears of a shutdown, but a second signal would mean to stop at once.
 void StopTheProcess() {
@@ -38,7 +53,6 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, Bulk
       clients_(loop_, std::move(setup.listeners), setup.credentials.tls, shard_,
                std::bind_front(&Mesh::Adopt, &mesh_)),
       map_log_({setup.shard.server.id, setup.shard.index}),
-      crowding_(setup.spare_core),
       thread_(&ShardThread::Run, this, setup.shard.index) {}
 
 ShardThread::~ShardThread() {
@@ -71,11 +85,14 @@ std::future<Vitals> ShardThread::AskForVitals() {
 void ShardThread::Run(uint16_t index) {
   pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
   if (disk_ != nullptr) LogLoad(index, shard_.disk()->Status(), clock_.Now() - began_);
+  shard_.scheduler().Add({.shares = kBulkShares,
+                          .has_work = [this] { return bulk_.HasWork(clock_); },
+                          .run_slice = [this] { bulk_.Work(*this, shard_.store(), clock_); }});
   const CpuWaitClock waits;
   while (!stopping_ && !shard_.stopped()) {
     Turn();
-    if (crowding_.IsLookDue(turn_ended_at_)) LookAtCrowding(waits);
     if (shard_.departure()) FollowDeparture();
+    if (shard_.scheduler().WantsCpuWait()) NoteCpuWait(waits.Read());
   }
   has_left_ = true;
   if (!stopping_) StopTheProcess();
@@ -92,75 +109,36 @@ void ShardThread::CloseDisk() {
 }
 
 void ShardThread::Turn() {
-  const bool has_requests = mesh_.HasOwn() || clients_.CanResume();
-  const bool watches = vigil_.StaysAwake(clock_) && crowding_.AllowsPolling();
-  const bool polls =
-      watches || has_requests || mesh_.HasUnflushed() || HasBackgroundWork(turn_ended_at_);
-  const Instant deadline =
-      polls ? Instant{} : std::min(shard_.NextDeadline(), clients_.NextDeadline());
-  const bool idle = !loop_.Poll(deadline) && !has_requests;
+  const bool has_input = mesh_.HasOwn() || clients_.CanResume();
+  const bool has_output = mesh_.HasUnflushed() || clients_.HasGathered();
+  const bool stays_awake = has_input || has_output || shard_.scheduler().StaysAwake();
+  const bool found_input = loop_.Poll(stays_awake ? Instant{} : shard_.NextDeadline());
+  const bool idle = !found_input && !has_input;
+  if (idle && stays_awake && !has_output && !shard_.scheduler().HasWork()) PauseBetweenPolls();
   mesh_.DeliverOwn();
   clients_.Resume();
-  SendAll(idle);
-  const Instant sent_at = clock_.Now();
-  shard_.meters().NoteTurn(sent_at - loop_.woke_at());
-  const Duration took = idle ? Duration{} : sent_at - std::max(loop_.woke_at(), turn_ended_at_);
-  busyness_.NoteTurn(sent_at, took);
-  idle ? share_.NoteIdle() : share_.NoteRequests(took);
-  if (WorkInBackground(sent_at, idle)) {
-    SendAll(idle);
-  } else if (idle && polls) {
-    Vigil::Pause();
-  }
+  shard_.FinishTurn(idle ? std::nullopt : std::optional(loop_.woke_at()), [this] { SendAll(); });
   mesh_.Tidy();
   if (shard_.map().version() != map_version_) FollowMap();
   if (map_version_ == 0) map_log_.NoteNoMap(loop_.Now());
 }
 
-void ShardThread::LookAtCrowding(const CpuWaitClock& waits) {
-  const bool had_spare_core = crowding_.LeavesSpareCore();
-  crowding_.Look(turn_ended_at_, waits.Read());
-  if (had_spare_core && !crowding_.LeavesSpareCore()) {
-    spdlog::info("shard {} keeps waiting for a CPU, so moves will be slower", shard_.id().shard);
+void ShardThread::NoteCpuWait(Duration total) {
+  shard_.scheduler().NoteCpuWait(total);
+  if (shard_.scheduler().IsCpuContended() && !std::exchange(warned_of_contention_, true)) {
+    spdlog::info("shard {} has to compete for its CPU, and does not busy-poll while it does",
+                 shard_.id().shard);
   }
-  shard_.SetHasSpareCore(crowding_.LeavesSpareCore());
 }
 
-bool ShardThread::HasBackgroundWork(Instant now) { return shard_.HasWork() || bulk_.HasWork(now); }
-
-bool ShardThread::WorkInBackground(Instant began, bool idle) {
-  Instant now = turn_ended_at_ = began;
-  if (!HasBackgroundWork(now)) {
-    share_.NoteNothingToDo();
-    return false;
-  }
-  if (!idle && !share_.IsOverdue() && !shard_.HasUrgentWork()) return false;
-  do {
-    WorkOneSlice(now);
-    const Instant before = std::exchange(now, clock_.Now());
-    share_.NoteSlice(now - before);
-  } while (share_.IsOverdue() && now - began < kBackgroundTimeMax && HasBackgroundWork(now));
-  turn_ended_at_ = now;
-  shard_.meters().NoteSlice(now - began);
-  return true;
-}
-
-void ShardThread::WorkOneSlice(Instant now) {
-  const bool bulk_goes = bulk_.HasWork(now) && (bulk_goes_next_ || !shard_.HasWork());
-  bulk_goes_next_ = !bulk_goes;
-  bulk_goes ? bulk_.Work(*this, shard_.store(), now) : shard_.Work();
-}
-
-// Peers go before clients, since a write still has their round trip ahead of it. But a send to
-// each backup in every turn would take all the time that a busy shard has left.
-void ShardThread::SendAll(bool idle) {
-  shard_.EndTurn();
-  busyness_.IsHigh() && !idle ? mesh_.FlushPressing() : mesh_.Flush();
-  clients_.Flush();
+// Peers go before clients, since a write still has their round trip ahead of it.
+void ShardThread::SendAll() {
+  const bool gathers = shard_.scheduler().GathersOutput();
+  gathers ? mesh_.FlushPressing() : mesh_.Flush();
+  clients_.Flush(gathers);
 }
 
 void ShardThread::OnMessage(NodeId from, const Message& message) {
-  vigil_.OnMessage(from, message);
   shard_.OnMessage(from, message);
 }
 
@@ -176,7 +154,6 @@ void ShardThread::FollowMap() {
   map_version_ = map.version();
   for (const auto& [id, server] : map.servers()) resolver_.Prefetch({server.host, server.port});
   map_log_.Update(map);
-  vigil_.OnMap(map);
 }
 
 std::optional<Address> ShardThread::Locate(NodeId peer) {

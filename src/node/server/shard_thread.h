@@ -11,14 +11,10 @@
 #include "io/net/resolver.h"
 #include "io/peer/mesh.h"
 #include "node/credentials.h"
-#include "node/server/background_share.h"
 #include "node/server/bulk_port.h"
-#include "node/server/busyness.h"
 #include "node/server/client_port.h"
-#include "node/server/crowding.h"
 #include "node/server/disk_thread.h"
 #include "node/server/map_log.h"
-#include "node/server/vigil.h"
 #include "shard/shard.h"
 
 namespace gimbal {
@@ -28,7 +24,6 @@ class ShardThread final : private Mesh::Node, private Outbox {
  public:
   struct Setup {
     ShardOptions shard;
-    SpareCore spare_core = SpareCore::kNone;
     Credentials credentials;
     ClientPort::Listeners listeners;
     // Their peer ports.
@@ -54,13 +49,10 @@ class ShardThread final : private Mesh::Node, private Outbox {
  private:
   void Run(uint16_t index);
   void Turn();
-  void LookAtCrowding(const CpuWaitClock& waits);
+  void NoteCpuWait(Duration total);
   void FollowDeparture();
   void CloseDisk();
-  bool HasBackgroundWork(Instant now);
-  bool WorkInBackground(Instant began, bool idle);
-  void WorkOneSlice(Instant now);
-  void SendAll(bool idle);
+  void SendAll();
   void FollowMap();
 
   void Send(NodeId to, const Message& message) override;
@@ -78,14 +70,9 @@ class ShardThread final : private Mesh::Node, private Outbox {
   Shard shard_;
   ClientPort clients_;
   MapLog map_log_;
-  Vigil vigil_;
-  Crowding crowding_;
-  BackgroundShare share_;
-  Busyness busyness_;
   MapVersion map_version_ = 0;
-  Instant turn_ended_at_;
-  bool bulk_goes_next_ = false;
   std::optional<Departure::Stage> stage_logged_;
+  bool warned_of_contention_ = false;
   std::atomic<bool> has_left_ = false;
   bool stopping_ = false;
   std::thread thread_;

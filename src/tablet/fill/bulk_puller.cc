@@ -8,11 +8,9 @@
 namespace gimbal {
 namespace {
 
-// The window is asked for in this many pieces, so that the stream flows while one is renewed.
-constexpr size_t kPullsPerWindow = 4;
 // Only reached when slots are nearly empty, or a donor has stopped answering.
 constexpr size_t kPullsInFlightMax = 16;
-// A capped fill asks for this much of its allowance at a time.
+// A capped fill asks for this much of its rate at a time.
 constexpr Duration kRateStep = 10ms;
 // How soon to look again when the pool has not faulted enough memory in yet.
 constexpr Duration kColdPoolWait = 200us;
@@ -54,30 +52,20 @@ void BulkPuller::Advance() {
 
 // None if it must wait.
 size_t BulkPuller::BytesForNextPull(const Tablet& lineage, NodeId donor, Instant now) {
-  const bool rests = rests_.AreNeeded() && !context_.map.IsRestoring(lineage);
-  if (rests && now < rests_.until()) {
-    Mark("fill.rested");
-    wake_at_ = std::min(wake_at_, rests_.until());
+  const auto purpose = PurposeOf(context_.map, lineage);
+  if (const Instant ready_at = flow_.ReadyAt(purpose, now); ready_at > now) {
+    wake_at_ = std::min(wake_at_, ready_at);
     return 0;
   }
-  const size_t window = pacer_.Window();
   MaybeProbe(donor, now);
-  if (rests) {
-    if (window < Rests::kPullBytesMax) pacer_.NoteLimited();
-    if (window == 0 || !pulls_.empty()) return 0;
-    return std::clamp(window, Rests::kPullBytesMin, Rests::kPullBytesMax);
-  }
-  const size_t bytes = window / kPullsPerWindow;
-  if (window > 0 && BytesInFlight() + bytes <= window) return bytes;
-  pacer_.NoteLimited();
-  return 0;
+  return flow_.NextPullBytes(purpose, BytesInFlight());
 }
 
 void BulkPuller::MaybeProbe(NodeId donor, Instant now) {
-  if (now >= pacer_.NextProbeAt() && pacer_.TakeProbe(now, BytesInFlight())) {
+  if (flow_.TakeProbe(now, BytesInFlight())) {
     context_.outbox.Send(donor, Probe{now});
   }
-  wake_at_ = std::min(wake_at_, pacer_.NextProbeAt());
+  wake_at_ = std::min(wake_at_, flow_.NextProbeAt());
 }
 
 size_t BulkPuller::BytesInFlight() const {
@@ -93,7 +81,8 @@ Fill* BulkPuller::NextFill(Instant now) {
   for (auto& [ref, fill] : fills_.all()) {
     const Tablet* tablet = fill.ready.empty() ? nullptr : fills_.Lineage(fill);
     if (tablet == nullptr) continue;
-    const Instant allowed = fill.allowance.NextPullAt(context_.map.RateMaxOf(*tablet), now);
+    const auto rate_max = static_cast<double>(context_.map.RateMaxOf(*tablet));
+    const Instant allowed = rate_max == 0 ? now : fill.rate_cap.ReadyAt(rate_max, now);
     if (allowed > now) {
       wake_at_ = std::min(wake_at_, allowed);
       continue;
@@ -114,7 +103,6 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
   Pull pull{.tablet = fill.tablet,
             .donor = donor,
             .bytes_due = static_cast<int64_t>(bytes),
-            .began_at = now,
             .heard_at = now};
   SlotPull message{.id = ++pulls_started_, .bytes = static_cast<uint32_t>(bytes)};
   while (!fill.ready.empty() && pull.tasks.size() < slots_per_pull_) {
@@ -127,12 +115,18 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
   }
   fill.pulled_at = now;
   // In advance, until the pull ends and what it brought is known.
-  fill.allowance.Spend(bytes);
+  pull.is_capped = rate_max != 0;
+  Spend(fill, pull, pull.bytes_due);
   donors_.OnAsked(donor);
   pulls_.emplace(message.id, std::move(pull));
   message.oldest_awaited =
       std::ranges::find(pulls_, donor, [](const auto& entry) { return entry.second.donor; })->first;
   context_.outbox.Send(donor, message);
+}
+
+void BulkPuller::Spend(Fill& fill, const Pull& pull, int64_t bytes) {
+  flow_.Spend(bytes);
+  if (pull.is_capped) fill.rate_cap.Spend(static_cast<double>(bytes));
 }
 
 void BulkPuller::GiveUp(Fill& fill, const Tablet& lineage, SlotTask task) {
@@ -166,6 +160,7 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
   pull.heard_at = context_.clock.Now();
   patience_ = kPatienceMin;
   ++pull.chunks_received;
+  flow_.NoteReceived();
 
   if (sound && !chunk.last) return;
   slots_per_pull_ = pull.tasks.empty() ? std::min(slots_per_pull_ * 2, kSlotsPerPullMax)
@@ -232,10 +227,9 @@ bool BulkPuller::HasCaughtUp(Slot slot, Version donors_commit) {
 BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {
   Wake();
   Pull& pull = at->second;
-  rests_.NotePull(pull.began_at, pull.heard_at);
   answered ? donors_.OnAnswered(pull.donor) : donors_.OnTimedOut(pull.donor);
   if (Fill* fill = fills_.Find(pull.tablet)) {
-    fill->allowance.Refund(pull.bytes_due);
+    Spend(*fill, pull, -pull.bytes_due);
     for (SlotTask& task : std::views::reverse(pull.tasks)) {
       if (!answered) {
         task.donor.reset();
@@ -249,13 +243,12 @@ BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {
 
 void BulkPuller::OnEcho(const Echo& echo) {
   echo_came_at_ = context_.clock.Now();
-  pacer_.OnEcho(echo.probe_sent_at, echo_came_at_);
+  flow_.OnEcho(echo.probe_sent_at, echo.overloaded, echo_came_at_);
   Wake();
 }
 
 void BulkPuller::Tick(Instant now) {
   Wake();
-  rests_.Tick(now);
   const Duration patience = patience_;
   for (auto at = pulls_.begin(); at != pulls_.end();) {
     if (now - at->second.heard_at < patience && context_.map.IsLive(at->second.donor.server)) {
@@ -271,7 +264,7 @@ void BulkPuller::Tick(Instant now) {
   }
   if (pulls_.empty() && !fills_.AnyIncomplete()) {
     donors_.Forget();
-    pacer_.Reset();
+    flow_.ForgetLinks();
   }
 
   if (now - stuck_retried_at_ < kStuckRetryInterval) return;

@@ -7,21 +7,19 @@
 
 #include "tablet/fill/donor_choice.h"
 #include "tablet/fill/fill.h"
-#include "tablet/fill/pacer.h"
-#include "tablet/fill/rests.h"
+#include "tablet/fill/flow_controller.h"
 
 namespace gimbal {
 
-// Completes a shard's copies, with as many pulls in flight as the pacer allows, spread over slots
-// and donors.
+// Completes a shard's copies, with as many pulls in flight as the flow controller allows, spread
+// over slots and donors.
 class BulkPuller {
  public:
-  BulkPuller(Context& context, SlotTable& slots, Fills& fills)
-      : context_(context), slots_(slots), fills_(fills), donors_(context), pacer_(context.clock) {}
+  BulkPuller(Context& context, SlotTable& slots, Fills& fills, FlowController& flow)
+      : context_(context), slots_(slots), fills_(fills), flow_(flow), donors_(context) {}
 
   void OnChunk(NodeId from, const SlotChunk& chunk);
   void OnEcho(const Echo& echo);
-  Rests& rests() { return rests_; }
 
   // Has the next Advance() look again: most turns change nothing, and should cost nothing.
   void Wake() { wake_at_ = Instant::min(); }
@@ -29,7 +27,6 @@ class BulkPuller {
   void Advance();
   void Tick(Instant now);
   Instant NextDeadline() const { return wake_at_; }
-  const Pacer& pacer() const { return pacer_; }
 
  private:
   struct Pull {
@@ -40,7 +37,7 @@ class BulkPuller {
     // Asked for and not received; negative if a large record came.
     int64_t bytes_due = 0;
     uint32_t chunks_received = 0;
-    Instant began_at;
+    bool is_capped = false;
     Instant heard_at;
   };
   using Pulls = std::map<uint64_t, Pull>;
@@ -49,6 +46,7 @@ class BulkPuller {
   void MaybeProbe(NodeId donor, Instant now);
   size_t BytesForNextPull(const Tablet& lineage, NodeId donor, Instant now);
   void StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now);
+  void Spend(Fill& fill, const Pull& pull, int64_t bytes);
   size_t BytesInFlight() const;
   void GiveUp(Fill& fill, const Tablet& lineage, SlotTask task);
   bool Merge(Fill& fill, Pull& pull, const SlotPart& part);
@@ -59,9 +57,8 @@ class BulkPuller {
   Context& context_;
   SlotTable& slots_;
   Fills& fills_;
+  FlowController& flow_;
   DonorChoice donors_;
-  Pacer pacer_;
-  Rests rests_;
 
   Pulls pulls_;
   uint64_t pulls_started_ = 0;

@@ -133,8 +133,17 @@ SlotPart Donor::NextPart(SlotAsk& ask, size_t bytes) {
       .commit = slots_[ask.slot].CommitOf(*copy)};
 }
 
+bool Donor::MaySend(const Sweep& sweep) {
+  const Tablet* tablet = context_.map.FindTablet(sweep.pull.asks.front().slot);
+  const Instant now = context_.clock.Now();
+  ready_at_ = flow_.ReadyAt(
+      tablet == nullptr ? FlowController::Purpose::kRepair : PurposeOf(context_.map, *tablet), now);
+  return ready_at_ <= now;
+}
+
 void Donor::Work() {
   Sweep& sweep = sweeps_.front();
+  if (!MaySend(sweep)) return;
   SlotPull& pull = sweep.pull;
   const size_t bytes = std::min<size_t>(chunk_bytes_, pull.bytes);
 
@@ -157,6 +166,7 @@ void Donor::Work() {
   // Dead records count too, or a slot full of them could keep a pull going for long.
   pull.bytes -= std::min<size_t>(std::max(bytes, scratch_.size()), pull.bytes);
   chunk.last = pull.bytes == 0 || sweep.next_ask == pull.asks.size();
+  flow_.Spend(std::ssize(scratch_));
   context_.outbox.Send(sweep.filler, message);
   if (chunk.last) sweeps_.pop_front();
 }

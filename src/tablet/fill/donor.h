@@ -6,6 +6,7 @@
 #include <string>
 
 #include "tablet/context.h"
+#include "tablet/fill/flow_controller.h"
 #include "tablet/slots/slot_table.h"
 #include "wire/pull_messages.h"
 
@@ -15,16 +16,17 @@ namespace gimbal {
 // committed records, and only from a copy that reaches the filler's `since`.
 class Donor {
  public:
-  Donor(Context& context, SlotTable& slots, size_t chunk_bytes)
-      : context_(context), slots_(slots), chunk_bytes_(chunk_bytes) {}
+  Donor(Context& context, SlotTable& slots, FlowController& flow, size_t chunk_bytes)
+      : context_(context), slots_(slots), flow_(flow), chunk_bytes_(chunk_bytes) {}
 
   // Answered at once: requests are waiting.
   void OnKeyPull(NodeId from, const KeyPull& pull);
 
-  // Answered in the background, a chunk each Work().
+  // Answered in the background, a chunk each Work(), as the flow controller allows.
   void OnSlotPull(NodeId from, const SlotPull& pull);
-  bool HasWork() const { return !sweeps_.empty(); }
+  bool HasWork() const { return !sweeps_.empty() && context_.clock.Now() >= ready_at_; }
   void Work();
+  Instant NextDeadline() const { return sweeps_.empty() ? Instant::max() : ready_at_; }
 
  private:
   struct Sweep {
@@ -34,6 +36,7 @@ class Donor {
     uint32_t chunks_sent = 0;
   };
 
+  bool MaySend(const Sweep& sweep);
   // The copy that takes a filler furthest back from `since`, if any does.
   Copy* BestCopy(Slot slot, Version since);
   bool Reaches(SlotState& state, Copy& copy, Version since);
@@ -43,8 +46,10 @@ class Donor {
 
   Context& context_;
   SlotTable& slots_;
+  FlowController& flow_;
   size_t chunk_bytes_;
   std::deque<Sweep> sweeps_;
+  Instant ready_at_ = Instant::min();
   std::string scratch_;
 };
 

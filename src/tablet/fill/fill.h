@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/token_bucket.h"
 #include "tablet/context.h"
-#include "tablet/fill/allowance.h"
 #include "tablet/log/replicas.h"
 #include "tablet/slots/slot_table.h"
 #include "wire/pull_messages.h"
@@ -48,7 +48,8 @@ struct Fill {
   std::vector<uint32_t> misses;
   bool missed_since_sorted = false;
 
-  Allowance allowance;
+  // Holds it to the move's --max-rate, if there is one.
+  TokenBucket rate_cap{10ms};
   Instant pulled_at;
 
   bool IsLost(Slot slot) const { return lost[slot - tablet.slots.first]; }

@@ -1,0 +1,1 @@
+gimbal_layer(scheduler gimbal_base)

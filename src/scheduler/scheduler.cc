@@ -1,0 +1,126 @@
+#include "scheduler/scheduler.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+namespace gimbal {
+namespace {
+
+// The load is an average over about this long, which is several turns of a busy shard.
+constexpr Duration kLoadMemory = 2ms;
+
+// The background's share of a shard that is not idle is one part in this many. A slice in a busy
+// spell delays every request in the rest of the spell, so the share is tiny unless the shard is
+// overloaded and has no tail left to protect. See journal/only-when-idle.md.
+constexpr int kShareDivisorWhenBusy = 64;
+constexpr int kShareDivisorWhenOverloaded = 16;
+// The share is collected only beyond this debt, so that a short busy spell passes undisturbed.
+constexpr Duration kDebtMax = 250us;
+// One turn runs slices for no longer than this, however much is owed.
+constexpr Duration kBackgroundTimeMax = 50us;
+// Every slice is charged at least this, so that tasks take turns even on a clock that stands still.
+constexpr Duration kSliceTimeMin = 5us;
+
+// A shard polls for this long after a request. From about a thousand requests a second it never
+// sleeps, and one that is only monitored uses no CPU to speak of.
+constexpr Duration kPollingTime = 3ms;
+
+// With a core to itself a thread waits for a hundredth of the time at most; on a crowded machine,
+// for 5 to 20%. One long wait, as when a process starts, shows in one interval only.
+// See journal/crowded-machines.md.
+constexpr Duration kCpuWaitInterval = 5ms;
+constexpr int kCpuWaitShareDivisor = 25;
+constexpr uint32_t kLatestIntervals = 0b111111;
+constexpr int kIntervalsToBelieve = 3;
+// Finding out again slows some 20 ms of requests, which must stay well under a hundredth of them.
+constexpr Duration kPollAgainAfter = 10s;
+
+}  // namespace
+
+Scheduler::Scheduler(const Clock& clock, BusyPoll busy_poll)
+    : clock_(clock),
+      busy_poll_(busy_poll),
+      now_(clock.Now()),
+      load_estimated_at_(now_),
+      cpu_wait_noted_at_(now_) {}
+
+void Scheduler::Add(Task task) { tasks_.push_back({std::move(task), virtual_time_}); }
+
+void Scheduler::BeginTurn(std::optional<Instant> input_found_at) {
+  input_found_at_ = input_found_at;
+}
+
+void Scheduler::EndForeground(Instant now, bool served) {
+  // One wait's input may take several turns, and their slices are not part of it.
+  const Duration took = now - std::max(input_found_at_.value_or(now), now_);
+  now_ = now;
+  if (served) served_at_ = now;
+  busy_time_ += took;
+  busy_since_idle_ = input_found_at_ ? busy_since_idle_ + took : Duration{};
+  const int divisor = IsOverloaded() ? kShareDivisorWhenOverloaded : kShareDivisorWhenBusy;
+  debt_ = std::min(debt_ + took / divisor, 2 * kDebtMax);
+
+  const Duration passed = now - std::exchange(load_estimated_at_, now);
+  if (passed <= Duration{}) return;
+  const double weight = std::min(Seconds(passed) / Seconds(kLoadMemory), 1.0);
+  load_ += weight * (Seconds(took) / Seconds(passed) - load_);
+}
+
+std::optional<Duration> Scheduler::RunBackground() {
+  const Instant began = now_;
+  Duration charged{};
+  bool has_time = !input_found_at_ || debt_ > kDebtMax;
+  do {
+    Entry* entry = NextTask(!has_time);
+    if (entry == nullptr) {
+      if (has_time) debt_ = {};
+      break;
+    }
+    entry->task.run_slice();
+    const Instant before = std::exchange(now_, clock_.Now());
+    const Duration took = std::max(now_ - before, kSliceTimeMin);
+    virtual_time_ = std::max(entry->virtual_time, virtual_time_);
+    entry->virtual_time = virtual_time_ + took / entry->task.shares;
+    debt_ = std::max(debt_ - took, Duration{});
+    charged += took;
+    has_time = debt_ > kDebtMax;
+  } while (has_time && charged < kBackgroundTimeMax);
+  if (charged == Duration{}) return std::nullopt;
+  return now_ - began;
+}
+
+Scheduler::Entry* Scheduler::NextTask(bool only_urgent) {
+  Entry* next = nullptr;
+  for (Entry& entry : tasks_) {
+    const Task& task = entry.task;
+    const bool is_ready = only_urgent ? task.is_urgent && task.is_urgent() : task.has_work();
+    if (is_ready && (next == nullptr || entry.virtual_time < next->virtual_time)) next = &entry;
+  }
+  return next;
+}
+
+bool Scheduler::HasWork() const {
+  return std::ranges::any_of(tasks_, [](const Entry& entry) { return entry.task.has_work(); });
+}
+
+bool Scheduler::IsPolling() const {
+  if (busy_poll_ != BusyPoll::kAuto) return busy_poll_ == BusyPoll::kOn;
+  return now_ < served_at_ + kPollingTime && !IsCpuContended();
+}
+
+bool Scheduler::WantsCpuWait() const {
+  return busy_poll_ == BusyPoll::kAuto && IsPolling() &&
+         now_ >= cpu_wait_noted_at_ + kCpuWaitInterval;
+}
+
+void Scheduler::NoteCpuWait(Duration total) {
+  const Duration interval = now_ - std::exchange(cpu_wait_noted_at_, now_);
+  const bool waited = total - std::exchange(cpu_wait_, total) > interval / kCpuWaitShareDivisor;
+  waited_in_ = (waited_in_ << 1 | (waited ? 1 : 0)) & kLatestIntervals;
+  if (std::popcount(waited_in_) < kIntervalsToBelieve) return;
+  waited_in_ = 0;
+  contended_until_ = now_ + kPollAgainAfter;
+}
+
+}  // namespace gimbal

@@ -1,0 +1,180 @@
+#include "scheduler/scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace gimbal {
+namespace {
+
+// A thread whose turns and slices take just as long as a test says.
+class Thread : public Clock {
+ public:
+  explicit Thread(BusyPoll busy_poll = BusyPoll::kAuto) : scheduler(*this, busy_poll) {}
+
+  Instant Now() const override { return now_; }
+  WallMs WallNow() const override { return 0; }
+
+  struct Work {
+    bool pending = true;
+    bool urgent = false;
+    Duration time{};
+  };
+
+  Work& AddTask(int shares, Duration slice) {
+    Work& work = tasks_.emplace_back();
+    scheduler.Add({.shares = shares,
+                   .has_work = [&work] { return work.pending; },
+                   .run_slice =
+                       [&work, slice, this] {
+                         work.time += slice;
+                         now_ += slice;
+                       },
+                   .is_urgent = [&work] { return work.urgent; }});
+    return work;
+  }
+
+  // Returns whether the turn gathered its output.
+  bool BusyTurn(Duration length, bool serves = true) {
+    scheduler.BeginTurn(now_);
+    const bool gathered = scheduler.GathersOutput();
+    now_ += length;
+    scheduler.EndForeground(now_, serves);
+    scheduler.RunBackground();
+    if (scheduler.WantsCpuWait()) scheduler.NoteCpuWait(cpu_wait);
+    return gathered;
+  }
+
+  void IdleTurn(Duration after = 1us) {
+    now_ += after;
+    scheduler.BeginTurn(std::nullopt);
+    EXPECT_FALSE(scheduler.GathersOutput());
+    scheduler.EndForeground(now_, false);
+    scheduler.RunBackground();
+  }
+
+  void Serve(Duration length, int percent_waiting_for_cpu) {
+    for (const Instant end = now_ + length; now_ < end;) {
+      cpu_wait += Duration(10us) * percent_waiting_for_cpu;
+      IdleTurn(900us);
+      BusyTurn(100us);
+    }
+  }
+
+ private:
+  Instant now_ = Instant{} + 1h;
+  std::deque<Work> tasks_;
+
+ public:
+  Scheduler scheduler;
+  Duration cpu_wait{};
+};
+
+TEST(Scheduler, BackgroundWorkWaitsForAnIdleTurn) {
+  Thread thread;
+  const auto& work = thread.AddTask(1, 20us);
+  for (int i = 0; i < 50; ++i) thread.BusyTurn(100us);
+  EXPECT_EQ(work.time, 0us);
+  thread.IdleTurn();
+  EXPECT_EQ(work.time, 20us);
+}
+
+TEST(Scheduler, AShardThatIsNeverIdleStillGivesTheBackgroundAShare) {
+  Thread thread;
+  const auto& work = thread.AddTask(1, 20us);
+  for (int i = 0; i < 10'000; ++i) thread.BusyTurn(100us);
+  EXPECT_TRUE(thread.scheduler.IsOverloaded());
+  EXPECT_NEAR(Seconds(work.time), 1.0 / 16, 0.005);
+  thread.IdleTurn();
+  EXPECT_FALSE(thread.scheduler.IsOverloaded());
+}
+
+TEST(Scheduler, UrgentWorkRunsInEveryTurnAndBringsNoOtherWorkWithIt) {
+  Thread thread;
+  const auto& ordinary = thread.AddTask(8, 20us);
+  auto& urgent = thread.AddTask(1, 20us);
+  urgent.urgent = true;
+  for (int i = 0; i < 10; ++i) thread.BusyTurn(100us);
+  EXPECT_EQ(urgent.time, 200us);
+  EXPECT_EQ(ordinary.time, 0us);
+}
+
+TEST(Scheduler, TasksDivideTheTimeByTheirSharesWhateverTheirSlices) {
+  Thread thread;
+  const auto& small = thread.AddTask(1, 60us);
+  const auto& large = thread.AddTask(3, 10us);
+  for (int i = 0; i < 10'000; ++i) thread.IdleTurn();
+  EXPECT_NEAR(Seconds(large.time) / Seconds(small.time), 3, 0.05);
+}
+
+TEST(Scheduler, ATaskSavesUpNoTimeWhileItHasNoWork) {
+  Thread thread;
+  auto& steady = thread.AddTask(1, 20us);
+  auto& late = thread.AddTask(1, 20us);
+  late.pending = false;
+  for (int i = 0; i < 1000; ++i) thread.IdleTurn();
+  late.pending = true;
+  steady.time = {};
+  for (int i = 0; i < 10; ++i) thread.IdleTurn();
+  EXPECT_GE(steady.time, 80us);
+}
+
+TEST(Scheduler, GathersOutputOnlyUnderHighLoad) {
+  Thread thread;
+  const auto gathers_at = [&](Duration busy, Duration idle) {
+    bool gathered = false;
+    for (int i = 0; i < 200; ++i) {
+      thread.IdleTurn(idle);
+      gathered = thread.BusyTurn(busy);
+    }
+    return gathered;
+  };
+  EXPECT_FALSE(gathers_at(50us, 50us));
+  EXPECT_NEAR(thread.scheduler.load(), 0.5, 0.03);
+  EXPECT_TRUE(gathers_at(80us, 20us));
+  thread.IdleTurn(1s);
+  EXPECT_FALSE(thread.BusyTurn(100us));
+}
+
+TEST(Scheduler, PollsForAWhileAfterARequestAndForNothingElse) {
+  Thread thread;
+  thread.BusyTurn(10us, false);
+  EXPECT_FALSE(thread.scheduler.StaysAwake());
+  thread.BusyTurn(10us);
+  thread.IdleTurn(1ms);
+  EXPECT_TRUE(thread.scheduler.StaysAwake());
+  thread.IdleTurn(10ms);
+  EXPECT_FALSE(thread.scheduler.StaysAwake());
+}
+
+TEST(Scheduler, TheOperatorsChoiceOfPollingIsFinal) {
+  Thread off(BusyPoll::kOff);
+  off.BusyTurn(10us);
+  EXPECT_FALSE(off.scheduler.StaysAwake());
+  Thread on(BusyPoll::kOn);
+  on.Serve(1s, 50);
+  on.IdleTurn(1s);
+  EXPECT_TRUE(on.scheduler.StaysAwake());
+}
+
+TEST(Scheduler, GoesOnPollingThroughShortWaitsForTheCpuAndSingleLongOnes) {
+  Thread thread;
+  for (int i = 0; i < 100; ++i) {
+    thread.Serve(100ms, 1);
+    thread.cpu_wait += 20ms;
+    EXPECT_TRUE(thread.scheduler.IsPolling());
+  }
+}
+
+TEST(Scheduler, StopsPollingOnAContendedCpuAndTriesAgainLater) {
+  Thread thread;
+  thread.Serve(100ms, 0);
+  thread.Serve(30ms, 15);
+  thread.Serve(9s, 0);
+  EXPECT_FALSE(thread.scheduler.IsPolling());
+  thread.Serve(2s, 0);
+  EXPECT_TRUE(thread.scheduler.IsPolling());
+}
+
+}  // namespace
+}  // namespace gimbal
