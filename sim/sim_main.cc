@@ -33,6 +33,7 @@ std::vector<Case> AllCases() {
   all.push_back(SwarmCase("swarm-with-disks", {.disks = true}));
   all.push_back(SwarmCase("swarm-compound", {.compound = true}));
   all.push_back(SwarmCase("swarm-since", {.since = true}));
+  all.push_back(SwarmCase("swarm-memory", {.memory = true}));
   all.push_back({"swarm-of-restarts", RunRestartSwarm});
   std::ranges::move(AimedCrashes(), std::back_inserter(all));
   all.push_back({.name = "large", .run = RunLargeCluster, .seconds_max = 600});

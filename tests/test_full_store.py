@@ -4,7 +4,8 @@ import itertools
 
 import pytest
 
-from harness import assert_holds, key_in, slot_of, wait_until
+from harness import assert_holds, key_in, load, slot_of, wait_until
+from harness.http import get
 
 VALUE = "v" * 4000
 BUDGET = 32 * 2**20
@@ -52,3 +53,32 @@ def test_a_deletion_does_not_carry_once_records_past_the_limit(new_cluster, dele
     with cluster.connect(cluster.tablet(slot_of("k"))["owner"]) as owner:
         assert owner.pipeline([("MULTI",), deletion, *records, ("EXEC",)])[-1].code == "OOM"
     assert client.call("DEL", "k") == 1
+
+
+def test_a_repair_that_cannot_fit_is_foretold_and_leaves_room_to_serve(new_cluster):
+    cluster = new_cluster(servers=5, memory="64M")
+    client = cluster.client()
+
+    def await_forecast(crashes, words):
+        cluster.wait_for(lambda status: status["repairable_crashes"] == crashes, f"a forecast of {crashes}")
+        assert words in cluster.gimbal("status").stdout
+        assert f"\ngimbal_repairable_crashes {crashes}\n" in get(cluster["c1"].port, "/metrics").text
+
+    await_forecast(2, "There is memory to repair 2 more crashes.")
+    # Three copies of this fill five servers to about two thirds, and do not fit on three.
+    records = load(client, (0, 16383), 16384, value_bytes=4300)
+    await_forecast(1, "There is memory to repair 1 more crash.")
+
+    for name in ("s2", "s3"):
+        cluster[name].kill()
+    cluster.wait_for(lambda status: any(t["lacking_memory"] for t in status["tablets"]) and
+                     all(t["started"] and t["filling"] == t["lacking_memory"] and
+                         not {"s2", "s3"} & {t["owner"], *t["backups"]} for t in status["tablets"]),
+                     "the repair to go as far as it can")
+    await_forecast(0, "cannot be copied for lack of memory")
+    client = cluster.client()
+    assert set(client.pipeline([("SET", key_in(slot, "new"), "v") for slot in range(0, 16384, 16)])) == {"OK"}
+    assert_holds(client, records)
+
+    assert set(client.pipeline([("DEL", key) for key in list(records)[::2]])) == {1}
+    cluster.wait_settled()

@@ -5,9 +5,10 @@ import {$, bar, bytes, count, element, range, update} from './show.js';
 // Worst first.
 const STATES = ['unavailable', 'repairing', 'moving'];
 
-function lineage({owner, backups, filling, donors}, down) {
+function lineage({owner, backups, filling, donors, lacking_memory: lacking}, down) {
   const noted = (name) => {
     if (down.has(name)) return `${name} (down)`;
+    if (lacking.includes(name)) return `${name} (lacks memory)`;
     return filling.includes(name) ? `${name} (filling)` : name;
   };
   const list = (names) => names.map(noted).join(', ');

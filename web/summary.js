@@ -30,7 +30,7 @@ export function showSummary(status, seconds) {
     `balancer ${status.balancer ? 'on' : 'off'}`,
   ].join(' · ');
 
-  const {servers, tablets} = status;
+  const {servers, tablets, repairable_crashes: crashes} = status;
   const live = servers.filter(isLive);
   const missing = sum(tablets, (tablet) => tablet.copies_missing);
   const total = (field) => sum(live, (server) => server[field]);
@@ -49,5 +49,6 @@ export function showSummary(status, seconds) {
     figure('Records', count(sum(tablets, (tablet) => tablet.records))),
     figure(`Memory, of ${bytes(total('memory_budget'))}`, bytes(total('memory_used'))),
     figure('Copies missing', String(missing), missing > 0 ? 'repairing' : ''),
+    figure('Crashes it can repair', String(crashes), crashes === 0 ? 'repairing' : ''),
   ]);
 }

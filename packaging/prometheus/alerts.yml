@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: "{{ $labels.server }} is down"
 
+      - alert: GimbalCannotRepair
+        expr: gimbal_repairable_crashes == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The servers that would be left could not repair another crash
+
       - alert: GimbalMemoryHigh
         expr: gimbal_memory_used_bytes / gimbal_memory_budget_bytes > 0.8
         for: 10m

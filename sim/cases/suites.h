@@ -12,6 +12,8 @@ struct SwarmOptions {
   bool compound = false;
   // Every ONCE has a SINCE.
   bool since = false;
+  // Small servers, which are anything from roomy to full.
+  bool memory = false;
 };
 
 // A run whose cluster, load, moves and faults are all drawn from its seed.

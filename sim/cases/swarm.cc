@@ -13,15 +13,19 @@ namespace {
 
 constexpr uint64_t kOperationsMin = 1000;
 constexpr int kCrowdsMax = 25;
+// If three copies of the data take no more than this share of all memory, the cluster has room.
+constexpr double kFullnessWithRoom = 0.9;
 
-Shape DrawShape(Random& random, bool disks) {
-  return {.servers = random.OneOf<size_t>({5, 5, 6, 6, 7, 8}),
-          .shards = random.OneOf<uint16_t>({1, 1, 1, 2}),
-          .coordinators = random.OneOf<uint16_t>({2, 2, 3}),
-          .zones = random.OneOf<size_t>({1, 1, 3}),
-          .tablets_per_shard = random.OneOf<size_t>({1, 1, 1, 2}),
-          .chunk_bytes = random.OneOf<size_t>({64, 256, 2048, 32 * 1024}),
-          .disks = disks};
+Shape DrawShape(Random& random, const SwarmOptions& options) {
+  Shape shape{.servers = random.OneOf<size_t>({5, 5, 6, 6, 7, 8}),
+              .shards = random.OneOf<uint16_t>({1, 1, 1, 2}),
+              .coordinators = random.OneOf<uint16_t>({2, 2, 3}),
+              .zones = random.OneOf<size_t>({1, 1, 3}),
+              .tablets_per_shard = random.OneOf<size_t>({1, 1, 1, 2}),
+              .chunk_bytes = random.OneOf<size_t>({64, 256, 2048, 32 * 1024}),
+              .disks = options.disks};
+  if (options.memory) shape.memory_budget = random.OneOf<uint64_t>({4 << 20, 4 << 20, 8 << 20});
+  return shape;
 }
 
 TrafficOptions DrawTraffic(Random& random) {
@@ -47,10 +51,10 @@ Weather DrawWeather(Random& random) {
 
 class Swarm {
  public:
-  Swarm(World& world, const TrafficOptions& traffic, bool disks)
+  Swarm(World& world, const TrafficOptions& traffic, const SwarmOptions& options)
       : random_(world.random),
         hot_(traffic.workload.slots),
-        scenario_(world, DrawShape(random_, disks), traffic),
+        scenario_(world, DrawShape(random_, options), traffic),
         nemesis_(scenario_, hot_) {}
 
   void AddScans() {
@@ -61,6 +65,15 @@ class Swarm {
       Expect(scenario_.Ask({"HSET", keys.back(), "field", "x"}) == ":1\r\n", "HSET failed");
     }
     scanner_.emplace(scenario_.world, scenario_.cluster, std::move(keys));
+  }
+
+  void AddBallast() {
+    std::vector<Slot> slots(random_.OneOf<size_t>({200, 1000}));
+    for (size_t i = 0; i < slots.size(); ++i) {
+      slots[i] = i % 32 == 0 ? random_.Between(hot_.first, hot_.last) : random_.Below(kSlotCount);
+    }
+    ballast_.emplace(scenario_, std::move(slots), scenario_.cluster.shape().memory_budget / 256);
+    ballast_->FillTo(random_.OneOf({0.3, 0.5, 0.6, 0.7, 0.8, 0.9, 1.0}));
   }
 
   Tally Run() {
@@ -83,11 +96,17 @@ class Swarm {
         TolerableRound();
       }
       CalmDown();
-    } while (random_.Chance(0.2) || scenario_.tally().moves == 0 || scenario_.tally().faults == 0);
+      // A full cluster rightly refuses every move.
+    } while (random_.Chance(0.2) || (scenario_.tally().moves == 0 && !ballast_) ||
+             scenario_.tally().faults == 0);
 
     while (scenario_.tally().operations < kOperationsMin) {
       scenario_.traffic.Burst(100, 20ms);
       scenario_.RunFor(25ms);
+    }
+    if (ballast_) {
+      AwaitHealing();
+      ballast_->ExpectIntact();
     }
     return Conclude(scenario_, losses_);
   }
@@ -130,6 +149,7 @@ class Swarm {
     move.copy_first = random_.Chance(copy_first_);
     // Slow enough that faults and later moves find it unfinished.
     if (random_.Chance(slow_)) move.rate_max = random_.OneOf<uint64_t>({30'000, 300'000});
+    if (ballast_) move.rate_max *= 20;
     return move;
   }
 
@@ -153,9 +173,26 @@ class Swarm {
       scenario_.OrderMove(DrawMove());
       scenario_.RunFor(random_.Scale(200us, 50ms));
     }
+    if (ballast_ && random_.Chance(0.3)) ballast_->FillTo(1);
     scenario_.RunFor(20ms);
+    AwaitHealing();
+    if (!ballast_) ExpectNoErrorsYet(scenario_);
+  }
+
+  // A cluster that has room must settle by itself. One that has not must once enough is deleted.
+  void AwaitHealing() {
+    if (!ballast_) return scenario_.AwaitSettled();
+    ExpectWithinBudgets(scenario_);
+    const Cluster& cluster = scenario_.cluster;
+    for (Instant delete_at = scenario_.world.now() + 6s; !cluster.IsSettled();) {
+      scenario_.RunFor(50ms);
+      if (scenario_.world.now() < delete_at) continue;
+      if (ballast_->Fullness() <= kFullnessWithRoom) break;
+      ballast_->Delete(0.05);
+      delete_at = scenario_.world.now() + 1s;
+    }
     scenario_.AwaitSettled();
-    ExpectNoErrorsYet(scenario_);
+    ExpectWithinBudgets(scenario_);
   }
 
   // Returns as the merge is proposed. Tablets rest for a while first, which makes this costly.
@@ -186,8 +223,8 @@ class Swarm {
         --faults;
       }
     }
-    ExpectServiceBy(scenario_, scenario_.world.now() + kRecoveryBound);
-    if (!upkeep_running_ && random_.Chance(0.1)) ExpectNoFlapping(scenario_);
+    ExpectServiceBy(scenario_, scenario_.world.now() + kRecoveryBound, ballast());
+    if (!upkeep_running_ && random_.Chance(0.1)) ExpectNoFlapping(scenario_, ballast());
   }
 
   // Far more than is promised to be survived in time, but never a wrong answer.
@@ -220,9 +257,11 @@ class Swarm {
             .IgnoreError();
       }
     }
-    scenario_.AwaitSettled();
+    AwaitHealing();
     nemesis_.Forgive();
   }
+
+  Ballast* ballast() { return ballast_ ? &*ballast_ : nullptr; }
 
   Random& random_;
   const SlotRange hot_;
@@ -234,6 +273,7 @@ class Swarm {
   Scenario scenario_;
   Nemesis nemesis_;
   std::optional<Scanner> scanner_;
+  std::optional<Ballast> ballast_;
   Losses losses_ = Losses::kTolerable;
   int crowds_ = 0;
   bool upkeep_running_ = false;
@@ -247,7 +287,8 @@ Tally RunSwarm(World& world, SwarmOptions options) {
   TrafficOptions traffic = DrawTraffic(world.random);
   traffic.workload.compound = options.compound;
   traffic.since = options.since;
-  Swarm swarm(world, traffic, options.disks);
+  Swarm swarm(world, traffic, options);
+  if (options.memory) swarm.AddBallast();
   if (options.compound) swarm.AddScans();
   return swarm.Run();
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "sim/world/describe.h"
 
@@ -18,7 +19,30 @@ struct Probe {
   std::vector<Awaited> attempts;
 
   bool Done() const { return std::ranges::any_of(attempts, Succeeded); }
+  bool LackedMemory() const {
+    return std::ranges::any_of(
+        attempts, [](const Awaited& reply) { return reply->value_or("").starts_with("-OOM"); });
+  }
 };
+
+// A server may be full of clients' writes, or of the copies that finish its repairs. But repairs
+// that it cannot finish must leave it room to serve.
+bool HasARightlyFullMember(Scenario& scenario, const Ballast& ballast, const Tablet& tablet) {
+  return std::ranges::any_of(tablet.members, [&](NodeId member) {
+    const MemoryPool& pool = scenario.ServerOf(member).pool();
+    return pool.Room() < pool.Budget() / 64 && (ballast.HasBeenNearlyFull() || pool.Awaited() == 0);
+  });
+}
+
+void AddProbesOfStoredKeys(Scenario& scenario, Ballast& ballast, std::vector<Probe>& probes) {
+  for (const Tablet& tablet : scenario.cluster.map().tablets()) {
+    Command read = ballast.KeysIn(tablet.slots, 4);
+    if (read.size() < 2) continue;
+    ballast.Forget(read.front());
+    probes.push_back({{"DEL", std::exchange(read.front(), "MGET")}});
+    probes.push_back({read});
+  }
+}
 
 std::vector<Probe> ProbesForEveryTablet(Scenario& scenario) {
   std::vector<Probe> probes;
@@ -109,10 +133,16 @@ void ExpectPromisesKept(Scenario& scenario, Losses losses) {
 
 }  // namespace
 
-void ExpectServiceBy(Scenario& scenario, Instant deadline) {
+void ExpectServiceBy(Scenario& scenario, Instant deadline, Ballast* ballast) {
   constexpr Duration kStretch = 300ms;
   scenario.WatchFor(deadline - kStretch - scenario.world.now());
   std::vector<Probe> probes = ProbesForEveryTablet(scenario);
+  if (ballast != nullptr) AddProbesOfStoredKeys(scenario, *ballast, probes);
+  const auto is_rightly_refused = [&](const Probe& probe) {
+    return ballast != nullptr && probe.command[0] == "SET" && probe.LackedMemory() &&
+           HasARightlyFullMember(scenario, *ballast,
+                                 scenario.cluster.TabletOf(SlotOfKey(probe.command[1])));
+  };
   while (!probes.empty()) {
     const Duration left = deadline - scenario.world.now();
     const Command& unserved = probes.front().command;
@@ -120,15 +150,16 @@ void ExpectServiceBy(Scenario& scenario, Instant deadline) {
            Describe(scenario.cluster.TabletOf(SlotOfKey(unserved[1]))));
     for (Probe& probe : probes) probe.attempts.push_back(scenario.console.Send(probe.command));
     scenario.RunFor(std::min<Duration>(left, 20ms));
-    std::erase_if(probes, [](const Probe& probe) { return probe.Done(); });
+    std::erase_if(probes,
+                  [&](const Probe& probe) { return probe.Done() || is_rightly_refused(probe); });
   }
 }
 
-void ExpectNoFlapping(Scenario& scenario) {
+void ExpectNoFlapping(Scenario& scenario, Ballast* ballast) {
   // Enough to finish a move that copies first, and to merge afterwards.
   constexpr uint32_t kChangesMax = 3;
   const auto before = scenario.cluster.SharedMap();
-  ExpectServiceBy(scenario, scenario.world.now() + 5s);
+  ExpectServiceBy(scenario, scenario.world.now() + 5s, ballast);
   for (const Tablet& tablet : scenario.cluster.map().tablets()) {
     Epoch earlier{};
     for (const Tablet& old : before->Overlapping(tablet.slots)) {
@@ -136,6 +167,13 @@ void ExpectNoFlapping(Scenario& scenario) {
     }
     Expect(static_cast<uint32_t>(tablet.epoch) <= static_cast<uint32_t>(earlier) + kChangesMax,
            "the membership flaps: {}", Describe(tablet));
+  }
+}
+
+void ExpectWithinBudgets(Scenario& scenario) {
+  for (const ServerProcess& server : scenario.cluster.servers()) {
+    Expect(server.pool().Used() <= server.pool().Budget(), "{} uses {} bytes of {}", server.name(),
+           server.pool().Used(), server.pool().Budget());
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <string_view>
 
+#include "sim/scenario/ballast.h"
 #include "sim/scenario/scenario.h"
 
 namespace gimbal::sim {
@@ -11,11 +12,15 @@ namespace gimbal::sim {
 inline constexpr Duration kRecoveryBound = 2s;
 
 // Runs until `deadline`. In the last stretch before it, every tablet must answer a read and commit
-// a write: service that came back earlier and lapsed again does not count.
-void ExpectServiceBy(Scenario& scenario, Instant deadline);
+// a write: service that came back earlier and lapsed again does not count. With `ballast`,
+// memory may be short: the write may be refused if a member is rightly full, but the tablet must
+// also read some of the stored keys together, and delete one.
+void ExpectServiceBy(Scenario& scenario, Instant deadline, Ballast* ballast = nullptr);
 
 // Runs on for a while, in which no slot may keep changing its members.
-void ExpectNoFlapping(Scenario& scenario);
+void ExpectNoFlapping(Scenario& scenario, Ballast* ballast = nullptr);
+
+void ExpectWithinBudgets(Scenario& scenario);
 
 // So far clients have seen nothing but answers and redirects.
 void ExpectNoErrorsYet(Scenario& scenario);

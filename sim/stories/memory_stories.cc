@@ -69,10 +69,133 @@ void DeletionsWithOnceKeepToTheBudget(Story& s) {
   s.See(s.console.Send({"DELV", key(kKeys + 1), "ONCE", "8", "1"}), ":");
 }
 
+constexpr size_t kBallastBytesMax = 16'000;
+
+// Spread evenly over the tablets.
+Ballast BallastEverywhere(Story& s) {
+  std::vector<Slot> slots;
+  for (size_t slot = Story::kSlots.last + 1; slot < kSlotCount; slot += 40) slots.push_back(slot);
+  return {s, slots, kBallastBytesMax};
+}
+
+// Clients fill one server, by writing to the settled tablets that it is a member of.
+void FillUp(Story& s, NodeId member) {
+  for (const Tablet& tablet : s.cluster.SharedMap()->tablets()) {
+    if (!Includes(tablet.members, member) || !tablet.IsSettled()) continue;
+    for (const size_t bytes : {kBallastBytesMax, size_t{1000}}) {
+      Ballast(s, {tablet.slots.last}, bytes).FillTo(1);
+    }
+  }
+  Expect(s.ServerOf(member).pool().Room() < kSmallBudget / 100, "the server is not full");
+}
+
+void AMoveReservesItsRoom(Story& s) {
+  Ballast moved(s, {Story::kSlot}, kBallastBytesMax);
+  moved.FillTo(0.08);
+  auto stalled = s.Lose<SlotChunk>();
+  const NodeId target = s.MoveTo(s.Outsider());
+  FillUp(s, target);
+  stalled.Lift();
+  s.AwaitSettled();
+  Expect(s.tablet().Owner() == target, "the move was given up");
+  moved.ExpectIntact();
+  ExpectWithinBudgets(s);
+}
+
+// The target fills up before it learns the size, and so gets no reservation.
+void AFullOwnerStillReadsAndDeletes(Story& s) {
+  Ballast moved(s, {Story::kSlot}, kBallastBytesMax);
+  moved.FillTo(0.08);
+  const NodeId source = s.tablet().Owner();
+  auto stalled = s.Lose<SlotChunk>();
+  auto unmeasured = s.Lose<SizeReply>();
+  const NodeId target = s.MoveTo(s.Outsider());
+  auto undecided = s.Lose<MapUpdate>();
+  FillUp(s, target);
+  unmeasured.Lift();
+  s.RunFor(500ms);
+  stalled.Lift();
+
+  moved.ExpectIntact();
+  // These take several replies of a donor, which come in different turns.
+  Command command = moved.KeysIn(Story::kSlots, 100);
+  command.insert(command.begin(), "EXISTS");
+  s.See(s.console.Send(command), ":100");
+  command.front() = "DEL";
+  s.See(s.console.Send(command), ":100");
+  ExpectWithinBudgets(s);
+  s.Saw("key_pull.lacked_room");
+
+  undecided.Lift();
+  s.AwaitSettled();
+  Expect(Includes(s.tablet().members, source), "the source, which has a copy, was passed over");
+}
+
+void ANewOwnerKnowsThatItsBackupIsFull(Story& s) {
+  FillUp(s, s.tablet().members[1]);
+  const auto slow = s.Hold<Ack>(50ms);
+  const Epoch epoch = s.tablet().epoch;
+  s.Move({.slots = Story::kSlots, .to = NameOf(s.Outsider())});
+  s.RunUntil([&] { return s.tablet().epoch > epoch; }, 1s);
+  s.See(s.console.Send({"SET", KeyIn(Story::kSlot, "large"), std::string(500'000, 'x')}), "-OOM");
+}
+
+void RepairLeavesRoomToServe(Story& s) {
+  Ballast ballast = BallastEverywhere(s);
+  // Eight servers cannot hold what filled ten this far.
+  ballast.FillTo(0.83);
+  s.Crash(s.tablet().members[0]);
+  s.Crash(s.tablet().members[1]);
+  ExpectServiceBy(s, s.world.now() + 8s);
+  ballast.ExpectIntact();
+  s.Saw("fill.waited_for_memory");
+}
+
+void AMemberThatReturnsNeedsNoRoomForTwoCopies(Story& s) {
+  Ballast ballast = BallastEverywhere(s);
+  ballast.FillTo(0.8);
+  const NodeId away = s.tablet().members[1];
+  const Epoch epoch = s.tablet().epoch;
+  const auto stalled = s.Lose<SlotChunk>([&](const Envelope& to) { return to.to != away; });
+  s.Pause(away);
+  s.AwaitEpochAfter(epoch);
+  // The others keep no horizon, as after many deletions, so every slot is copied whole.
+  const auto whole = s.Lose<SlotPull>([&](const Envelope& envelope) {
+    SlotPull pull = *envelope.As<SlotPull>();
+    if (std::ranges::all_of(pull.asks, [](const SlotAsk& ask) { return ask.kept == Version{}; })) {
+      return false;
+    }
+    for (SlotAsk& ask : pull.asks) ask.kept = {};
+    s.Forge(envelope, pull);
+    return true;
+  });
+  s.faults.EndAll();
+  s.AwaitSettled();
+  ExpectWithinBudgets(s);
+}
+
+// Each tablet is a quarter of a server's budget, and no survivor has that much room.
+void ACopyIsSplitToFit(Story& s) {
+  Ballast ballast = BallastEverywhere(s);
+  ballast.FillTo(0.8);
+  s.Crash(s.tablet().Owner());
+  s.AwaitSettled();
+  s.Saw("coordinator.split_a_copy_to_fit");
+  ballast.ExpectIntact();
+}
+
 }  // namespace
 
 std::vector<Script> MemoryStories() {
-  return {{.name = "owners-side-by-side-keep-to-the-budget",
+  const Shape small{.chunk_bytes = 32 * 1024, .memory_budget = kSmallBudget};
+  return {{"a-move-reserves-its-room", AMoveReservesItsRoom, small},
+          {"a-full-owner-still-reads-and-deletes", AFullOwnerStillReadsAndDeletes, small},
+          {"a-new-owner-knows-that-its-backup-is-full", ANewOwnerKnowsThatItsBackupIsFull, small},
+          {"repair-leaves-room-to-serve", RepairLeavesRoomToServe, small},
+          {"a-member-that-returns-needs-no-room-for-two-copies",
+           AMemberThatReturnsNeedsNoRoomForTwoCopies, small},
+          {"a-copy-is-split-to-fit", ACopyIsSplitToFit, small},
+          {.name = "owners-side-by-side-keep-to-the-budget",
            .tell = OwnersSideBySideKeepToTheBudget,
            .shape = {.memory_budget = kSmallBudget}},
           {.name = "deletions-with-once-keep-to-the-budget",

@@ -69,6 +69,8 @@ struct TabletStatus {
   std::string owner;
   std::vector<std::string> backups;
   std::vector<std::string> filling;
+  // Those of `filling` that cannot go on until memory is found.
+  std::vector<std::string> lacking_memory;
   std::vector<std::string> donors;
   TabletState state = TabletState::kOk;
   bool started = false;
@@ -89,6 +91,8 @@ struct ClusterStatus {
   std::string coordinator;
   MapVersion map_version = 0;
   bool balancer_on = false;
+  // How many more servers could be lost, with the memory left to make their copies again.
+  uint32_t repairable_crashes = 0;
   // By name.
   std::vector<ServerStatus> servers;
   std::vector<TabletStatus> tablets;

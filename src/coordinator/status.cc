@@ -4,6 +4,7 @@
 #include <map>
 
 #include "coordinator/decide/holders.h"
+#include "coordinator/decide/memory_account.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -126,6 +127,11 @@ TabletStatus DescribeTablet(const Context& context, const Roster& roster, const 
       .traffic = usage.traffic,
       .records = usage.records,
       .key_value_bytes = usage.key_value_bytes};
+  for (const NodeId filler : context.Live(tablet.filling)) {
+    if (context.reports.LacksMemory(filler, tablet)) {
+      status.lacking_memory.push_back(context.Server(filler.server).name);
+    }
+  }
   if (!context.IsUnavailable(tablet)) return status;
   for (const Holder& holder : HoldersOf(context, tablet.slots)) {
     status.disks.push_back(
@@ -151,6 +157,7 @@ ClusterStatus DescribeCluster(const Context& context, const Roster& roster) {
   ClusterStatus status{.healthy = !map.tablets().empty() && hears_any,
                        .map_version = map.version(),
                        .balancer_on = map.balancer_on()};
+  status.repairable_crashes = MemoryAccount(context).RepairableCrashes();
 
   std::map<std::string, ServerStatus> servers;
   for (const auto& [id, info] : map.servers()) {

@@ -139,8 +139,7 @@ void Saver::Work() {
   const Sweep sweep = *std::exchange(sweep_, std::nullopt);
   if (!completed_.empty() && completed_.front() == NameOf(*copy)) completed_.pop_front();
   FinishImage(*copy, sweep.image);
-  // So a restart needs room for two copies of only a few slots at a time.
-  if (copy->IsComplete()) slots_.FreeLoadedBefore(*copy);
+  if (copy->IsComplete()) slots_.FreeOlderThan(*copy);
 }
 
 void Saver::FinishImage(Copy& copy, Image image) {

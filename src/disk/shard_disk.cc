@@ -138,8 +138,10 @@ void ShardDisk::Advance(Instant now) {
     stream_.Flush();
     flushed_at_ = now;
   }
-  // Only sweeping makes room while loaded copies are being replaced.
-  const bool yields = tablets_.fills().AnyIncomplete() && context_.pool.Room() > 0;
+  // Only sweeping makes room while old copies are being replaced, and a fill that waits for memory
+  // may wait long.
+  const bool yields =
+      tablets_.fills().AnyIncomplete() && context_.pool.Room() > 0 && context_.pool.Awaited() == 0;
   saver_.Allow(yields ? kSweepBytesPerBeatWhileFilling : kSweepBytesPerBeat);
   const bool busy = closing_ || (IsWriting() && saver_.WantsToSweep());
   next_beat_ = busy ? now + kSweepBeat : flushed_at_ + kFlushInterval;

@@ -82,7 +82,9 @@ void Reporter::SendReport(Instant now) {
                 .freeing = said_freeing_,
                 .leaving = leaving_,
                 .interval = now - std::exchange(reported_at_, now),
-                .scanned = now < scanned_until_};
+                .scanned = now < scanned_until_,
+                .memory_committed = context_.pool.Committed(),
+                .copy_sizes = tablets_.CopySizes()};
   if (disk_ != nullptr) {
     report.disk = disk_->Status();
     for (ReplicaStatus& replica : report.replicas) {

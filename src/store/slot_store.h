@@ -108,6 +108,8 @@ class SlotStore {
   size_t IndexSize() const { return index_.Size(); }
   // Segments and index.
   size_t MemoryBytes() const { return account_.Own().held_bytes; }
+  // The same without the garbage, and so about what another copy would need.
+  size_t NeededBytes() const { return MemoryBytes() - account_.Own().GarbageBytes(); }
 
   // Of users' live records, versions included, whatever their order. Reads them all.
   uint64_t Digest() const;

@@ -75,6 +75,11 @@ size_t Store::DiscardedBytesLeft() const {
   return discarded_usage_.held_bytes + Excess(arena_.HoleBytes(), kHoleShareMax);
 }
 
+void Store::PublishGarbage() {
+  const size_t garbage = usage_.GarbageBytes() + arena_.HoleBytes() + discarded_usage_.held_bytes;
+  pool_.garbage_ += garbage - std::exchange(garbage_published_, garbage);
+}
+
 bool Store::Lend(BulkRun& run) {
   // The filler asks for room for the run when it merges it, by when the loan has taken as much.
   const auto kept = static_cast<size_t>(kLendingRoomShare * static_cast<double>(pool_.Budget()));

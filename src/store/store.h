@@ -19,6 +19,7 @@ namespace gimbal {
 class Store {
  public:
   explicit Store(MemoryPool& pool);
+  ~Store() { pool_.garbage_ -= garbage_published_; }
 
   // Slots that are made from now on hash their keys with that cluster's secret. The secret is
   // derived from the cluster's number, which is random, is in every map and every block on disk,
@@ -55,6 +56,9 @@ class Store {
   // call.
   void WorkUrgently();
 
+  // Brings this shard's part of MemoryPool::Committed() up to date. Call it now and then.
+  void PublishGarbage();
+
   // Sum of RecordCount() over the slots that are not discarded; cheap.
   size_t RecordCount() const { return usage_.records; }
   // Of their current records, as encoded.
@@ -87,6 +91,7 @@ class Store {
   std::vector<SlotStore*> slots_;
   size_t cleaning_hand_ = 0;
   size_t loans_ = 0;
+  size_t garbage_published_ = 0;
   size_t writes_ = 0;  // Since WorkUrgently().
   Footprint discarded_usage_;
   std::deque<std::unique_ptr<SlotStore>> discarded_;

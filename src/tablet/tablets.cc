@@ -22,6 +22,7 @@ Tablets::Tablets(Context& context, int shards, size_t chunk_bytes)
       peers_(context, replicas_),
       fills_(context, slots_, replicas_),
       flow_(context.clock),
+      reservations_(context, slots_, fills_),
       bulk_puller_(context, slots_, fills_, flow_),
       key_puller_(context, slots_, fills_, shards),
       donor_(context, slots_, flow_, chunk_bytes),
@@ -41,6 +42,7 @@ void Tablets::OnMapChanged(std::span<const Tablet> changed) {
   if (slots_.loaded_count() > 0) slots_.ScheduleFreeing(kAllSlots);
   peers_.Refresh();
   fills_.OnMapChanged();
+  reservations_.OnMapChanged(changed);
   context_.events.OnChanged(kAllSlots);
 }
 
@@ -99,8 +101,14 @@ void Tablets::On(NodeId from, const Install& install) {
   }
 }
 
+void Tablets::On(NodeId /*from*/, const SizeReply& reply) {
+  reservations_.OnReply(reply);
+  bulk_puller_.Wake();
+}
+
 void Tablets::OnInstalled(const Replica& replica) {
   fills_.OnInstalled(replica.ref());
+  reservations_.Begin(replica.ref());
   bulk_puller_.Wake();
   peers_.PingSoon(replica.members());
   next_tick_ = std::min(next_tick_, context_.clock.Now() + kBusyTickInterval);
@@ -117,8 +125,10 @@ void Tablets::AdvanceHandovers(Instant now) {
       continue;
     }
     if (replicas_.MayInstall(install->tablet)) {
-      OnInstalled(replicas_.Install<Owner>(std::move(*install), handover.earlier_members(),
-                                           handover.sealing_began()));
+      Owner& owner = replicas_.Install<Owner>(std::move(*install), handover.earlier_members(),
+                                              handover.sealing_began());
+      peers_.TellRoom(owner);
+      OnInstalled(owner);
     }
     at = handovers_.erase(at);
   }
@@ -132,6 +142,7 @@ void Tablets::Advance(Instant now) {
 void Tablets::Tick(Instant now) {
   replicas_.Tick(now);
   peers_.Tick(now);
+  reservations_.Tick(now);
   key_puller_.Tick(now);
   bulk_puller_.Tick(now);
   fills_.PutHotSlotsFirst();

@@ -9,6 +9,7 @@
 #include "tablet/fill/bulk_puller.h"
 #include "tablet/fill/donor.h"
 #include "tablet/fill/fill.h"
+#include "tablet/fill/fill_reservations.h"
 #include "tablet/fill/flow_controller.h"
 #include "tablet/fill/key_puller.h"
 #include "tablet/handover/handover.h"
@@ -45,6 +46,8 @@ class Tablets {
   void On(NodeId /*from*/, const Echo& echo) { bulk_puller_.OnEcho(echo); }
   void On(NodeId from, const SlotPull& pull) { donor_.OnSlotPull(from, pull); }
   void On(NodeId from, const SlotChunk& chunk) { bulk_puller_.OnChunk(from, chunk); }
+  void On(NodeId from, const SizeQuery& query) { reservations_.OnQuery(from, query); }
+  void On(NodeId from, const SizeReply& reply);
 
   // A turn ends with Advance(), then the requests that it let go on, then Flush().
   void Advance(Instant now);
@@ -52,6 +55,7 @@ class Tablets {
   Instant NextDeadline() const;
 
   std::vector<ReplicaStatus> UnsettledReplicas() const;
+  std::vector<CopySize> CopySizes() const { return reservations_.CopySizes(); }
 
   SlotTable& slots() { return slots_; }
   const SlotTable& slots() const { return slots_; }
@@ -77,6 +81,7 @@ class Tablets {
   std::map<TabletRef, Handover> handovers_;
   Fills fills_;
   FlowController flow_;
+  FillReservations reservations_;
   BulkPuller bulk_puller_;
   KeyPuller key_puller_;
   Donor donor_;

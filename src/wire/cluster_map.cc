@@ -58,6 +58,12 @@ std::span<const Tablet> ClusterMap::Overlapping(SlotRange slots) const {
 }
 
 // The map does not say which donors are complete, so the loss of any counts.
+size_t ClusterMap::CountCompleteCopies(const Tablet& tablet) const {
+  return std::ranges::count_if(tablet.members, [&](NodeId member) {
+    return IsLive(member.server) && !Includes(tablet.filling, member);
+  });
+}
+
 bool ClusterMap::IsRestoring(const Tablet& tablet) const {
   const auto is_down = [&](NodeId node) { return !IsLive(node.server); };
   const bool needs_donors = tablet.members.size() < kCopies + tablet.filling.size();

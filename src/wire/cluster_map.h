@@ -141,6 +141,8 @@ class ClusterMap {
   const Tablet* FindTablet(Slot slot) const;
   std::span<const Tablet> Overlapping(SlotRange slots) const;
 
+  // Its live members that are not filling.
+  size_t CountCompleteCopies(const Tablet& tablet) const;
   // Its filling restores a lost copy: it is a repair, or a move that a server has died in.
   bool IsRestoring(const Tablet& tablet) const;
   // An operator's cap does not hold that back.

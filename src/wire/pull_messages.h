@@ -11,6 +11,7 @@
 #include "base/slot.h"
 #include "store/record/record.h"
 #include "store/slot_store.h"
+#include "wire/log_messages.h"
 
 namespace gimbal {
 
@@ -112,6 +113,19 @@ struct SlotChunk {
   bool last = false;
   std::vector<SlotPart> parts;
   GIMBAL_FIELDS(id, index, last, parts)
+};
+
+// A filler asks how much memory a copy of its tablet needs. Only a shard with a complete copy of
+// every slot answers.
+struct SizeQuery {
+  TabletRef tablet;
+  GIMBAL_FIELDS(tablet)
+};
+
+struct SizeReply {
+  TabletRef tablet;
+  uint64_t bytes = 0;
+  GIMBAL_FIELDS(tablet, bytes)
 };
 
 // Between two servers' bulk connections: some messages from one shard to another, each encoded

@@ -46,6 +46,18 @@ struct ReplicaStatus {
   GIMBAL_FIELDS(tablet, started, handover, worn, slots_incomplete, slots_lost, filled, on_disk)
 };
 
+// A copy that a shard is filling, or that it keeps as a donor.
+struct CopySize {
+  TabletRef tablet;
+  // How much of the tablet it has.
+  uint64_t bytes_held = 0;
+  // What a complete copy needs. 0 from a donor, and from a filler that has not yet been told.
+  uint64_t bytes_whole = 0;
+  // The fill cannot go on for lack of memory.
+  bool lacks_memory = false;
+  GIMBAL_FIELDS(tablet, bytes_held, bytes_whole, lacks_memory)
+};
+
 // Every shard to every coordinator: each kReportInterval, and at once when there is news (a peer
 // fell silent, an epoch started, a copy became complete, freeing ended). Each is the whole truth,
 // so any may be lost.
@@ -73,8 +85,12 @@ struct Report {
   Duration interval{};
   // A client has sent it a SCAN lately, and may be going through the whole cluster.
   bool scanned = false;
+  // Of the whole server: MemoryPool::Committed(). 0 from a program of the previous format.
+  uint64_t memory_committed = 0;
+  std::vector<CopySize> copy_sizes;
   GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
-                freeing, disk, leaving, interval, scanned)
+                freeing, disk, leaving, interval, scanned, memory_committed, copy_sizes)
+  static constexpr size_t kFieldsAdded = 2;
 };
 
 struct SlotLoad {

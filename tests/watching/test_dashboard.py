@@ -49,6 +49,8 @@ def test_it_shows_a_move_and_then_trouble(new_cluster, browser):
     browser.await_text("#notice a", active.address)
     browser.find("#notice a").click()
 
+    browser.await_text("#figures", "Crashes it can repair\n1")
+
     tablet = cluster.tablet(0)
     target = cluster.outsiders(tablet)[0]
     load(cluster.client(), (0, 99), 5000)

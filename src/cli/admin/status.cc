@@ -63,6 +63,25 @@ std::string ShowDisks(const Json& status) {
   return text.empty() ? text : text + "\n";
 }
 
+std::string ShowMemoryForRepairs(const Json& status) {
+  const auto waiting = std::ranges::count_if(status["tablets"], [](const Json& tablet) {
+    return !tablet.value("lacking_memory", Json()).empty();
+  });
+  std::string text;
+  if (waiting > 0) {
+    text = fmt::format(
+        "{} of the tablets cannot be copied for lack of memory: add a server, or delete data.\n",
+        waiting);
+  }
+  // A coordinator of the previous format does not say.
+  if (status["tablets"].empty() || !status.contains("repairable_crashes")) return text;
+  const int crashes = status["repairable_crashes"];
+  if (crashes == 0)
+    return text + "The servers that would be left could not repair another crash.\n";
+  return text + fmt::format("There is memory to repair {} more {}.\n", crashes,
+                            crashes == 1 ? "crash" : "crashes");
+}
+
 std::string Verdict(const Json& status) {
   if (status["tablets"].empty()) {
     const bool has_data = std::ranges::any_of(
@@ -82,7 +101,7 @@ std::string Verdict(const Json& status) {
 std::string Describe(const Json& status) {
   std::string text = ShowServers(status["servers"]) + "\n\n";
   if (!status["tablets"].empty()) text += ShowTablets(status["tablets"]) + "\n\n";
-  text += ShowDisks(status);
+  text += ShowDisks(status) + ShowMemoryForRepairs(status);
   return text + fmt::format("{}. Coordinator {} is active; the balancer is {}.", Verdict(status),
                             status["coordinator"].get<std::string>(),
                             status["balancer"] ? "on" : "off");

@@ -179,10 +179,13 @@ bool Balancer::WaitsForAScan() const {
   return scanned_for && *scanned_for < kScanWaitMax && !asked_ && !HasCopiesToDrain();
 }
 
-// Not to one that has to wait for lost copies, which may take days.
+// Not to one that has to wait for lost copies, which may take days; nor to one that waits for
+// memory, since moving other tablets may make the room.
 bool Balancer::MustYieldToRepair() const {
   return std::ranges::any_of(context_.map().tablets(), [&](const Tablet& tablet) {
-    const bool refilling = !tablet.filling.empty() && context_.map().IsRestoring(tablet);
+    const auto can_fill = [&](NodeId node) { return !context_.reports.LacksMemory(node, tablet); };
+    const bool refilling =
+        std::ranges::any_of(tablet.filling, can_fill) && context_.map().IsRestoring(tablet);
     const bool broken =
         !context_.AllLive(tablet.members) || context_.links.AnyBroken(tablet.members);
     return (refilling || broken) && !context_.IsUnavailable(tablet);

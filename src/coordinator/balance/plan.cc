@@ -54,8 +54,9 @@ bool Plan::MayStep() const {
 bool Plan::MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, bool urgent) const {
   const Nodes& old = stock.tablet->members;
   const Nodes newcomers = NotIn(old, members);
-  const auto bytes = static_cast<double>(context_.load.Of(slots).memory_bytes);
-  const auto lacks_room = [&](NodeId node) { return census().Room(node.server) < bytes; };
+  const auto lacks_room = [&](NodeId node) {
+    return census().memory().RoomAfter(node.server, slots) < 0;
+  };
   if (std::ranges::any_of(newcomers, lacks_room)) return false;
   if (newcomers.empty() || pace_ == Pace::kUnlimited) return true;
 

@@ -15,10 +15,6 @@ constexpr double kGrowthExpectedSeconds = 1800;
 // Of its budget. With one server as full as this, only the data that is there counts.
 constexpr double kNearlyFull = 0.75;
 constexpr double kWeightOfASlotMin = 16;
-// The rest of the budget is for the cleaner, and for writes during the move.
-constexpr double kFillMax = 0.9;
-// Here a server stops pulling: see MemoryPool::RoomForCopies().
-constexpr double kFillAdmitted = 255.0 / 256;
 
 bool AnyNearlyFull(const Context& context) {
   return std::ranges::any_of(context.Willing(), [&](const ServerInfo* server) {
@@ -36,9 +32,10 @@ double WeightOfASlot(const Context& context) {
 
 }  // namespace
 
-Census::Census(const Context& context) : context_(context), slot_weight_(WeightOfASlot(context)) {
+Census::Census(const Context& context)
+    : context_(context), slot_weight_(WeightOfASlot(context)), memory_(context) {
   for (const auto& [id, server] : context.map().servers()) shares_[id].shards.resize(server.shards);
-  for (const Tablet& tablet : context.map().tablets()) Add(tablet);
+  for (const Tablet& tablet : context.map().tablets()) Count(tablet, 1);
 }
 
 double Census::Weight(SlotRange slots) const {
@@ -49,18 +46,6 @@ double Census::Fullness(ServerId id, double more) const {
   return (Of(id).weight + more) / std::max<double>(1, context_.Server(id).memory_budget);
 }
 
-double Census::Room(ServerId id) const { return std::max(0.0, BytesUntil(id, kFillMax)); }
-
-bool Census::CouldSqueezeIn(ServerId id, SlotRange slots) const {
-  return BytesUntil(id, kFillAdmitted) > static_cast<double>(context_.load.Of(slots).memory_bytes);
-}
-
-double Census::BytesUntil(ServerId id, double fill) const {
-  const Reports::Server* heard = context_.reports.Find(id);
-  const double used = (heard == nullptr ? 0 : heard->memory_used) + Of(id).bytes_incoming;
-  return fill * context_.Server(id).memory_budget - used;
-}
-
 void Census::Count(const Tablet& tablet, int sign) {
   const Usage usage = context_.load.Of(tablet.slots);
   const double weight = sign * (usage.memory_bytes + slot_weight_ * tablet.slots.Size());
@@ -69,10 +54,7 @@ void Census::Count(const Tablet& tablet, int sign) {
     Share& share = shares_.at(member.server);
     share.weight += weight;
     share.shards[member.shard].weight += weight;
-    if (Includes(tablet.filling, member)) {
-      share.bytes_incoming += sign * static_cast<double>(usage.memory_bytes);
-      share.tablets_filling += sign;
-    }
+    if (Includes(tablet.filling, member)) share.tablets_filling += sign;
     for (const NodeId peer : members) {
       if (peer != member && (share.peers[peer.server] += sign) == 0) share.peers.erase(peer.server);
     }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "coordinator/decide/context.h"
+#include "coordinator/decide/memory_account.h"
 
 namespace gimbal::coordination {
 
@@ -14,8 +15,6 @@ namespace gimbal::coordination {
 struct Share {
   // Of the tablets that it is a member of: see Census::Weight().
   double weight = 0;
-  // Memory that it has yet to fill, and how many tablets that is.
-  double bytes_incoming = 0;
   int tablets_filling = 0;
   // Of the tablets that it owns.
   double requests = 0;
@@ -41,25 +40,28 @@ class Census {
   explicit Census(const Context& context);
 
   // Keep it in step with what is decided, or being considered.
-  void Add(const Tablet& tablet) { Count(tablet, 1); }
-  void Remove(const Tablet& tablet) { Count(tablet, -1); }
+  void Add(const Tablet& tablet) {
+    Count(tablet, 1);
+    memory_.Count(tablet, 1);
+  }
+  void Remove(const Tablet& tablet) {
+    Count(tablet, -1);
+    memory_.Count(tablet, -1);
+  }
 
   const Share& Of(ServerId id) const { return shares_.at(id); }
   // Bytes of one copy, with a little for each slot, so that an empty cluster is even too.
   double Weight(SlotRange slots) const;
   // Weight for each byte of its budget, were it to take `more`.
   double Fullness(ServerId id, double more = 0) const;
-  // Bytes that it can still be given.
-  double Room(ServerId id) const;
-  // Whether a copy would fit at all, though with no room left for writes.
-  bool CouldSqueezeIn(ServerId id, SlotRange slots) const;
+  const MemoryAccount& memory() const { return memory_; }
 
  private:
-  double BytesUntil(ServerId id, double fill) const;
   void Count(const Tablet& tablet, int sign);
 
   const Context& context_;
   const double slot_weight_;
+  MemoryAccount memory_;
   absl::flat_hash_map<ServerId, Share> shares_;
 };
 

@@ -44,7 +44,7 @@ class Planner {
         id_(id),
         target_(*context.FindByName(request.to)),
         placement_(context),
-        target_room_(placement_.census().Room(target_.id)) {}
+        target_room_(std::max(0.0, placement_.census().memory().Room(target_.id))) {}
 
   absl::StatusOr<MovePlan> Plan() {
     size_t replaced = 0;
@@ -90,7 +90,9 @@ class Planner {
             ? placement_.Complete(old, slots, {owner}, Placement::Need::kOptional, old.members)
             : placement_.HandOver(old, owner);
     if (!members) return Refusal("no two other servers can take copies of {}", Describe(slots));
-    if (!Includes(old.members, owner)) target_bytes_ += context_.load.Of(slots).memory_bytes;
+    if (!Includes(old.members, owner)) {
+      target_bytes_ += placement_.census().memory().Lacking(target_.id, slots);
+    }
 
     Tablet piece = (request_.copy_first ? ProposeCopyFirst : Propose)(old, slots, *members);
     if (context_.links.AnyBroken(piece.members)) {

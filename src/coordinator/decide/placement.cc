@@ -66,16 +66,17 @@ Placement::Placement(const Context& context) : context_(context), census_(contex
 std::optional<Nodes> Placement::Complete(const Tablet& old, SlotRange slots, Nodes members,
                                          Need need, const Nodes& avoid) const {
   while (members.size() < kCopies) {
-    const std::optional<ServerId> server = Recruit(slots, members, need, avoid);
+    const std::optional<ServerId> server = Recruit(old, slots, members, need, avoid);
     if (!server) return std::nullopt;
     members.push_back(members.empty() ? OwnerShard(*server, old) : BackupShard(*server, old));
   }
   return members;
 }
 
-std::optional<ServerId> Placement::Recruit(SlotRange slots, const Nodes& members, Need need,
-                                           const Nodes& avoid) const {
-  const auto bytes = static_cast<double>(context_.load.Of(slots).memory_bytes);
+std::optional<ServerId> Placement::Recruit(const Tablet& old, SlotRange slots, const Nodes& members,
+                                           Need need, const Nodes& avoid) const {
+  const MemoryAccount& memory = census_.memory();
+  const double size = memory.SizeOf(slots);
   const double weight = census_.Weight(slots);
   std::optional<std::pair<Rank, ServerId>> best;
   size_t fit_seen = 0;
@@ -85,16 +86,23 @@ std::optional<ServerId> Placement::Recruit(SlotRange slots, const Nodes& members
     Nodes joined = members;
     joined.push_back({id});
     if (context_.links.AnyBroken(joined)) return;
+    const double lacking = memory.Lacking(id, slots, size);
+    const double overflow = std::max(0.0, lacking - memory.Room(id));
     const Rank rank{.unheard = !context_.reports.Hears(id) || context_.links.IsAccused(id),
                     .shaky = context_.links.IsShaky(id),
-                    .full = census_.Room(id) < bytes,
+                    .overflow = overflow / std::max<double>(1, context_.Server(id).memory_budget),
                     .draining = context_.Server(id).state == ServerState::kDraining,
                     .crowding = Crowding(context_, joined),
+                    .lacks_most = need == Need::kRelief && lacking > size / 2,
                     .strains_peers = StrainsPeers(joined),
                     // What it is already filling counts again, so that a repair is spread.
                     .burden = census_.Fullness(id, weight * (1 + census_.Of(id).tablets_filling))};
-    const bool fit = !rank.unheard && !rank.full && !rank.draining;
-    if (!fit && need == Need::kOptional) return;
+    const bool has_room =
+        need == Need::kRelief
+            ? memory.WouldAccept(id, slots, context_.map().CountCompleteCopies(old))
+            : overflow == 0;
+    const bool fit = !rank.unheard && has_room && !rank.draining;
+    if (!fit && need != Need::kVital) return;
     if (fit) ++fit_seen;
     if (!best || rank < best->first) best = {rank, id};
   };

@@ -29,6 +29,9 @@ class Placement {
   enum class Need {
     // Only a willing server with room.
     kOptional,
+    // In place of a member that cannot finish: a willing server that would accept the copy, even
+    // with little room left.
+    kRelief,
     // Without it the tablet cannot serve, so any live server that reaches the others is taken.
     kVital,
   };
@@ -54,17 +57,19 @@ class Placement {
   struct Rank {
     bool unheard = false;
     bool shaky = false;
-    bool full = false;
+    // The share of its budget by which the copy would cut into its room to serve.
+    double overflow = 0;
     bool draining = false;
     int crowding = 0;
+    bool lacks_most = false;
     bool strains_peers = false;
     double burden = 0;
 
     auto operator<=>(const Rank&) const = default;
   };
 
-  std::optional<ServerId> Recruit(SlotRange slots, const Nodes& members, Need need,
-                                  const Nodes& avoid) const;
+  std::optional<ServerId> Recruit(const Tablet& old, SlotRange slots, const Nodes& members,
+                                  Need need, const Nodes& avoid) const;
 
   const Context& context_;
   Census census_;

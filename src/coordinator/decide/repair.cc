@@ -15,6 +15,8 @@ namespace {
 
 // Thousands of events would push their own cause out of the event log.
 constexpr size_t kEventsPerRoundMax = 256;
+// A copy is not split into parts smaller than this share of its filler's budget.
+constexpr double kPartShareMin = 1.0 / 256;
 
 Tablet ProposeAfterFault(const Tablet& old, const Nodes& members) {
   Tablet next = Propose(old, old.slots, members);
@@ -24,6 +26,57 @@ Tablet ProposeAfterFault(const Tablet& old, const Nodes& members) {
     }
   }
   return next;
+}
+
+// The next epoch of some of a tablet's slots, with a server that would accept them for `member`.
+std::optional<Tablet> ProposeWithout(const Context& context, const Placement& placement,
+                                     const Tablet& tablet, SlotRange slots, NodeId member) {
+  const std::optional<Nodes> members =
+      placement.Complete(tablet, slots, KeptWithout(context, placement.census(), tablet, member),
+                         Placement::Need::kRelief, tablet.members);
+  return members ? std::optional(Propose(tablet, slots, *members)) : std::nullopt;
+}
+
+// The shortest beginning of the range that holds at least half of its data, but not all its slots.
+SlotRange FirstHalf(const Load& load, SlotRange slots) {
+  const uint64_t half = load.Of(slots).memory_bytes / 2;
+  Slot last = slots.first;
+  for (uint64_t bytes = 0; last + 1 < slots.last; ++last) {
+    bytes += load.Of({last, last}).memory_bytes;
+    if (bytes >= half) break;
+  }
+  return {slots.first, last};
+}
+
+// Gives the copy of a filler that lacks memory to another server, or a part of it if no server has
+// room for it all. Failing that, the filler at least stops being the owner.
+std::optional<Tablet> RelieveOfMemory(const Context& context, const Placement& placement,
+                                      const Tablet& tablet, NodeId filler) {
+  const MemoryAccount& memory = placement.census().memory();
+  const bool may_split =
+      memory.HasMemoryForAllCopies() && context.map().tablets().size() < kTabletsMax * 7 / 8;
+  const double part_bytes_min =
+      static_cast<double>(context.Server(filler.server).memory_budget) * kPartShareMin;
+  // The account is only an estimate. If by that the copy fits where it is, only a server with more
+  // room is tried; or the copy could go back and forth for ever.
+  const bool seems_to_fit = memory.FitsAllItsFills(filler.server);
+
+  for (SlotRange slots = tablet.slots;; slots = FirstHalf(context.load, slots)) {
+    std::optional<Tablet> next = ProposeWithout(context, placement, tablet, slots, filler);
+    const auto has_no_more_room = [&](NodeId recruit) {
+      return memory.RoomAfter(recruit.server, slots) <= memory.Room(filler.server);
+    };
+    if (next && !(seems_to_fit &&
+                  std::ranges::any_of(NotIn(tablet.members, next->members), has_no_more_room))) {
+      if (slots != tablet.slots) Mark("coordinator.split_a_copy_to_fit");
+      return next;
+    }
+    if (!may_split || slots.Size() == 1 || memory.SizeOf(slots) < 2 * part_bytes_min) break;
+  }
+
+  const NodeId heir = KeptWithout(context, placement.census(), tablet, filler).front();
+  if (filler != tablet.Owner() || Includes(tablet.filling, heir)) return std::nullopt;
+  return Propose(tablet, tablet.slots, OwnedBy(heir, ServingMembers(tablet)));
 }
 
 }  // namespace
@@ -54,20 +107,15 @@ void Repair::ReplaceStragglers() {
   const std::vector<Straggler> stragglers = stragglers_.Find();
   if (stragglers.empty()) return;
   Placement placement(context_);
-  const Census& census = placement.census();
   for (const auto& [tablet, member, cause] : stragglers) {
     if (!HasEpochsLeft(tablet) || context_.IsUnavailable(tablet)) continue;
-    const Nodes kept = KeptWithout(context_, census, tablet, member);
-    const std::optional<Nodes> members =
-        placement.Complete(tablet, tablet.slots, kept, Placement::Need::kVital, tablet.members);
-    if (!members) continue;
-
     const bool full = cause == Straggler::Cause::kOutOfMemory;
-    if (const ServerId recruit = members->back().server; kept.size() < kCopies) {
-      if (!context_.IsWilling(recruit) || !census.CouldSqueezeIn(recruit, tablet.slots)) continue;
-    }
+    const std::optional<Tablet> next =
+        full ? RelieveOfMemory(context_, placement, tablet, member)
+             : ProposeWithout(context_, placement, tablet, tablet.slots, member);
+    if (!next) continue;
     Mark(full ? "coordinator.replaced_a_full_member" : "coordinator.replaced_an_unheard_member");
-    Replace(placement, tablet, Propose(tablet, tablet.slots, *members),
+    Replace(placement, tablet, *next,
             context_.Server(member.server).name +
                 (full ? " has run out of memory" : " cannot be heard to say that it is complete"));
   }
@@ -147,10 +195,11 @@ void Repair::Replace(Placement& placement, const Tablet& old, const Tablet& next
                      std::string_view why) {
   moves_.Overtake(old, why);
   placement.census().Remove(old);
-  placement.census().Add(next);
-  context_.draft.PutTablets({next});
+  std::vector<Tablet> pieces = WithRemainders(old, {next});
+  for (const Tablet& piece : pieces) placement.census().Add(piece);
+  context_.draft.PutTablets(std::move(pieces));
   if (++replaced_in_round_ > kEventsPerRoundMax) return;
-  context_.events.Add("repair", "{} go from {} to {}: {}", Describe(old.slots),
+  context_.events.Add("repair", "{} go from {} to {}: {}", Describe(next.slots),
                       context_.List(old.members), context_.List(next.members), why);
 }
 

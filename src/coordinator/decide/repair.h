@@ -30,6 +30,7 @@ class Repair {
   absl::StatusOr<std::vector<SlotRange>> AcceptLoss(SlotRange slots);
 
  private:
+  // `next` is for some or all of the slots of `old`.
   void Replace(Placement& placement, const Tablet& old, const Tablet& next, std::string_view why);
 
   const Context& context_;

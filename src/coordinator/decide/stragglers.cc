@@ -7,19 +7,17 @@ namespace {
 
 // The tablet serves meanwhile, so there is time to be sure.
 constexpr Duration kStuckFor = 2s;
-// Of its budget. A server stops pulling a little short of all of it.
-constexpr double kNearlyFull = 0.9;
+// How often room is looked for again while there is none.
+constexpr Duration kRetryInterval = 500ms;
 
 }  // namespace
 
 std::vector<Straggler> Stragglers::Find() {
-  const Watched before = std::exchange(watched_, {});
+  WatchFillers();
   std::vector<Straggler> found;
   for (const Tablet& tablet : context_.map().tablets()) {
     if (tablet.IsSettled() || !context_.IsSound(tablet)) continue;
-    const auto full = std::ranges::find_if(
-        tablet.filling, [&](NodeId member) { return IsOutOfMemory(tablet, member, before); });
-    if (full != tablet.filling.end()) {
+    if (const std::optional<NodeId> full = FindOutOfMemory(tablet)) {
       found.push_back({tablet, *full, Straggler::Cause::kOutOfMemory});
     } else if (const std::optional<NodeId> unheard = FindUnheard(tablet)) {
       found.push_back({tablet, *unheard, Straggler::Cause::kUnheard});
@@ -46,20 +44,28 @@ std::optional<NodeId> Stragglers::FindUnheard(const Tablet& tablet) const {
   return in_touch ? unheard : std::nullopt;
 }
 
-bool Stragglers::IsOutOfMemory(const Tablet& tablet, NodeId member, const Watched& before) {
-  const ReplicaStatus* status = context_.reports.StatusOf(member, tablet);
-  if (status == nullptr) return false;
-  const Reports::Server& server = *context_.reports.Find(member.server);
-  if (server.memory_used < kNearlyFull * server.info.memory_budget) return false;
-
-  const std::pair key(status->tablet, member);
-  Progress progress{status->slots_incomplete, context_.clock.Now()};
-  const auto old = before.find(key);
-  if (old != before.end() && old->second.slots_incomplete == progress.slots_incomplete) {
-    progress = old->second;
+void Stragglers::WatchFillers() {
+  const auto before = std::exchange(due_at_, {});
+  for (const auto& [id, server] : context_.reports.servers()) {
+    for (uint16_t shard = 0; shard < server.shards.size(); ++shard) {
+      for (const CopySize& size : server.shards[shard].report.copy_sizes) {
+        if (!size.lacks_memory) continue;
+        const std::pair key(size.tablet, NodeId{id, shard});
+        const auto known = before.find(key);
+        due_at_[key] = known != before.end() ? known->second : context_.clock.Now() + kStuckFor;
+      }
+    }
   }
-  watched_[key] = progress;
-  return context_.clock.Now() - progress.at >= kStuckFor;
+}
+
+std::optional<NodeId> Stragglers::FindOutOfMemory(const Tablet& tablet) {
+  for (const NodeId filler : tablet.filling) {
+    const auto due = due_at_.find({{tablet.slots, tablet.epoch}, filler});
+    if (due == due_at_.end() || context_.clock.Now() < due->second) continue;
+    due->second = context_.clock.Now() + kRetryInterval;
+    return filler;
+  }
+  return std::nullopt;
 }
 
 }  // namespace gimbal::coordination

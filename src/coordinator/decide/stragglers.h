@@ -26,22 +26,17 @@ class Stragglers {
  public:
   explicit Stragglers(const Context& context) : context_(context) {}
 
-  // At most one for each tablet. Call it in every round: it watches for progress.
+  // At most one for each tablet. Call it in every round: it times how long fillers lack memory.
   std::vector<Straggler> Find();
 
  private:
-  struct Progress {
-    uint32_t slots_incomplete = 0;
-    Instant at;
-  };
-  using Watched = std::map<std::pair<TabletRef, NodeId>, Progress>;
-
   std::optional<NodeId> FindUnheard(const Tablet& tablet) const;
-  bool IsOutOfMemory(const Tablet& tablet, NodeId member, const Watched& before);
+  std::optional<NodeId> FindOutOfMemory(const Tablet& tablet);
+  void WatchFillers();
 
   const Context& context_;
-  // Fillers that are short of memory.
-  Watched watched_;
+  // The fillers that say they lack memory, and when each is next to count as a straggler.
+  std::map<std::pair<TabletRef, NodeId>, Instant> due_at_;
 };
 
 }  // namespace gimbal::coordination

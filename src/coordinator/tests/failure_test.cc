@@ -163,6 +163,42 @@ TEST_F(Failure, AFillerWithNoMemoryIsReplacedOnceThereIsABetterOne) {
   EXPECT_TRUE(marks_.contains("coordinator.replaced_a_full_member"));
 }
 
+TEST_F(Failure, AFillerWithNoMemoryIsReplacedThoughItCompletesASlotNowAndThen) {
+  memory_budget_ = kSlotCount * bytes_per_slot_;
+  Form(4);
+  for (auto& [id, server] : servers_) server.fills = false;
+  server("s4").running = false;
+  Run(1s);
+  AddServer("s4");
+  for (int second = 0; second < 5; ++second) {
+    for (auto& [id, server] : servers_) ++server.slots_filled;
+    Run(1s);
+  }
+  EXPECT_TRUE(Healthy());
+}
+
+TEST_F(Failure, TheStatusSaysHowManyCrashesThereIsMemoryToRepair) {
+  // Each of seven servers is 52% full. Five would be at 72%, four at 91%.
+  memory_budget_ = kSlotCount * bytes_per_slot_ * 100 / 121;
+  Form(7);
+  Run(2s);
+  EXPECT_EQ(admin().Status().repairable_crashes, 2);
+  Kill("s1");
+  Run(1s);
+  EXPECT_EQ(admin().Status().repairable_crashes, 1);
+
+  // One large server adds little: it may be the one that crashes, and it holds only one copy.
+  memory_budget_ *= 100;
+  AddServer("large");
+  Run(1s);
+  EXPECT_EQ(admin().Status().repairable_crashes, 2);
+
+  // With next to no data, it only takes three servers.
+  bytes_per_slot_ = 1;
+  Run(2s);
+  EXPECT_EQ(admin().Status().repairable_crashes, 4);
+}
+
 TEST_F(Failure, ABrokenLinkSeparatesItsEndsOnce) {
   Form(5);
   Cut("s1", "s2");

@@ -27,6 +27,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     // Whether any coordinator hears it.
     bool heard = true;
     bool fills = true;
+    // While it does not: how far it has got in each tablet.
+    size_t slots_filled = 0;
     bool starts = true;
     bool freeing = false;
     bool worn = false;

@@ -189,8 +189,18 @@ void Rig::Describe(const Server& server, const Tablet& tablet, NodeId node, Repo
   status.started = node == tablet.Owner();
   const size_t to_fill = Includes(tablet.filling, node) ? tablet.slots.Size() : 0;
   status.filled.bytes = server.fills ? to_fill * bytes_per_slot_ : 0;
-  status.slots_incomplete = server.fills ? 0 : to_fill;
+  status.slots_incomplete = server.fills ? 0 : to_fill - std::min(to_fill, server.slots_filled);
   report.replicas.push_back(status);
+  if (status.slots_incomplete == 0) return;
+  uint64_t slots_held = 0;
+  for (const Tablet& any : server.map.tablets()) {
+    if (Includes(any.members, node)) slots_held += any.slots.Size();
+  }
+  report.copy_sizes.push_back(
+      {.tablet = status.tablet,
+       .bytes_held = to_fill * bytes_per_slot_,
+       .bytes_whole = to_fill * bytes_per_slot_,
+       .lacks_memory = slots_held * bytes_per_slot_ >= server.info.memory_budget});
 }
 
 bool Rig::Reaches(const Server& from, ServerId to, Duration within) {

@@ -35,6 +35,8 @@ bool Reports::Take(NodeId from, const Report& report) {
   shard.hung_up_at.reset();
   if (report.scanned && std::exchange(scanned_until_, now + kUnheard) <= now) scanned_since_ = now;
   server.memory_used = report.memory_used;
+  server.memory_committed =
+      report.memory_committed > 0 ? report.memory_committed : report.memory_used;
   if (report.map_version > server.map_version) {
     server.cluster = report.cluster;
     server.map_version = report.map_version;
@@ -74,6 +76,13 @@ const ReplicaStatus* Reports::StatusOf(NodeId member, const Tablet& tablet) cons
   const TabletRef ref{tablet.slots, tablet.epoch};
   const auto found = std::ranges::lower_bound(report->replicas, ref, {}, &ReplicaStatus::tablet);
   return found != report->replicas.end() && found->tablet == ref ? &*found : nullptr;
+}
+
+bool Reports::LacksMemory(NodeId member, const Tablet& tablet) const {
+  const Report* report = Latest(member);
+  return report != nullptr && std::ranges::any_of(report->copy_sizes, [&](const CopySize& size) {
+           return size.lacks_memory && size.tablet == TabletRef{tablet.slots, tablet.epoch};
+         });
 }
 
 Instant Reports::HeardAt(ServerId id) const {

@@ -37,6 +37,7 @@ class Reports {
     Instant steady_since;
     // From the newest report of any shard.
     uint64_t memory_used = 0;
+    uint64_t memory_committed = 0;
     // From the shard whose map is newest.
     uint64_t cluster = 0;
     MapVersion map_version = 0;
@@ -54,6 +55,8 @@ class Reports {
   const Report* Latest(NodeId shard) const;
   // Nothing unless the member has spoken of exactly this epoch.
   const ReplicaStatus* StatusOf(NodeId member, const Tablet& tablet) const;
+  // It says that it cannot go on filling this epoch of the tablet.
+  bool LacksMemory(NodeId member, const Tablet& tablet) const;
 
   // Of its most silent shard: one that is stuck counts against the server. For a server never
   // heard, this coordinator's start.

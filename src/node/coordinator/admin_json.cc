@@ -58,6 +58,7 @@ void to_json(Json& json, const TabletStatus& tablet) {
           {"owner", tablet.owner},
           {"backups", tablet.backups},
           {"filling", tablet.filling},
+          {"lacking_memory", tablet.lacking_memory},
           {"donors", tablet.donors},
           {"state", NameOf(tablet.state)},
           {"started", tablet.started},
@@ -71,9 +72,13 @@ void to_json(Json& json, const TabletStatus& tablet) {
 }
 
 void to_json(Json& json, const ClusterStatus& cluster) {
-  json = {{"healthy", cluster.healthy},         {"coordinator", cluster.coordinator},
-          {"map_version", cluster.map_version}, {"balancer", cluster.balancer_on},
-          {"servers", cluster.servers},         {"tablets", cluster.tablets}};
+  json = {{"healthy", cluster.healthy},
+          {"coordinator", cluster.coordinator},
+          {"map_version", cluster.map_version},
+          {"balancer", cluster.balancer_on},
+          {"repairable_crashes", cluster.repairable_crashes},
+          {"servers", cluster.servers},
+          {"tablets", cluster.tablets}};
 }
 
 void to_json(Json& json, const MoveRequest& request) {

@@ -88,6 +88,8 @@ absl::StatusOr<Checkup> CheckUpCoordinator(const std::string& name, CoordinatorT
     out.Add("cluster_healthy", "1 if every tablet has three complete copies.", cluster->healthy);
     out.Add("cluster_map_version", "The latest version of the map.", cluster->map_version);
     out.Add("balancer_on", "1 if the balancer is on.", cluster->balancer_on);
+    out.Add("repairable_crashes", "How many more crashes there is the memory to repair.",
+            cluster->repairable_crashes);
     AddServers(out, cluster->servers);
     AddTablets(out, cluster->tablets);
     AddMoves(out, snapshot.moves);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 #include "store/memory/arena.h"
@@ -13,6 +14,9 @@ struct Footprint {
   size_t log_bytes = 0;    // Records, dead or alive.
   size_t dead_bytes = 0;   // Dead records, and tombstones that are no longer kept.
   size_t loose_bytes = 0;  // The unfilled end of the log, and the headers of tiny segments.
+
+  // What the cleaner could win back.
+  size_t GarbageBytes() const { return std::min(held_bytes, dead_bytes + loose_bytes); }
 };
 
 // A slot's way to the arena. It keeps the slot's usage and its shard's total in step.

@@ -31,11 +31,23 @@ class MemoryPool {
   // It counts against the budget too. Measured now and then; 0 if the budget is too small for it.
   size_t Overhead() const { return overhead_.load(std::memory_order_relaxed); }
 
+  // What is taken, less the garbage that the stores could win back, as they last published it.
+  size_t Committed() const {
+    const size_t taken = Taken();
+    return taken - std::min(taken, garbage_.load(std::memory_order_relaxed));
+  }
+  // What copies that are being filled still need: those whose CopyReservation has been granted, and
+  // those that wait for that.
+  size_t Incoming() const { return incoming_.load(std::memory_order_relaxed); }
+  size_t Awaited() const { return awaited_.load(std::memory_order_relaxed); }
+
   // How many more bytes writes may take. It reaches 0 short of the budget: the rest is for copies,
   // the cleaner and deletions.
-  size_t Room() const { return admitted_max_ - std::min(admitted_max_, Taken()); }
+  size_t Room() const { return admitted_max_ - std::min(admitted_max_, Taken() + Incoming()); }
   // The part of Room() that is in no Reservation.
-  size_t Unreserved() const { return admitted_max_ - std::min(admitted_max_, Taken() + reserved_); }
+  size_t Unreserved() const {
+    return admitted_max_ - std::min(admitted_max_, Taken() + Incoming() + reserved_);
+  }
   // What the holder of a Reservation may admit without enlarging it. All of them together get so
   // small a part of the room that the figure can be used when it is a little out of date.
   size_t Allowance() const;
@@ -53,7 +65,9 @@ class MemoryPool {
 
  private:
   friend class Arena;
+  friend class CopyReservation;
   friend class Reservation;
+  friend class Store;
 
   size_t Taken() const { return Used() + Overhead(); }
   void MeasureOverhead();
@@ -69,6 +83,9 @@ class MemoryPool {
   std::atomic<size_t> overhead_ = 0;
   std::atomic<size_t> reserved_ = 0;
   std::atomic<size_t> reservations_ = 0;
+  std::atomic<size_t> incoming_ = 0;
+  std::atomic<size_t> awaited_ = 0;
+  std::atomic<size_t> garbage_ = 0;
   RegionList regions_;
   std::unique_ptr<Pager> pager_;
 };

@@ -28,7 +28,8 @@ void BulkPuller::Advance() {
   wake_at_ = Instant::max();
   if (!fills_.AnyIncomplete()) return;
   if (!pulls_.empty()) MaybeProbe(pulls_.begin()->second.donor, now);
-  while (pulls_.size() < kPullsInFlightMax && context_.pool.RoomForCopies() > room_lacked_) {
+  while (pulls_.size() < kPullsInFlightMax) {
+    if (context_.pool.RoomForCopies() <= room_lacked_) return fills_.NoteLackOfRoom(now);
     Fill* fill = NextFill(now);
     if (fill == nullptr) return;
     const Tablet& lineage = *fills_.Lineage(*fill);
@@ -79,7 +80,8 @@ Fill* BulkPuller::NextFill(Instant now) {
   Fill* best = nullptr;
   std::tuple<bool, ptrdiff_t, Instant> best_rank;
   for (auto& [ref, fill] : fills_.all()) {
-    const Tablet* tablet = fill.ready.empty() ? nullptr : fills_.Lineage(fill);
+    const Tablet* tablet =
+        fill.ready.empty() || fill.waits_for_memory ? nullptr : fills_.Lineage(fill);
     if (tablet == nullptr) continue;
     const auto rate_max = static_cast<double>(context_.map.RateMaxOf(*tablet));
     const Instant allowed = rate_max == 0 ? now : fill.rate_cap.ReadyAt(rate_max, now);
@@ -187,12 +189,14 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     room_lacked_ = part.records.size();
     return false;
   }
+  const size_t needed_before = copy.records->NeededBytes();
   copy.records->Expect(part.record_count);
   if (part.surveyed != nullptr) {
     copy.records->MergeBulk(*part.surveyed);
   } else if (!copy.records->MergeBulk(part.records)) {
     return false;
   }
+  fill.NoteStored(*copy.records, needed_before);
   const bool ended = part.status == SlotPart::Status::kEnd;
   if (ended && HasCaughtUp(task.slot, part.commit)) {
     fills_.Extend(fill, task.slot,

@@ -60,7 +60,8 @@ void Fills::OnInstalled(const TabletRef& tablet) {
   fill.tablet = tablet;
   fill.lost.resize(tablet.slots.Size());
   fill.misses.resize(tablet.slots.Size());
-  fill.pulled_at = context_.clock.Now();
+  fill.began_at = fill.pulled_at = fill.size_heard_at = context_.clock.Now();
+  fill.reservation.emplace(context_.pool);
   fill.live_holders = LiveHolders(fill);
   for (const Slot slot : tablet.slots.Each()) {
     if (!slots_[slot].copy->IsComplete()) fill.ready.push_back({slot});
@@ -120,10 +121,12 @@ void Fills::Extend(Fill& fill, Slot slot, Version since) {
     fill.ready.push_front({slot});
     return;
   }
+  if (const Tablet* lineage = Lineage(fill)) slots_.FreeReplacedCopies(*lineage, slot);
   fill.counts.bytes += bytes;
   fill.counts.records += records;
   if (--fill.slots_incomplete > 0) return;
   Mark("fill.complete");
+  fill.reservation->Resize(0);
   --incomplete_fills_;
   context_.events.OnNews();
 }

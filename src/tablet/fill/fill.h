@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/token_bucket.h"
+#include "store/memory/copy_reservation.h"
 #include "tablet/context.h"
 #include "tablet/log/replicas.h"
 #include "tablet/slots/slot_table.h"
@@ -50,9 +51,24 @@ struct Fill {
 
   // Holds it to the move's --max-rate, if there is one.
   TokenBucket rate_cap{10ms};
+
+  // These are kept by FillReservations. The reservation is for what the copy still lacks.
+  std::optional<CopyReservation> reservation;
+  bool waits_for_memory = false;
+  // The size of a complete copy, once a holder has told it.
+  std::optional<uint64_t> bytes_whole;
+  // When it last did, or else `began_at`.
+  Instant size_heard_at;
+  Instant began_at;
+  Instant next_size_query_at;
+
   Instant pulled_at;
 
   bool IsLost(Slot slot) const { return lost[slot - tablet.slots.first]; }
+  // Pulled records have gone into `store`, whose NeededBytes() was `before`.
+  void NoteStored(const SlotStore& store, size_t before) {
+    reservation->Consume(std::max(store.NeededBytes(), before) - before);
+  }
 };
 
 // The fills of a shard's replicas. A fill lasts as long as its replica; the next epoch's starts
@@ -72,10 +88,15 @@ class Fills {
   Fill* Find(const TabletRef& tablet);
   const Fill* Find(const TabletRef& tablet) const;
   std::map<TabletRef, Fill>& all() { return fills_; }
+  const std::map<TabletRef, Fill>& all() const { return fills_; }
   bool AnyIncomplete() const { return incomplete_fills_ > 0; }
   uint64_t SlotsIncomplete() const;
   // Of every fill that the shard has had.
   FillCounts Totals() const;
+
+  // When pulling last had to stop at the pool's limit, reservations or not.
+  Instant lacked_room_at() const { return lacked_room_at_; }
+  void NoteLackOfRoom(Instant now) { lacked_room_at_ = now; }
 
   // Where the map's donors for this fill are; null while the map is behind.
   const Tablet* Lineage(const Fill& fill) const;
@@ -98,6 +119,7 @@ class Fills {
   std::map<TabletRef, Fill> fills_;
   size_t incomplete_fills_ = 0;
   FillCounts ended_;
+  Instant lacked_room_at_ = Instant::min();
 };
 
 }  // namespace gimbal

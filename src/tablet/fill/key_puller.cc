@@ -5,6 +5,7 @@
 
 #include "base/marks.h"
 #include "tablet/slots/prefetcher.h"
+#include "wire/timing.h"
 
 namespace gimbal {
 namespace {
@@ -23,6 +24,10 @@ constexpr size_t kWantedBytesMax = size_t{64} * 1024 * 1024;
 constexpr size_t kMissedLatelyMax = 64 * 1024;
 // To pull a larger record again would cost more than storing it does.
 constexpr size_t kGlimpseBytesMax = 2048;
+// Glimpses that are kept for requests may take one part in this many of the shard's share of the
+// memory, and always a few of the largest values.
+constexpr size_t kKeptGlimpsesShare = 64;
+constexpr size_t kKeptGlimpseBytesMin = size_t{4} * 1024 * 1024;
 
 constexpr Duration kPatienceMin = 50ms;
 constexpr Duration kPatienceMax = 800ms;
@@ -39,6 +44,8 @@ KeyPuller::KeyPuller(Context& context, SlotTable& slots, Fills& fills, int shard
       donors_(context),
       batches_per_round_trip_(std::max(kBatchesPerRoundTrip / shards, 1)),
       absent_bytes_max_(context.pool.Budget() / shards / kAbsentKeysShare),
+      glimpse_bytes_max_(
+          std::max(kKeptGlimpseBytesMin, context.pool.Budget() / shards / kKeptGlimpsesShare)),
       patience_(kPatienceMin) {}
 
 void KeyPuller::Want(Slot slot, const MissedKey& key, Use use) {
@@ -93,7 +100,9 @@ Instant KeyPuller::NextDeadline() const {
 }
 
 void KeyPuller::Advance() {
-  slots_.glimpses().Clear();
+  if (!keep_glimpses_until_ || slots_.glimpses().bytes() > glimpse_bytes_max_) {
+    slots_.glimpses().Clear();
+  }
   if (queued_.empty()) return;
   const Instant now = context_.clock.Now();
   while (NextDeadline() <= now) SendBatch(now);
@@ -189,22 +198,26 @@ void KeyPuller::NoteRoundTrip(Duration sample) {
 }
 
 void KeyPuller::Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer) {
-  if (StillNeeds(wanted) == nullptr) {
+  Fill* fill = StillNeeds(wanted);
+  if (fill == nullptr) {
     Mark("key_pull.reply_came_too_late");
     return Finish(wanted);
-  }
-  if (context_.pool.Used() + answer.record.size() >= context_.pool.Budget()) {
-    return unanswerable_.push_back(std::move(wanted));
   }
   const Copy& copy = *slots_[wanted.slot].copy;
   const Key key = wanted.missed.key();
   std::string_view bytes = answer.record;
   if (const auto record = TakeRecord(bytes); record && record->key == key) {
-    if (!wanted.worth_storing && answer.record.size() <= kGlimpseBytesMax) {
+    if (fill->waits_for_memory || answer.record.size() > context_.pool.RoomForCopies()) {
+      Mark("key_pull.lacked_room");
+      slots_.glimpses().Add(copy.id, wanted.missed.hash(), answer.record);
+      if (wanted.use == Use::kLasting) keep_glimpses_until_ = context_.clock.Now() + kHoldMax;
+    } else if (!wanted.worth_storing && answer.record.size() <= kGlimpseBytesMax) {
       Mark("key_pull.glimpsed");
       slots_.glimpses().Add(copy.id, wanted.missed.hash(), answer.record);
     } else {
+      const size_t needed_before = copy.records->NeededBytes();
       copy.records->Merge(*record);
+      fill->NoteStored(*copy.records, needed_before);
     }
     return Finish(wanted);
   }
@@ -225,6 +238,7 @@ void KeyPuller::Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer) {
 
 void KeyPuller::Tick(Instant now) {
   slots_.absent_keys().Tick(now);
+  if (keep_glimpses_until_ && now >= *keep_glimpses_until_) keep_glimpses_until_.reset();
   for (const Wanted& wanted : std::exchange(unanswerable_, {})) Finish(wanted);
   const Duration patience = patience_;
   while (!batches_.empty() && now - batches_.front().sent_at >= patience) {

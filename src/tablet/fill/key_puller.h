@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <deque>
 #include <list>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -81,6 +82,10 @@ class KeyPuller {
   DonorChoice donors_;
   int batches_per_round_trip_;
   size_t absent_bytes_max_;
+  // A record for which there is no room is only glimpsed. If its request may need it in a later
+  // turn, the glimpses are kept for as long as a request may be held, within this bound.
+  size_t glimpse_bytes_max_;
+  std::optional<Instant> keep_glimpses_until_;
 
   absl::flat_hash_set<std::pair<Slot, uint64_t>> wanted_;
   size_t wanted_bytes_ = 0;

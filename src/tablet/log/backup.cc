@@ -22,7 +22,8 @@ void Backup::OnAppend(const Append& append) {
   // Only news of a commit, with nothing left to acknowledge, goes unanswered.
   ack_due_ |= !append.entries.empty() || append.commit < append.previous || append.wants_ack;
   if (append.commit <= last()) commit_due_ = std::max(commit_due_, append.commit);
-  Reserve(append.claim);
+  // The claim no longer covers the entries in a gap, which are still on their way.
+  if (append.previous <= last()) Reserve(append.claim);
 }
 
 void Backup::AskForCommit() {

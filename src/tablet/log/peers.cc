@@ -83,6 +83,7 @@ void Peers::OnPong(NodeId from, const Pong& pong) {
   Peer& peer = found->second;
   peer.answered_ping_at = std::max(peer.answered_ping_at, pong.ping_sent_at);
   peer.unanswered = 0;
+  peer.room = pong.room;
   if (std::exchange(peer.silent, false)) {
     context_.events.OnChanged(kAllSlots);
     context_.events.OnNews();
@@ -102,6 +103,14 @@ void Peers::OnPong(NodeId from, const Pong& pong) {
     }
   }
   if (!peer.needed) peers_.erase(found);
+}
+
+void Peers::TellRoom(Owner& owner) const {
+  for (const NodeId member : owner.members()) {
+    const auto found = peers_.find(member);
+    if (found == peers_.end()) continue;
+    if (const std::optional<Room>& room = found->second.room) owner.OnRoom(member, *room);
+  }
 }
 
 void Peers::Flush() {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "tablet/context.h"
@@ -25,6 +26,10 @@ class Peers {
   void Flush();
   void Tick(Instant now);
 
+  // Tells a new owner how much room its backups had when they last answered. The writes that were
+  // held through its handover are admitted before any backup has acknowledged the install.
+  void TellRoom(Owner& owner) const;
+
   bool HasAnswered(NodeId node, Instant asked_since) const;
   bool IsSilent(NodeId node) const;
   std::vector<ServerId> SilentServers() const;
@@ -34,6 +39,8 @@ class Peers {
     Instant pinged_at = Instant::min();
     // When the newest ping that it answered was sent.
     Instant answered_ping_at = Instant::min();
+    // As of its last answer.
+    std::optional<Room> room;
     // Counted in pings, not time, so that a shard that was itself paused accuses nobody.
     int unanswered = 0;
     bool silent = false;

@@ -33,6 +33,8 @@ class Glimpses {
     return record->key == key ? record : std::nullopt;
   }
 
+  size_t bytes() const { return records_.size(); }
+
   void Clear() {
     if (records_.empty()) return;
     records_.clear();

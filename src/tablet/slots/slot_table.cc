@@ -146,7 +146,7 @@ void SlotTable::FreeSome() {
     const bool early = Planted("donor.frees_before_lineage_ends") && tablet.started;
     const Epoch settled = early ? tablet.epoch : tablet.settled;
     const bool may_free_loaded = MayFreeLoaded(tablet);
-    const bool in_the_way = may_free_loaded && AreLoadedCopiesInTheWay(tablet);
+    const bool in_the_way = may_free_loaded && AreOldCopiesInTheWay(tablet);
     for (const Slot slot : slice.Intersect(tablet.slots).Each()) {
       SlotState& state = slots_[slot];
       CHECK(state.replica == nullptr || state.copy->installed >= settled);
@@ -168,16 +168,20 @@ bool SlotTable::MayFreeLoaded(const Tablet& tablet) const {
   return server != nullptr && server->may_free_loaded;
 }
 
-bool SlotTable::AreLoadedCopiesInTheWay(const Tablet& tablet) const {
-  if (loaded_count_ == 0 || !tablet.started) return false;
-  const auto complete = std::ranges::count_if(tablet.members, [&](NodeId member) {
-    return context_.map.IsLive(member.server) && !Includes(tablet.filling, member);
-  });
-  return complete >= 2 && context_.pool.Room() < context_.pool.Budget() / 2;
+bool SlotTable::AreOldCopiesInTheWay(const Tablet& tablet) const {
+  const MemoryPool& pool = context_.pool;
+  return tablet.started && context_.map.CountCompleteCopies(tablet) >= 2 &&
+         (pool.Room() < pool.Budget() / 2 || pool.Awaited() > 0);
 }
 
-void SlotTable::FreeLoadedBefore(Copy& copy) {
-  FreeIf(copy.older, [](const Copy& older) { return older.loaded; });
+void SlotTable::FreeReplacedCopies(const Tablet& tablet, Slot slot) {
+  Copy& copy = *slots_[slot].copy;
+  if (copy.older == nullptr) return;
+  if (watcher_ == nullptr || AreOldCopiesInTheWay(tablet)) FreeOlderThan(copy);
+}
+
+void SlotTable::FreeOlderThan(Copy& copy) {
+  FreeIf(copy.older, [](const Copy&) { return true; });
 }
 
 void SlotTable::FreeAllLoaded() {

@@ -75,17 +75,20 @@ class SlotTable {
   void ScheduleFreeing(SlotRange slots);
   bool HasFreeingWork() const { return !to_free_.empty(); }
   void FreeSome();
-  // The slot's loaded copies that are older than this one.
-  void FreeLoadedBefore(Copy& copy);
+  // A complete copy makes the older ones of its slot needless, even as donors. They go as soon as
+  // it is complete, so that a server needs room for two copies of only a few slots at a time. With
+  // a disk they normally wait until it has been saved, when the saver calls FreeOlderThan().
+  void FreeReplacedCopies(const Tablet& tablet, Slot slot);
+  void FreeOlderThan(Copy& copy);
   void FreeAllLoaded();
 
  private:
   // After a loss even a disk from before the settled epoch may be the best that is left, and then
   // it is a donor like any other.
   bool MayFreeLoaded(const Tablet& tablet) const;
-  // Old copies from the disk are normally kept until the tablet settles, but may hold the very
-  // memory that its repair needs. They go early if two live members have it all.
-  bool AreLoadedCopiesInTheWay(const Tablet& tablet) const;
+  // Old copies that are kept for the disk's sake may hold the very memory that a repair needs. They
+  // go early if two live members have it all.
+  bool AreOldCopiesInTheWay(const Tablet& tablet) const;
   void FreeIf(std::unique_ptr<Copy>& first, absl::FunctionRef<bool(const Copy&)> unwanted);
 
   Context& context_;

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "sim/scenario/scenario.h"
+
+namespace gimbal::sim {
+
+// Records that are there to take up memory. It remembers those that are certainly stored, so that a
+// script can read them back or delete them.
+class Ballast {
+ public:
+  // The records go to these slots, at random, with values of up to `value_bytes_max`.
+  Ballast(Scenario& scenario, std::vector<Slot> slots, size_t value_bytes_max)
+      : scenario_(scenario), slots_(std::move(slots)), value_bytes_max_(value_bytes_max) {}
+
+  // Writes until the servers on average have that share of their budgets taken, or hardly any write
+  // is accepted.
+  void FillTo(double fullness);
+  // Deletes that share of the records. Every deletion must succeed.
+  void Delete(double share);
+  // Reads every record back.
+  void ExpectIntact();
+
+  // Some keys that are stored in these slots, all in the same one; none if there are none.
+  std::vector<std::string> KeysIn(SlotRange slots, size_t count_max) const;
+  // The caller is going to delete it.
+  void Forget(const std::string& key);
+
+  // The share of all the servers' budgets that three copies of the data take.
+  double Fullness() const;
+  // Whether writes have brought some server close to its limit.
+  bool HasBeenNearlyFull() const { return has_been_nearly_full_; }
+
+ private:
+  struct Stored {
+    std::string key;
+    size_t bytes = 0;
+  };
+
+  double TotalBudget() const;
+  // Repeats each command until it succeeds, and returns the replies.
+  std::vector<std::string> Insist(const std::vector<Command>& commands);
+
+  Scenario& scenario_;
+  const std::vector<Slot> slots_;
+  const size_t value_bytes_max_;
+  std::vector<Stored> stored_;
+  size_t written_ = 0;
+  bool has_been_nearly_full_ = false;
+};
+
+}  // namespace gimbal::sim
