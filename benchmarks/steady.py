@@ -30,11 +30,11 @@ def define(parser):
 
 
 def measure_workload(args, generators, name):
-    flags = WORKLOADS[name].flags
+    flags = [*WORKLOADS[name].flags, "--maps", 56, "--connections", generators["redis"].connections]
     saturation = dict(args.saturation).get(name) or generators["redis"].saturation(name, *flags, depths=(32, 100))
     for percent in args.percent:
         def measure(system, turn):
-            return generators[system].run(f"{name}-{percent}-{system}-{turn}", *flags, "--maps", 56, "--rate",
+            return generators[system].run(f"{name}-{percent}-{system}-{turn}", *flags, "--rate",
                                           saturation * percent / 100, "--duration", args.seconds,
                                           quiet=True)["phases"]["before"]
 

@@ -1,10 +1,11 @@
 """Takes cells through their moves on one loaded cluster."""
 
+import dataclasses
 import time
 
-from ..rig.generator import Generator
+from ..rig.generator import CONNECTIONS_MAX, Generator
 from ..rig.workloads import WORKLOADS
-from .cells import SKEWED
+from .cells import SKEWED, Cell
 
 # For the servers and the clients to get used to a new rate or layout.
 SETTLE_SECONDS = 0.5
@@ -18,6 +19,9 @@ OVERLOAD_SECONDS = 1
 # An overloaded cluster's queues may outlast the move, so its final latency is measured only after this long.
 DRAIN_SECONDS = 2
 WINDOW_SECONDS = 0.05
+# To each shard in an emergency. Over few connections a queue turns into larger packets, which cost so much less that the
+# generator would be overloaded before the source.
+CROWD_CONNECTIONS = 1200
 
 
 class Trial:
@@ -43,7 +47,9 @@ class Trial:
         def each(flag, values):
             return [word for value in values for word in (flag, value)]
 
+        crowd = min(CROWD_CONNECTIONS, CONNECTIONS_MAX // self.generator.shards)
         return [*WORKLOADS[cell.workload].flags, "--client", cell.client, "--maps", cell.maps,
+                "--connections", crowd if cell.is_hot else self.generator.connections,
                 "--window", WINDOW_SECONDS, *each("--moving", self.stage.moving),
                 *each("--hot", self.stage.hot if cell.is_hot else ()),
                 *(["--other-writers"] if self.args.machines > 1 else [])]
@@ -51,8 +57,8 @@ class Trial:
     def saturation(self, cell):
         if self.stage.layout != cell.layout:
             self.stage.move()
-        return self.generator.saturation(cell.saturation_name.replace("/", "-"), *self.flags(cell),
-                                         "--client", "stock", "--maps", 1, depths=(32, 100))
+        stock = dataclasses.replace(cell, client=Cell.client, maps=Cell.maps)
+        return self.generator.saturation(cell.saturation_name.replace("/", "-"), *self.flags(stock), depths=(32, 100))
 
     def steady(self, name, cell, rate):
         summary = self.generator.run(name, *self.flags(cell), "--rate", rate, "--warmup", 1 + SETTLE_SECONDS,
