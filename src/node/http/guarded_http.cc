@@ -7,6 +7,7 @@
 #include "io/net/blocking_stream.h"
 #include "io/system_clock.h"
 #include "node/http/http_status.h"
+#include "node/http/request_head.h"
 
 namespace gimbal {
 namespace {
@@ -27,9 +28,28 @@ class BoundedStream final : public httplib::Stream {
  public:
   explicit BoundedStream(BlockingStream stream) : stream_(std::move(stream)) {}
 
+  // Waits for the request's head, and puts what is kept of it in its place.
+  bool ReadHead() {
+    constexpr std::string_view kEnd = "\n\r\n";
+    std::string& input = stream_.input();
+    size_t end = 0;
+    for (size_t from = 0; (end = input.find(kEnd, from)) == std::string::npos;) {
+      from = input.size() - std::min(input.size(), kEnd.size());
+      if (!Receive()) return false;
+    }
+    end += kEnd.size();
+    const auto head = FilterRequestHead(std::string_view(input).substr(0, end));
+    if (!head) {
+      httplib::Stream::write("HTTP/1.1 414 URI Too Long\r\nContent-Length: 0\r\n\r\n");
+      return false;
+    }
+    input.replace(0, end, *head);
+    return true;
+  }
+
   ssize_t read(char* into, size_t size) override {
     while (used_ == stream_.input().size()) {
-      if (stream_.bytes_received() > kRequestBytesMax || !stream_.Receive(deadline_)) return -1;
+      if (!Receive()) return -1;
     }
     const size_t count = stream_.input().copy(into, size, used_);
     used_ += count;
@@ -48,6 +68,10 @@ class BoundedStream final : public httplib::Stream {
   socket_t socket() const override { return 0; }
 
  private:
+  bool Receive() {
+    return stream_.bytes_received() <= kRequestBytesMax && stream_.Receive(deadline_);
+  }
+
   BlockingStream stream_;
   const Instant deadline_ = SystemClock().Now() + kRequestTimeMax;
   size_t used_ = 0;
@@ -71,22 +95,20 @@ GuardedHttp::GuardedHttp(const Identity& identity) : identity_(identity) {
   // Another site could show the dashboard in a frame, and steer the operator's clicks.
   set_default_headers({{"X-Frame-Options", "DENY"}, {"X-Content-Type-Options", "nosniff"}});
   set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
-    // The library would send an answer once for each range asked for.
-    const_cast<httplib::Request&>(request).ranges.clear();
     return Admit(request, response) ? HandlerResponse::Unhandled : HandlerResponse::Handled;
   });
 }
 
 bool GuardedHttp::process_and_close_socket(socket_t fd) {
   fcntl(fd, F_SETFL, O_NONBLOCK);
-  Socket socket{Descriptor(fd)};
-  return svr_sock_ != INVALID_SOCKET && Serve(std::move(socket));
+  on_accept(Socket(Descriptor(fd)));
+  return true;
 }
 
 bool GuardedHttp::Serve(Socket socket) {
   BoundedStream stream({std::move(socket), identity_.credentials.tls.Accept()});
   bool closed = false;
-  return process_request(stream, /*close_connection=*/true, closed, nullptr);
+  return stream.ReadHead() && process_request(stream, /*close_connection=*/true, closed, nullptr);
 }
 
 bool GuardedHttp::Admit(const httplib::Request& request, httplib::Response& response) const {

@@ -2,6 +2,7 @@
 
 #include <httplib.h>
 
+#include <functional>
 #include <string>
 
 #include "node/identity.h"
@@ -18,6 +19,9 @@ class GuardedHttp final : public httplib::Server {
 
   // Answers one request. The socket must not block.
   bool Serve(Socket socket);
+
+  // Is given each connection, on the thread that listens.
+  std::function<void(Socket)> on_accept;
 
  private:
   // In place of the library's way, which has no bounds.
