@@ -30,3 +30,10 @@ a server that dies together with the coordinator is replaced within 0.8 s.
 that a change concerns get it at once; the rest get all that they have missed, as one update, in answer to their next
 report. That needed two changes elsewhere, both found by reading: such an update must apply to any version in between,
 and a shard must wait two report intervals, not 80 ms, before it asks a peer for the whole map.
+
+**Maps larger than a request.** etcd refuses a request of over 1.5 MiB; one of 1,535 KiB was taken and one of 1,537 KiB was not. A tablet
+takes 84 bytes or more, and about twice that as a proposal, so one crash in a map of many thousands of tablets could make an update that
+was refused for ever, by each coordinator in turn. Cutting it into several updates would have let servers see half a decision. Instead,
+such a change is written as a snapshot, in parts of 512 KiB under keys that no loader looks at. Each part is an ordinary transaction on
+the head, and took 30 to 47 ms on a busy machine. The last transaction names the parts and raises the map's version. Reading 1 to 6 MiB
+back took 16 to 82 ms, too near the usual timeout, so that one read is given more time. The simulator's etcd has the same limits.

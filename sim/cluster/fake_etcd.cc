@@ -46,6 +46,7 @@ std::vector<KeyValue> FakeEtcd::Read(const std::string& prefix) const {
 }
 
 TxnOutcome FakeEtcd::Commit(const MetaTxn& txn) {
+  if (!txn.IsWithinLimits()) return TxnOutcome::kUnknown;
   const auto guard = values.find(txn.guard.key);
   const bool holds =
       guard == values.end() ? txn.guard.value.empty() : guard->second == txn.guard.value;

@@ -139,6 +139,8 @@ TEST(Formats, WhatPeersSendAndEtcdHoldsChangesOnlyWithItsNumber) {
   const coordination::Keys keys;
   description.AddText("etcd: keys",
                       fmt::format("{} {} {}", keys.HeadKey(), keys.MapKey(1), keys.NoteKey("n")));
+  description.AddLayout<coordination::PartedSnapshot>("etcd: a snapshot in parts");
+  description.AddText("etcd: a part's key", keys.PartKey(1, 2));
   // Copies on different servers are compared by the first. A scan goes on at another by the second.
   description.AddText("sample: a key's hash", std::to_string(DigestOf("key")));
   description.AddText("sample: a key's place in a scan",

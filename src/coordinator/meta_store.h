@@ -1,8 +1,10 @@
 #pragma once
 
+#include <cstddef>
 #include <functional>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace gimbal {
@@ -18,12 +20,26 @@ struct KeyRange {
   std::string end;
 };
 
+// What etcd takes in one transaction, unless it is configured for more.
+inline constexpr size_t kTxnBytesMax = size_t{1536} * 1024;
+inline constexpr size_t kTxnOperationsMax = 128;
+
 // If `guard.key` holds `guard.value` (or, when that is empty, does not exist), all of the puts and
 // deletes take effect together. No key is both put and deleted.
 struct MetaTxn {
   KeyValue guard;
   std::vector<KeyValue> puts;
   std::vector<KeyRange> deletes;
+
+  // A store fails any other transaction, however often it is repeated.
+  bool IsWithinLimits() const {
+    constexpr size_t kBytesPerOperation = 32;
+    size_t bytes = guard.key.size() + guard.value.size();
+    for (const auto& [key, value] : puts) bytes += kBytesPerOperation + key.size() + value.size();
+    for (const auto& [first, end] : deletes)
+      bytes += kBytesPerOperation + first.size() + end.size();
+    return bytes <= kTxnBytesMax && puts.size() + deletes.size() <= kTxnOperationsMax;
+  }
 };
 
 enum class TxnOutcome {
@@ -49,6 +65,10 @@ class MetaStore {
 
   // Every key that starts with `prefix`, in order, as of one moment.
   virtual void Read(const std::string& prefix, ReadDone done) = 0;
+  // The same, but it may return megabytes, and is given the time for that.
+  virtual void ReadLarge(const std::string& prefix, ReadDone done) {
+    Read(prefix, std::move(done));
+  }
   virtual void Commit(const MetaTxn& txn, TxnDone done) = 0;
 };
 

@@ -5,12 +5,6 @@
 #include "base/check.h"
 
 namespace gimbal::coordination {
-namespace {
-
-// etcd takes 128 operations in a transaction. The rest go with the next one.
-constexpr size_t kNotesPerBatchMax = 100;
-
-}  // namespace
 
 Draft::Draft(const Clock& clock, const ClusterMap& recorded, uint64_t cluster)
     : clock_(clock),
@@ -50,7 +44,11 @@ Batch Draft::TakeBatch() {
     batch.update = std::exchange(changes_, {}).ToUpdate(map_, taken_version_, taken_version_ + 1);
     ++taken_version_;
   }
-  while (!notes_.empty() && batch.notes.size() < kNotesPerBatchMax) {
+  // The notes that do not fit go with the next batch.
+  size_t bytes = 0;
+  while (!notes_.empty() && batch.notes.size() < Batch::kNotesMax) {
+    bytes += notes_.begin()->second.size();
+    if (bytes > Batch::kNoteBytesMax && !batch.notes.empty()) break;
     batch.notes.insert(notes_.extract(notes_.begin()));
   }
   return batch;

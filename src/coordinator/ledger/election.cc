@@ -1,5 +1,7 @@
 #include "coordinator/ledger/election.h"
 
+#include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 #include "base/marks.h"
@@ -20,16 +22,33 @@ constexpr std::string_view kUnreadable = "what etcd holds cannot be understood";
 // The margin keeps two busy coordinators of a large cluster from trading places.
 bool ReachesFarther(size_t ours, size_t theirs) { return ours > theirs + theirs / 20; }
 
+// `found` is in the order of its keys.
+std::optional<MapUpdate> ReadUpdate(const Keys& keys, const std::vector<KeyValue>& found,
+                                    const KeyValue& stored) {
+  if (stored.value.size() != sizeof(PartedSnapshot)) return FromStored<MapUpdate>(stored.value);
+  const uint32_t parts = FromStored<PartedSnapshot>(stored.value)->parts;
+  const MapVersion version = std::strtoull(&stored.key[keys.MapPrefix().size()], nullptr, 10);
+  std::string joined;
+  for (uint32_t index = 0; index < parts; ++index) {
+    const std::string key = keys.PartKey(version, index);
+    const auto part = std::ranges::lower_bound(found, key, {}, &KeyValue::key);
+    if (part == found.end() || part->key != key) return std::nullopt;
+    joined += part->value;
+  }
+  return FromStored<MapUpdate>(joined);
+}
+
 std::optional<Recorded> Assemble(const Keys& keys, const std::vector<KeyValue>& found) {
   Recorded recorded;
   const std::string note_prefix = keys.NoteKey("");
-  for (const auto& [key, value] : found) {
+  for (const KeyValue& stored : found) {
+    const auto& [key, value] = stored;
     if (key == keys.HeadKey()) {
       recorded.head = FromStored<Head>(value).value_or(Head{});
     } else if (key.starts_with(note_prefix)) {
       recorded.notes[key.substr(note_prefix.size())] = value;
     } else if (key.starts_with(keys.MapPrefix())) {
-      std::optional<MapUpdate> update = FromStored<MapUpdate>(value);
+      std::optional<MapUpdate> update = ReadUpdate(keys, found, stored);
       if (!update || !recorded.map.Apply(*update)) return std::nullopt;
       recorded.updates.push_back(*std::move(update));
     }
@@ -126,7 +145,7 @@ void Election::Claim(std::string_view why) {
 
 void Election::Load() {
   calling_ = true;
-  store_.Read(keys_.prefix, [this](const auto& found) { OnLoaded(found); });
+  store_.ReadLarge(keys_.prefix, [this](const auto& found) { OnLoaded(found); });
 }
 
 void Election::OnLoaded(const std::optional<std::vector<KeyValue>>& found) {

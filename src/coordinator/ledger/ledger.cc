@@ -14,10 +14,15 @@ constexpr Duration kRetryInterval = 20ms;
 // Longer than an election in etcd, which should not cost the coordinator its term.
 constexpr Duration kGiveUpAfter = 1500ms;
 
-// Bounds what the next coordinator has to read.
+// The most that one transaction carries of the map. It leaves room for the notes and their keys.
+constexpr size_t kMapBytesMax = size_t{1200} * 1024;
+static_assert(kMapBytesMax + Batch::kNoteBytesMax + Batch::kNotesMax * 256 < kTxnBytesMax);
+// Each part is also a beat, so it should take much less time than standbys wait for one.
+constexpr size_t kPartBytes = size_t{512} * 1024;
+
+// The updates after a snapshot are at most this many, and kMapBytesMax together. That bounds what
+// the next coordinator has to read.
 constexpr size_t kUpdatesStoredMax = 128;
-// etcd refuses requests over 1.5 MiB. A larger snapshot waits until proposals have settled.
-constexpr size_t kSnapshotBytesMax = 1200 * 1024;
 
 }  // namespace
 
@@ -31,7 +36,11 @@ Ledger::Ledger(Keys keys, const Clock& clock, MetaStore& store, const Recorded& 
       map_(recorded.map),
       updates_stored_(recorded.updates.size()),
       written_at_(clock.Now() - kBeatInterval),
-      confirmed_at_(clock.Now()) {}
+      confirmed_at_(clock.Now()) {
+  for (const MapUpdate& update : recorded.updates) {
+    if (update.from != 0) update_bytes_stored_ += EncodedBytes(update);
+  }
+}
 
 bool Ledger::BeatDue() const { return clock_.Now() - written_at_ >= kBeatInterval; }
 
@@ -39,22 +48,32 @@ bool Ledger::Confirmed() const { return !ended() && clock_.Now() - confirmed_at_
 
 void Ledger::Write(Batch batch, size_t reach) {
   CHECK(Idle());
-  txn_ = {.guard = {keys_.HeadKey(), ToStored(head_)}};
-  if (batch.update) AddUpdate(*batch.update);
+  MetaTxn last;
+  if (batch.update) AddUpdate(*batch.update, last);
   for (const auto& [name, value] : batch.notes) {
     const std::string key = keys_.NoteKey(name);
     if (value.empty()) {
-      txn_.deletes.push_back({key, key + '!'});
+      last.deletes.push_back({key, key + '!'});
     } else {
-      txn_.puts.push_back({key, value});
+      last.puts.push_back({key, value});
     }
   }
+  later_txns_.push_back(std::move(last));
+  batch_ = std::move(batch);
+  reach_ = reach;
+  BeginNextTxn();
+}
+
+void Ledger::BeginNextTxn() {
+  txn_ = std::move(later_txns_.front());
+  later_txns_.pop_front();
+  txn_.guard = {keys_.HeadKey(), ToStored(head_)};
   ++head_.beat;
-  head_.reach = reach;
+  head_.reach = reach_;
   head_.resigned = resigning_;
+  if (later_txns_.empty() && batch_->update) head_.map_version = batch_->update->to;
   txn_.puts.push_back({keys_.HeadKey(), ToStored(head_)});
 
-  batch_ = std::move(batch);
   in_doubt_ = refused_ = false;
   written_at_ = clock_.Now();
   Call();
@@ -65,21 +84,33 @@ void Ledger::Resign() {
   Write({}, 0);
 }
 
-void Ledger::AddUpdate(const MapUpdate& update) {
-  head_.map_version = update.to;
-  const std::string key = keys_.MapKey(update.to);
-  if (++updates_stored_ > kUpdatesStoredMax) {
-    ClusterMap next = map_;
-    CHECK(next.Apply(update));
-    if (std::string snapshot = ToStored(next.Snapshot()); snapshot.size() <= kSnapshotBytesMax) {
-      Mark("coordinator.wrote_snapshot");
-      txn_.puts.push_back({key, std::move(snapshot)});
-      txn_.deletes.push_back({keys_.MapKey(0), key});
-      updates_stored_ = 1;
-      return;
-    }
+void Ledger::AddUpdate(const MapUpdate& update, MetaTxn& last) {
+  update_bytes_stored_ += EncodedBytes(update);
+  if (++updates_stored_ <= kUpdatesStoredMax && update_bytes_stored_ <= kMapBytesMax) {
+    last.puts.push_back({keys_.MapKey(update.to), ToStored(update)});
+    return;
   }
-  txn_.puts.push_back({key, ToStored(update)});
+  ClusterMap next = map_;
+  CHECK(next.Apply(update));
+  AddSnapshot(next.Snapshot(), last);
+}
+
+void Ledger::AddSnapshot(const MapUpdate& snapshot, MetaTxn& last) {
+  Mark("coordinator.wrote_snapshot");
+  std::string value = ToStored(snapshot);
+  if (value.size() > kMapBytesMax) {
+    uint32_t parts = 0;
+    for (size_t at = 0; at < value.size(); at += kPartBytes) {
+      later_txns_.push_back(
+          {.puts = {{keys_.PartKey(snapshot.to, parts++), value.substr(at, kPartBytes)}}});
+    }
+    value = ToStored(PartedSnapshot{parts});
+  }
+  last.puts.push_back({keys_.MapKey(snapshot.to), std::move(value)});
+  last.deletes.push_back({keys_.MapKey(0), keys_.MapKey(snapshot.to)});
+  last.deletes.push_back({keys_.PartKey(0, 0), keys_.PartKey(snapshot.to, 0)});
+  updates_stored_ = 1;
+  update_bytes_stored_ = 0;
 }
 
 void Ledger::Advance() {
@@ -121,6 +152,7 @@ void Ledger::OnHead(const std::optional<std::vector<KeyValue>>& found) {
 
 void Ledger::OnCommitted() {
   confirmed_at_ = called_at_;
+  if (!later_txns_.empty()) return BeginNextTxn();
   const Batch batch = *std::exchange(batch_, std::nullopt);
   if (batch.update) {
     CHECK(map_.Apply(*batch.update));

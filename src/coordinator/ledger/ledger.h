@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <string>
@@ -14,6 +15,10 @@ namespace gimbal::coordination {
 
 // Decisions that are recorded together.
 struct Batch {
+  // The notes must fit in one transaction with the update, whose size has no limit.
+  static constexpr size_t kNotesMax = 100;
+  static constexpr size_t kNoteBytesMax = size_t{300} * 1024;
+
   std::optional<MapUpdate> update;
   // An empty value deletes the note.
   Notes notes;
@@ -56,7 +61,9 @@ class Ledger {
   static void Abandon(const Batch& batch);
 
  private:
-  void AddUpdate(const MapUpdate& update);
+  void AddUpdate(const MapUpdate& update, MetaTxn& last);
+  void AddSnapshot(const MapUpdate& snapshot, MetaTxn& last);
+  void BeginNextTxn();
   void Call();
   void OnOutcome(TxnOutcome outcome);
   void OnHead(const std::optional<std::vector<KeyValue>>& found);
@@ -69,13 +76,18 @@ class Ledger {
   MetaStore& store_;
   const OnRecorded on_recorded_;
 
-  // As the batch in flight will leave it.
+  // As the transaction in flight will leave it.
   Head head_;
   ClusterMap map_;
   size_t updates_stored_;
+  // Of those after the last snapshot.
+  size_t update_bytes_stored_ = 0;
 
   std::optional<Batch> batch_;
+  size_t reach_ = 0;
   MetaTxn txn_;
+  // The batch's transactions after that one. Only the last changes what a coordinator would load.
+  std::deque<MetaTxn> later_txns_;
   // An earlier attempt may have been applied, so a refusal proves nothing until the head is read.
   bool in_doubt_ = false;
   bool refused_ = false;

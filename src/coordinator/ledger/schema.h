@@ -38,6 +38,14 @@ struct Head {
   GIMBAL_FIELDS(format, term, beat, holder, name, address, map_version, reach, resigned)
 };
 
+// A snapshot that is too large for one transaction is first written in parts, under keys of their
+// own. This then takes its place among the updates. No update is as short as this, so a coordinator
+// of format 2 refuses it.
+struct PartedSnapshot {
+  uint32_t parts = 0;
+  GIMBAL_FIELDS(parts)
+};
+
 // State that only coordinators need, by name.
 using Notes = std::map<std::string, std::string>;
 
@@ -57,6 +65,9 @@ struct Keys {
   std::string MapPrefix() const { return prefix + "map/"; }
   std::string MapKey(MapVersion version) const {
     return fmt::format("{}{:020}", MapPrefix(), version);
+  }
+  std::string PartKey(MapVersion version, uint32_t index) const {
+    return fmt::format("{}part/{:020}/{:010}", prefix, version, index);
   }
   std::string NoteKey(std::string_view name) const {
     return fmt::format("{}note/{}", prefix, name);

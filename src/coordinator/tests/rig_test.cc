@@ -29,7 +29,7 @@ void Rig::Process::Read(const std::string& prefix, ReadDone done) {
 void Rig::Process::Commit(const MetaTxn& txn, TxnDone done) {
   ASSERT_FALSE(call) << "two calls in flight";
   call = [=, this] {
-    if (!reaches_store) return done(TxnOutcome::kUnknown);
+    if (!reaches_store || !txn.IsWithinLimits()) return done(TxnOutcome::kUnknown);
     auto& stored = rig->stored_;
     if ((stored.contains(txn.guard.key) ? stored[txn.guard.key] : "") != txn.guard.value) {
       return done(TxnOutcome::kRefused);

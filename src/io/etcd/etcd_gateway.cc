@@ -52,9 +52,11 @@ EtcdGateway::EtcdGateway(const EtcdCluster& cluster) : members_(cluster.members)
 EtcdGateway::~EtcdGateway() = default;
 
 absl::StatusOr<nlohmann::json> EtcdGateway::Call(const std::string& path,
-                                                 const nlohmann::json& request) {
+                                                 const nlohmann::json& request,
+                                                 size_t reply_bytes) {
   const Instant start = SystemClock().Now();
-  auto reply = Post(path, request.dump());
+  const std::string body = request.dump();
+  auto reply = Post(path, body, Timeout(body.size() + reply_bytes));
   if (reply.ok()) {
     if (failures_in_a_row_ >= kFailuresToWarn) spdlog::info("etcd answers again");
     failures_in_a_row_ = 0;
@@ -69,9 +71,9 @@ absl::StatusOr<nlohmann::json> EtcdGateway::Call(const std::string& path,
   return reply;
 }
 
-absl::StatusOr<nlohmann::json> EtcdGateway::Post(const std::string& path, const std::string& body) {
+absl::StatusOr<nlohmann::json> EtcdGateway::Post(const std::string& path, const std::string& body,
+                                                 Duration timeout) {
   httplib::Client& client = *clients_[current_];
-  const Duration timeout = Timeout(body.size());
   client.set_connection_timeout(timeout);
   client.set_write_timeout(timeout);
   client.set_read_timeout(timeout);
@@ -84,10 +86,10 @@ absl::StatusOr<nlohmann::json> EtcdGateway::Post(const std::string& path, const 
   return *std::move(reply);
 }
 
-Duration EtcdGateway::Timeout(size_t request_bytes) const {
+Duration EtcdGateway::Timeout(size_t bytes) const {
   const int doublings = std::min(failures_in_a_row_ / kFailuresPerDoubling, kDoublingsMax);
   const Duration usual = std::max(kTimeoutMin * (1 << doublings), 3 * recent_latency_);
-  return std::min(usual, kTimeoutMax) + kTimePerByte * static_cast<int64_t>(request_bytes);
+  return std::min(usual, kTimeoutMax) + kTimePerByte * static_cast<int64_t>(bytes);
 }
 
 }  // namespace gimbal

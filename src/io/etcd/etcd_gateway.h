@@ -33,11 +33,14 @@ class EtcdGateway {
   explicit EtcdGateway(const EtcdCluster& cluster);
   ~EtcdGateway();
 
-  absl::StatusOr<nlohmann::json> Call(const std::string& path, const nlohmann::json& request);
+  // It allows time for the request, and for a reply of `reply_bytes`.
+  absl::StatusOr<nlohmann::json> Call(const std::string& path, const nlohmann::json& request,
+                                      size_t reply_bytes = 0);
 
  private:
-  absl::StatusOr<nlohmann::json> Post(const std::string& path, const std::string& body);
-  Duration Timeout(size_t request_bytes) const;
+  absl::StatusOr<nlohmann::json> Post(const std::string& path, const std::string& body,
+                                      Duration timeout);
+  Duration Timeout(size_t bytes) const;
 
   const std::vector<Endpoint> members_;
   std::vector<std::unique_ptr<httplib::Client>> clients_;

@@ -46,9 +46,18 @@ EtcdStore::~EtcdStore() {
 }
 
 void EtcdStore::Read(const std::string& prefix, ReadDone done) {
-  calls_.Post([this, prefix, done = std::move(done)]() mutable {
-    loop_.Post(
-        [done = std::move(done), pairs = ReadNow(prefix)]() mutable { done(std::move(pairs)); });
+  PostRead(prefix, 0, std::move(done));
+}
+
+void EtcdStore::ReadLarge(const std::string& prefix, ReadDone done) {
+  PostRead(prefix, kTxnBytesMax, std::move(done));
+}
+
+void EtcdStore::PostRead(const std::string& prefix, size_t reply_bytes, ReadDone done) {
+  calls_.Post([this, prefix, reply_bytes, done = std::move(done)]() mutable {
+    loop_.Post([done = std::move(done), pairs = ReadNow(prefix, reply_bytes)]() mutable {
+      done(std::move(pairs));
+    });
   });
 }
 
@@ -60,9 +69,10 @@ void EtcdStore::Commit(const MetaTxn& txn, TxnDone done) {
   });
 }
 
-std::optional<std::vector<KeyValue>> EtcdStore::ReadNow(const std::string& prefix) {
+std::optional<std::vector<KeyValue>> EtcdStore::ReadNow(const std::string& prefix,
+                                                        size_t reply_bytes) {
   // Keys are printable, so none goes on with this byte.
-  auto reply = gateway_.Call("/v3/kv/range", RangeOf({prefix, prefix + '\xff'}));
+  auto reply = gateway_.Call("/v3/kv/range", RangeOf({prefix, prefix + '\xff'}), reply_bytes);
   return reply.ok() ? PairsInEtcdReply(*reply) : std::nullopt;
 }
 

@@ -18,10 +18,12 @@ class EtcdStore final : public MetaStore {
   ~EtcdStore() override;
 
   void Read(const std::string& prefix, ReadDone done) override;
+  void ReadLarge(const std::string& prefix, ReadDone done) override;
   void Commit(const MetaTxn& txn, TxnDone done) override;
 
  private:
-  std::optional<std::vector<KeyValue>> ReadNow(const std::string& prefix);
+  void PostRead(const std::string& prefix, size_t reply_bytes, ReadDone done);
+  std::optional<std::vector<KeyValue>> ReadNow(const std::string& prefix, size_t reply_bytes);
   TxnOutcome CommitNow(const MetaTxn& txn);
   void CompactIfDue();
 

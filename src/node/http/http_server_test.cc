@@ -73,8 +73,9 @@ TEST_F(HttpServerTest, NoPartOfARequestReachesUnboundedRecursion) {
 TEST_F(HttpServerTest, ABodyReachesItsRouteAsItWasSent) {
   for (const std::string header :
        {"Content-Encoding: gzip", "Content-Type: multipart/form-data; boundary=b"}) {
-    EXPECT_THAT(Answer(Send("POST /echo HTTP/1.1\r\nContent-Length: 4\r\n" + header + "\r\n\r\nbody")),
-                testing::EndsWith("\r\n\r\nbody"));
+    EXPECT_THAT(
+        Answer(Send("POST /echo HTTP/1.1\r\nContent-Length: 4\r\n" + header + "\r\n\r\nbody")),
+        testing::EndsWith("\r\n\r\nbody"));
   }
 }
 
@@ -82,7 +83,8 @@ TEST_F(HttpServerTest, WhenTooManyConnectionsWaitTheOldestIsClosed) {
   const BlockingStream held = Send("POST /hold HTTP/1.1\r\nContent-Length: 0\r\n\r\n");
   holding_.get_future().wait();
   std::vector<BlockingStream> waiting;
-  while (waiting.size() <= HttpServer::kWaitingMax) waiting.push_back(Send("GET / HTTP/1.1\r\n\r\n"));
+  while (waiting.size() <= HttpServer::kWaitingMax)
+    waiting.push_back(Send("GET / HTTP/1.1\r\n\r\n"));
   EXPECT_EQ(Answer(std::move(waiting.front())), "");
   release_.set_value();
   EXPECT_THAT(Answer(std::move(waiting[1])), StartsWith("HTTP/1.1 200"));

@@ -10,12 +10,14 @@
 namespace gimbal {
 namespace {
 
-constexpr const char* kHeadersKept[] = {"Authorization",     "Content-Length",  "Expect", "Host",
+constexpr const char* kHeadersKept[] = {"Authorization",     "Content-Length",   "Expect", "Host",
                                         "Transfer-Encoding", kNotABrowserHeader, "Origin"};
 
 // Nothing if the header is to be left out.
 std::optional<std::string_view> KeptValue(std::string_view name, std::string_view value) {
-  const auto is = [name](const char* wanted) { return absl::EqualsIgnoreCase(std::string(name), wanted); };
+  const auto is = [name](const char* wanted) {
+    return absl::EqualsIgnoreCase(std::string(name), wanted);
+  };
   if (std::ranges::any_of(kHeadersKept, is)) return value;
   if (is("Content-Type") && value.starts_with("application/json")) return "application/json";
   // The library prefers Brotli, at a setting that costs far more time.

@@ -14,8 +14,8 @@ inline constexpr size_t kRequestLineBytesMax = 1024;
 // Returns nothing if its first line is too long.
 //
 // The HTTP library acts on some headers by itself, and some before any handler can check the token.
-// It parses Range and multipart bodies by recursion, and inflates a body to any size. So it is shown
-// only the headers on a list, which also keeps out whatever a later version learns to parse.
+// It parses Range and multipart bodies by recursion, and inflates a body to any size. So it is
+// shown only the headers on a list, which also keeps out whatever a later version learns to parse.
 std::optional<std::string> FilterRequestHead(std::string_view head);
 
 }  // namespace gimbal
