@@ -1,10 +1,14 @@
 """gimbal bench against real servers: it notices what it claims to, and both its clients hold up."""
 
 import json
+import os
 import shlex
+import subprocess
+import sys
 import time
 import xml.etree.ElementTree
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -88,6 +92,49 @@ def test_a_request_that_fails_is_infinitely_late(floor):
 def test_a_failed_event_ends_the_run(floor):
     code, summary = bench(floor.address, "--writes", 0, "--event", "exit 3", "--repeat", 5)
     assert code == 1 and [event["exit_code"] for event in summary["events"]] == [3]
+
+
+def test_a_script_names_the_periods_and_changes_the_rate(floor):
+    command = [GIMBAL, "bench", "--servers", floor.address, "--json", *TRAFFIC, "--writes", 0, "--driven"]
+    with subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as run:
+        assert run.stdout.readline() == "ready\n"
+        for lines in ("event faster\nbefore", "rate 10000\nduring", "event other\nduring"):
+            print(lines, file=run.stdin, flush=True)
+            time.sleep(0.5)
+        run.stdin.close()
+        summary = json.load(run.stdout)
+    assert [event["command"] for event in summary["events"]] == ["faster", "other"]
+    phases = summary["phases_by_command"]["faster"]
+    assert phases["during"]["served_per_second"] > 2 * phases["before"]["served_per_second"]
+
+
+@pytest.mark.parametrize("client", ["stock", "gimbal"])
+def test_keys_that_come_and_go_are_answered_rightly(cluster, client):
+    code, summary = bench(cluster["s1"].address, "--load", "--client", client, "--keys", 200, "--transient", 0.8,
+                          "--writes", 0.3, "--ttl", 0.1, "--duration", 1.5)
+    assert (code, summary["wrong_examples"], failures(summary)) == (0, [], 0)
+    # A run that takes no key for transient must find some of them gone.
+    code, summary = bench(cluster["s1"].address, "--keys", 200, "--writes", 0, "--duration", 0.5)
+    assert code == 1 and summary["wrong_examples"][0].endswith("missing")
+
+
+def test_the_move_benchmark_reports_on_a_running_cluster(cluster, tmp_path):
+    def run(*words):
+        root = Path(__file__).parents[1]
+        subprocess.run([sys.executable, "-m", "benchmarks", *map(str, words), "--out", tmp_path], check=True, cwd=root,
+                       env={**os.environ, "PYTHONPATH": str(root / "tests"), "GIMBAL_GENERATOR": str(GIMBAL)})
+        return json.loads((tmp_path / words[0] / "results.json").read_text())["rows"]
+
+    def owners():
+        return [t["owner"] for t in cluster.status()["tablets"] for _ in range(t["slots"][0], t["slots"][1] + 1)]
+
+    at_first = owners()
+    rows = run("move", "relief/rate=4000", "loaded/rate=4000", "--at", cluster.at, "--moves", 1, "--scale", 0.001,
+               "--steady", 0.5, "--no-sham", "--stream", "1G", "--no-pin", "--generators", 1, "--connections", 2)
+    assert [(row["cell"], row["moves"], row["failed requests"]) for row in rows] == [
+        ("relief/rate=4000", 1, 0), ("loaded/rate=4000", 1, 0)]
+    assert owners() == at_first
+    assert run("move-report", tmp_path / "move") == rows
 
 
 def test_runs_from_two_machines_merge(cluster, tmp_path):

@@ -24,8 +24,22 @@ def other_layout(layout):
     return EVEN if layout == SKEWED else SKEWED
 
 
-def span(tablet):
-    return "{}-{}".format(*tablet["slots"])
+def slot_count(tablets):
+    return sum(last - first + 1 for first, last in (tablet["slots"] for tablet in tablets))
+
+
+def ranges_of(tablets):
+    """Neighbours are joined, so that the ranges stay the same when a move cuts the tablets."""
+    ranges = []
+    for first, last in sorted(tablet["slots"] for tablet in tablets):
+        if ranges and ranges[-1][1] == first - 1:
+            first = ranges.pop()[0]
+        ranges.append((first, last))
+    return ranges
+
+
+def as_text(ranges):
+    return [f"{first}-{last}" for first, last in ranges]
 
 
 class GimbalStage:
@@ -45,10 +59,12 @@ class GimbalStage:
         owned = [tablet for tablet in status["tablets"] if tablet["owner"] == self.owners[EVEN]]
         free = [tablet for tablet in owned if self.owners[SKEWED] not in tablet["backups"]]
         # From both ends, so that they come from all of the server's shards.
-        wanted = len(owned) // 2
-        pieces = free if len(free) <= wanted else free[:wanted - wanted // 2] + free[len(free) - wanted // 2:]
-        self.pieces = [tablet["slots"] for tablet in pieces]
-        self.moving, self.hot = list(map(span, pieces)), list(map(span, owned))
+        low, high = [], []
+        for chosen, end in ((low, 0), (high, -1)):
+            while free and slot_count(chosen) + slot_count([free[end]]) / 2 < slot_count(owned) / 4:
+                chosen.append(free.pop(end))
+        self.pieces = ranges_of(low + high)
+        self.moving, self.hot = as_text(self.pieces), as_text(ranges_of(owned))
 
     def _command(self, *words):
         return list(map(str, [GIMBAL, *words, *self.admin_flags, "--json"]))
