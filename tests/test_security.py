@@ -3,6 +3,9 @@
 import contextlib
 import http.client
 import json
+import os
+import shutil
+import signal
 import socket
 import ssl
 import struct
@@ -178,6 +181,76 @@ def test_http_ports_need_the_token(secure, foreign):
         result = run_gimbal("status", "--at", secure.at, "--tls-ca", ca["ca.pem"], *flags)
         assert result.returncode == 1 and complaint in result.stderr
     assert not secure.status()["balancer"]
+
+
+def reload(process):
+    """Returns the outcome that it logs."""
+    def outcomes():
+        return [line.partition("SIGHUP: ")[2] for line in process.log().splitlines() if "SIGHUP: " in line]
+    before = len(outcomes())
+    os.kill(process.pid, signal.SIGHUP)
+    wait_until(lambda: len(outcomes()) > before or not process.running(), "the reload")
+    assert process.running()
+    return outcomes()[-1]
+
+
+def credentials_in_force(secure, tokens, passwords):
+    """The certificates that the ports of c1 and s1 show, and which tokens and passwords they accept."""
+    coordinator, server = secure["c1"].port, secure["s1"].port
+    ports = (coordinator, coordinator + 1, *range(server, server + 4))
+    return ({secure.dial(port).getpeercert(binary_form=True) for port in ports},
+            [token for port in (coordinator, server + 2) for token in tokens
+             if ask(port, path="/metrics", tls=secure.secrets.tls(), Authorization=f"Bearer {token}") == 200],
+            [password for password in passwords if secure.connect("s1").call("AUTH", password) == "OK"])
+
+
+@pytest.mark.sanitized
+def test_sighup_reloads_certificates_users_and_the_token(secure):
+    files, old = secure.secrets, secure.secrets.values
+    writer, reader = secure.connect("s1"), secure.connect("s1")
+    assert writer.call("AUTH", old["password"]) == reader.call("AUTH", "reader", old["reader"]) == "OK"
+    new_token, new_password = "t" * 32, "p" * 32
+    files.renew_certificate()
+    files["token"].write_text(new_token)
+    files["users"].write_text(f"default read-write {new_password}\nreader read-only {old['reader']}\n")
+    for name in ("c1", "s1"):
+        assert reload(secure[name]) == "the credentials have been reloaded"
+
+    assert credentials_in_force(secure, [old["token"], new_token], [old["password"], new_password]) == \
+        ({ssl.PEM_cert_to_DER_cert(files["node.pem"].read_text())}, [new_token] * 2, [new_password])
+    assert reader.call("PING") == "PONG"
+    assert code(writer.call("PING")) == "NOAUTH" and last_words(writer.socket) == b""
+    secure["s2"].restart()  # Its new connections are made with the new certificate.
+    secure.wait_settled()
+
+
+@pytest.mark.parametrize("bad", ["token", "users", "node.pem", "node.key", "ca.pem"])
+def test_sighup_with_one_bad_file_changes_nothing(secure, bad):
+    files, old = secure.secrets, secure.secrets.values
+    choices = [old["token"], "t" * 32], [old["password"], "p" * 32]
+    before = credentials_in_force(secure, *choices)
+    files.renew_certificate()
+    files["token"].write_text("t" * 32)
+    files["users"].write_text(f"default read-write {'p' * 32}\n")
+    good = files[bad].read_text()
+    files[bad].write_text("spoilt\n")
+    for name in ("s1",) if bad == "users" else ("c1", "s1"):
+        outcome = reload(secure[name])
+        assert outcome.startswith("the old credentials stay in force") and str(files[bad]) in outcome
+    files[bad].write_text(good)  # The test's own connections need the authority.
+    assert credentials_in_force(secure, *choices) == before
+
+
+def test_sighup_reloads_the_certificate_that_a_coordinator_shows_to_etcd(secure, foreign):
+    coordinator = secure["c1"]
+    coordinator.kill()
+    coordinator.command[-4:] = map(str, foreign.tls_flags("--etcd")[2:])
+    coordinator.start()
+    wait_until(lambda: "cannot use etcd" in coordinator.log(), "the complaint")
+    for name in ("node.pem", "node.key"):
+        shutil.copy(secure.secrets[name], foreign[name])
+    reload(coordinator)
+    assert secure.status()["coordinator"] == "c1"
 
 
 def test_a_page_from_another_origin_cannot_drive_an_open_admin_api(new_cluster):

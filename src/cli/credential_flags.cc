@@ -6,9 +6,6 @@
 namespace gimbal {
 namespace {
 
-// Whoever can reach a peer port gets a signature, and can then guess at leisure.
-constexpr size_t kSecretBytesMin = 16;
-
 template <typename T>
 T OrThrow(const std::string& flag, absl::StatusOr<T> value) {
   if (!value.ok()) throw CLI::ValidationError(flag, std::string(value.status().message()));
@@ -54,19 +51,22 @@ void AlsoFromEnvironment(CLI::Option* option) {
 void AddCredentialFlags(CLI::App& app, Credentials& credentials) {
   AddSecretFlag(app, "--secret-file", credentials.peer_secret, kSecretBytesMin,
                 "The secret that all servers and coordinators share");
-  AddSecretFlag(app, "--token-file", credentials.token, kSecretBytesMin,
-                "The token that its HTTP port demands");
+  CredentialFiles& files = credentials.files;
+  AddFileFlag(app, "--token-file", "The token that its HTTP port demands",
+              [&](const std::string& path) {
+                credentials.token.Set(OrThrow("--token-file", ReadSecret(path, kSecretBytesMin)));
+                files.token = path;
+              });
   // CLI11 runs these in the order in which they are added.
-  const auto files = std::make_shared<TlsFiles>();
   CLI::Option* ca = AddFileFlag(app, "--tls-ca", "Who signed its peers' certificates",
-                                [files](const std::string& path) { files->ca = path; });
+                                [&](const std::string& path) { files.tls.ca = path; });
   CLI::Option* key = AddFileFlag(app, "--tls-key", "The key of its certificate",
-                                 [files](const std::string& path) { files->key = path; });
+                                 [&](const std::string& path) { files.tls.key = path; });
   CLI::Option* certificate =
       AddFileFlag(app, "--tls-cert", "Speak only TLS, on every port, with this certificate",
-                  [files, &credentials](const std::string& path) {
-                    files->certificate = path;
-                    credentials.tls = LoadOrThrow(*files);
+                  [&](const std::string& path) {
+                    files.tls.certificate = path;
+                    credentials.tls = LoadOrThrow(files.tls);
                   });
   certificate->needs(ca, key);
   ca->needs(certificate);
@@ -77,6 +77,7 @@ void AddUsersFlag(CLI::App& app, Credentials& credentials) {
   AddFileFlag(app, "--users-file", "Lines of NAME read-only|read-write PASSWORD",
               [&credentials](const std::string& path) {
                 credentials.users = OrThrow("--users-file", ReadUsers(path));
+                credentials.files.users = path;
               });
 }
 

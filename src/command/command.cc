@@ -119,7 +119,21 @@ Commands::Commands(NodeView& node, Users users)
 
 Commands::~Commands() = default;
 
+void Commands::SetUsers(Users users) {
+  users_ = std::move(users);
+  ++users_version_;
+}
+
+void Commands::CheckLogin(ClientState& client) const {
+  client.users_version = users_version_;
+  if (client.user == nullptr || std::ranges::count(users_, *client.user) > 0) return;
+  client.rights = Rights::kNone;
+  client.quit = true;
+}
+
 Route Commands::Resolve(Args& args, ClientState& client, Reply& reply) {
+  if (client.users_version != users_version_) [[unlikely]]
+    CheckLogin(client);
   Route route = Check(args, client.rights, reply);
   if (route.command == nullptr) {
     client.multi.refused |= client.multi.open;

@@ -34,6 +34,9 @@ struct ClientState {
   bool read_only = false;
   Rights rights = Rights::kReadWrite;
   uint8_t wrong_passwords = 0;
+  // Whom it has logged in as, if anyone, and which list of users that was last checked against.
+  uint32_t users_version = 0;
+  std::unique_ptr<const User> user;
   // Close once the replies so far are sent.
   bool quit = false;
   std::string name;
@@ -104,6 +107,10 @@ class Commands {
   // Those of a new connection.
   Rights FirstRights() const { return users_.empty() ? Rights::kReadWrite : Rights::kNone; }
 
+  // A connection whose user is no longer listed, with the same password and rights, gets NOAUTH for
+  // its next request and is closed.
+  void SetUsers(Users users);
+
   // Finds the command and checks the right to run it, its arity and its keys: their size, and that
   // they share a slot. Inside MULTI it queues the request; for EXEC it replaces `args`, until the
   // next call.
@@ -118,10 +125,12 @@ class Commands {
   SlowLog& slow_log() { return slow_log_; }
 
  private:
+  void CheckLogin(ClientState& client) const;
   Route ResolveForTransaction(const Route& route, Args& args, ClientState& client, Reply& reply);
 
   NodeView& node_;
-  const Users users_;
+  Users users_;
+  uint32_t users_version_ = 0;
   SlowLog slow_log_;
   MultiBudget multi_budget_;
   std::vector<std::string> exec_request_;

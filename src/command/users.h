@@ -13,6 +13,8 @@ struct User {
   std::string name;
   Rights rights = Rights::kNone;
   std::string password;
+
+  bool operator==(const User&) const = default;
 };
 
 // With none, every connection may do anything. A name may come twice, so that its password can be

@@ -6,6 +6,7 @@
 #include <openssl/x509v3.h>
 
 #include <array>
+#include <mutex>
 #include <system_error>
 
 namespace gimbal {
@@ -151,11 +152,22 @@ std::string TlsSession::Binding() const {
   return binding;
 }
 
+struct TlsContext::Shared {
+  std::shared_ptr<SSL_CTX> Get() {
+    const std::scoped_lock lock(mutex);
+    return context;
+  }
+
+  std::mutex mutex;
+  std::shared_ptr<SSL_CTX> context;
+};
+
 TlsContext::TlsContext(const TlsFiles& files)
     : enabled_(!files.ca.empty() || !files.certificate.empty()) {
   if (!enabled_) return;
-  context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
-  SSL_CTX* context = context_.get();
+  SSL_CTX* context = SSL_CTX_new(TLS_method());
+  shared_ = std::make_shared<Shared>();
+  shared_->context.reset(context, SSL_CTX_free);
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");
   // Connections last long, so resuming them would save little.
@@ -166,20 +178,32 @@ TlsContext::TlsContext(const TlsFiles& files)
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   if (const std::string file = Load(context, files); !file.empty()) {
     error_ = "cannot use " + file + ": " + TakeLibraryError();
-    context_.reset();
+    shared_.reset();
   }
+}
+
+void TlsContext::Adopt(const TlsContext& fresh) {
+  if (shared_ == nullptr || fresh.shared_ == nullptr) return;
+  std::shared_ptr<SSL_CTX> context = fresh.shared_->Get();
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->context.swap(context);
+}
+
+// A session keeps its own reference to the context.
+SSL* TlsContext::NewSsl() const {
+  return shared_ == nullptr ? nullptr : SSL_new(shared_->Get().get());
 }
 
 std::unique_ptr<TlsSession> TlsContext::Accept() const {
   if (!enabled_) return nullptr;
-  SSL* ssl = context_ == nullptr ? nullptr : SSL_new(context_.get());
+  SSL* ssl = NewSsl();
   if (ssl != nullptr) SSL_set_accept_state(ssl);
   return std::make_unique<TlsSession>(ssl);
 }
 
 std::unique_ptr<TlsSession> TlsContext::Dial(const std::string& host) const {
   if (!enabled_) return nullptr;
-  SSL* ssl = context_ == nullptr ? nullptr : SSL_new(context_.get());
+  SSL* ssl = NewSsl();
   if (ssl == nullptr || (!host.empty() && !ExpectHost(ssl, host))) {
     SSL_free(ssl);
     return std::make_unique<TlsSession>(nullptr);

@@ -55,7 +55,7 @@ class TlsSession {
   std::string error_;
 };
 
-// Loaded certificates. Cheap to copy, and may be shared by threads.
+// Loaded certificates. Copies share them, and may be used by different threads.
 class TlsContext {
  public:
   // No TLS: it makes null sessions.
@@ -70,9 +70,18 @@ class TlsContext {
   // The other end's certificate must come from the CA and, unless `host` is empty, name it.
   std::unique_ptr<TlsSession> Dial(const std::string& host) const;
 
+  // From now on, this context and all its copies make sessions with the certificates of `fresh`.
+  // Sessions that exist go on. It does nothing unless both have loaded their files.
+  void Adopt(const TlsContext& fresh);
+
  private:
+  struct Shared;
+
+  // Null if the files could not be used.
+  ssl_st* NewSsl() const;
+
   bool enabled_ = false;
-  std::shared_ptr<ssl_ctx_st> context_;
+  std::shared_ptr<Shared> shared_;
   std::string error_;
 };
 

@@ -8,10 +8,35 @@
 
 namespace gimbal {
 
+std::string Token::Get() const {
+  const std::scoped_lock lock(shared_->mutex);
+  return shared_->value;
+}
+
+void Token::Set(std::string value) {
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->value = std::move(value);
+}
+
+absl::Status Credentials::Reload() {
+  const auto fresh_token =
+      files.token.empty() ? token.Get() : ReadSecret(files.token, kSecretBytesMin);
+  if (!fresh_token.ok()) return fresh_token.status();
+  const auto fresh_users = files.users.empty() ? Users() : ReadUsers(files.users);
+  if (!fresh_users.ok()) return fresh_users.status();
+  const TlsContext fresh_tls(files.tls);
+  if (!fresh_tls.error().empty()) return absl::InvalidArgumentError(fresh_tls.error());
+
+  token.Set(*fresh_token);
+  if (!files.users.empty()) users = *fresh_users;
+  tls.Adopt(fresh_tls);
+  return absl::OkStatus();
+}
+
 std::string Credentials::MissingFlags() const {
   std::vector<std::string_view> missing;
   if (peer_secret.empty()) missing.emplace_back("--secret-file");
-  if (token.empty()) missing.emplace_back("--token-file");
+  if (token.Get().empty()) missing.emplace_back("--token-file");
   if (users && users->empty()) missing.emplace_back("--users-file");
   return fmt::to_string(fmt::join(missing, ", "));
 }

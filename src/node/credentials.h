@@ -2,6 +2,8 @@
 
 #include <absl/status/statusor.h>
 
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 
@@ -11,16 +13,48 @@
 
 namespace gimbal {
 
+// Whoever can reach a peer port gets a signature, and can then guess at leisure.
+inline constexpr size_t kSecretBytesMin = 16;
+
+// The token of the HTTP ports. Copies share its value, and may be used by different threads.
+class Token {
+ public:
+  Token() = default;
+  explicit Token(std::string value) { Set(std::move(value)); }
+
+  std::string Get() const;
+  void Set(std::string value);
+
+ private:
+  struct Shared {
+    std::mutex mutex;
+    std::string value;
+  };
+
+  std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
+};
+
+// The paths of the credentials that can be reloaded; empty for those that are not in use.
+struct CredentialFiles {
+  std::string token;
+  std::string users;
+  TlsFiles tls;
+};
+
 // What a server or a coordinator demands of others. Whatever is empty is not demanded.
 struct Credentials {
   // Shared by all servers and coordinators.
   std::string peer_secret;
-  // For the HTTP ports.
-  std::string token;
+  Token token;
   // Nothing on a coordinator, which has no port for clients.
   std::optional<Users> users;
   // For every port, and for dialling peers.
   TlsContext tls;
+  CredentialFiles files;
+
+  // Reads `files` again. The new token and certificates take effect in every copy of this object,
+  // and the new users only in this one. If any file is bad, nothing changes.
+  absl::Status Reload();
 
   PeerSecurity ForPeers() const { return {peer_secret, tls}; }
   // The flags that would close the ports that are open to all; empty if none is.

@@ -12,7 +12,7 @@ namespace {
 
 // Returns whether a guarded route ran.
 bool Offer(std::string_view bytes, const std::string& token) {
-  GuardedHttp http({.host = "gimbal.example", .credentials = {.token = token}});
+  GuardedHttp http({.host = "gimbal.example", .credentials = {.token = Token(token)}});
   bool ran = false;
   const auto route = [&](const httplib::Request&, httplib::Response& response) {
     ran = true;

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -56,6 +57,8 @@ class Shard : private TabletEvents, private NodeView {
   void FinishTurn(std::optional<Instant> input_found_at, absl::FunctionRef<void()> send);
   Instant NextDeadline() const;
   Scheduler& scheduler() { return scheduler_; }
+
+  void SetUsers(Users users) { commands_.SetUsers(std::move(users)); }
 
   // Asks the coordinator to take the server out of its tablets. The shard goes on serving, and its
   // departure() tells when the process may exit.

@@ -22,6 +22,9 @@ class Secrets:
         self["users"].write_text("# name, rights, password\n\ndefault read-write {password}\n"
                                  "reader read-only {reader}\n".format(**self.values))
         self._certify("ca")
+        self.renew_certificate()
+
+    def renew_certificate(self):
         self._certify("node", "-CA", self["ca.pem"], "-CAkey", self["ca.key"],
                       "-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:FALSE")
 

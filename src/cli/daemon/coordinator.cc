@@ -39,7 +39,8 @@ Action Define(CLI::App& app) {
   app.footer(
       "Run three: one is active and the others stand by. Admin commands and the HTTP API use\n"
       "--port, and servers --port + 1. For quick failover, start etcd with\n"
-      "--heartbeat-interval 30 --election-timeout 300.\n\n"
+      "--heartbeat-interval 30 --election-timeout 300. SIGHUP reloads its token and "
+      "certificates.\n\n"
       "Examples:\n"
       "  gimbal coordinator --name c1 --port 7400 --etcd http://127.0.0.1:2379\n"
       "  gimbal coordinator --config /etc/gimbal/coordinator.conf");

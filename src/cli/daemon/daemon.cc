@@ -8,6 +8,7 @@
 #include <climits>
 #include <csignal>
 #include <locale>
+#include <utility>
 
 #include "cli/credential_flags.h"
 #include "cli/daemon/config_file.h"
@@ -18,12 +19,18 @@ namespace {
 // If standard error blocks, the oldest lines beyond these are lost; a shard never waits for it.
 constexpr size_t kLogLinesQueuedMax = 4096;
 
-sigset_t StopSignals() {
+sigset_t HandledSignals() {
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);
   sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGHUP);
   return signals;
+}
+
+void LogReload(const absl::Status& reloaded) {
+  if (reloaded.ok()) return spdlog::info("SIGHUP: the credentials have been reloaded");
+  spdlog::error("SIGHUP: the old credentials stay in force: {}", std::string(reloaded.message()));
 }
 
 // libstdc++ fills this cache without a lock when it compiles a regular expression, which the HTTP
@@ -57,7 +64,7 @@ void AddIdentityFlags(CLI::App& app, Identity& identity) {
 }
 
 void BeginDaemon(const std::string& name) {
-  const sigset_t signals = StopSignals();
+  const sigset_t signals = HandledSignals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   FillNarrowingCache();
   // A limit on file sizes is a full disk: an alarm, not the end.
@@ -68,18 +75,18 @@ void BeginDaemon(const std::string& name) {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
 }
 
-void AwaitStop() {
-  const sigset_t signals = StopSignals();
-  int signal = 0;
-  sigwait(&signals, &signal);
-  spdlog::info("stopping on SIG{}", sigabbrev_np(signal));
-}
-
-void AwaitDeparture(const std::function<bool()>& has_left) {
-  const sigset_t signals = StopSignals();
+void HandleSignals(const SignalHandlers& handlers) {
+  const sigset_t signals = HandledSignals();
   const timespec gap{.tv_nsec = Duration(5ms).count()};
-  while (!has_left()) {
-    if (sigtimedwait(&signals, nullptr, &gap) > 0) return spdlog::warn("stopping at once");
+  for (bool leaving = false; !leaving || !handlers.has_left();) {
+    const int signal = sigtimedwait(&signals, nullptr, leaving ? &gap : nullptr);
+    if (signal == SIGHUP) {
+      LogReload(handlers.reload());
+    } else if (signal > 0) {
+      if (std::exchange(leaving, true)) return spdlog::warn("stopping at once");
+      spdlog::info("stopping on SIG{}", sigabbrev_np(signal));
+      handlers.leave();
+    }
   }
 }
 

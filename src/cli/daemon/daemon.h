@@ -18,19 +18,26 @@ void AddIdentityFlags(CLI::App& app, Identity& identity);
 // Sets up logging and signals. Call it before any thread starts.
 void BeginDaemon(const std::string& name);
 
-// Returns on SIGTERM or SIGINT.
-void AwaitStop();
-// Returns when the service has left, or on a second signal.
-void AwaitDeparture(const std::function<bool()>& has_left);
+// What signals do to a running service.
+struct SignalHandlers {
+  // On SIGHUP.
+  std::function<absl::Status()> reload;
+  // On the first SIGTERM or SIGINT.
+  std::function<void()> leave;
+  std::function<bool()> has_left;
+};
+
+// Returns when the service has left, or on a second SIGTERM or SIGINT.
+void HandleSignals(const SignalHandlers& handlers);
 
 template <typename Service, typename Options>
 absl::Status RunUntilStopped(const Options& options) {
   BeginDaemon(options.identity.name);
   const auto service = Service::Start(options);
   if (!service.ok()) return service.status();
-  AwaitStop();
-  (*service)->Leave();
-  AwaitDeparture([&] { return (*service)->HasLeft(); });
+  HandleSignals({.reload = [&] { return (*service)->ReloadCredentials(); },
+                 .leave = [&] { (*service)->Leave(); },
+                 .has_left = [&] { return (*service)->HasLeft(); }});
   return absl::OkStatus();
 }
 

@@ -56,7 +56,7 @@ Action Define(CLI::App& app) {
       "It uses the ports from --port to --port + 2 * threads + 1. Clients start at --port;\n"
       "/metrics, /healthz, /servingz and /readyz are at --port + 2 * threads.\n\n"
       "On SIGTERM it serves until other servers have its data, and then exits. A second signal\n"
-      "stops it at once.\n\n"
+      "stops it at once. SIGHUP reloads its users, token and certificates.\n\n"
       "Examples:\n"
       "  gimbal server --name s1 --port 7000 --coordinators 127.0.0.1:7400 --memory 8G\n"
       "  gimbal server --config /etc/gimbal/server.conf");

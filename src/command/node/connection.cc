@@ -41,6 +41,7 @@ bool Authenticate(std::string_view name, std::string_view password, NodeCall& ca
     // The password first, so that the time taken does not tell which names exist.
     if (!SecretsMatch(password, user.password) || name != user.name) continue;
     call.client.rights = user.rights;
+    call.client.user = std::make_unique<const User>(user);
     return true;
   }
   call.client.quit |= ++call.client.wrong_passwords >= kWrongPasswordsMax;

@@ -43,9 +43,13 @@ absl::StatusOr<EtcdCluster> EtcdCluster::Parse(const std::string& urls, const Tl
   return EtcdCluster{*members, encrypted ? std::optional(files) : std::nullopt};
 }
 
-EtcdGateway::EtcdGateway(const EtcdCluster& cluster) : members_(cluster.members) {
-  for (const Endpoint& member : members_) {
-    clients_.emplace_back(MakeHttpClient(member, cluster.tls))->set_keep_alive(true);
+EtcdGateway::EtcdGateway(const EtcdCluster& cluster) : cluster_(cluster) { MakeClients(); }
+
+void EtcdGateway::MakeClients() {
+  tls_version_ = *cluster_.tls_version;
+  clients_.clear();
+  for (const Endpoint& member : cluster_.members) {
+    clients_.emplace_back(MakeHttpClient(member, cluster_.tls))->set_keep_alive(true);
   }
 }
 
@@ -54,6 +58,7 @@ EtcdGateway::~EtcdGateway() = default;
 absl::StatusOr<nlohmann::json> EtcdGateway::Call(const std::string& path,
                                                  const nlohmann::json& request,
                                                  size_t reply_bytes) {
+  if (tls_version_ != *cluster_.tls_version) MakeClients();
   const Instant start = SystemClock().Now();
   const std::string body = request.dump();
   auto reply = Post(path, body, Timeout(body.size() + reply_bytes));
@@ -64,9 +69,9 @@ absl::StatusOr<nlohmann::json> EtcdGateway::Call(const std::string& path,
   } else {
     if (++failures_in_a_row_ == kFailuresToWarn) {
       spdlog::error("cannot use etcd, and will keep trying; the last attempt, at {}: {}",
-                    members_[current_].ToString(), std::string(reply.status().message()));
+                    cluster_.members[current_].ToString(), std::string(reply.status().message()));
     }
-    current_ = (current_ + 1) % members_.size();
+    current_ = (current_ + 1) % clients_.size();
   }
   return reply;
 }

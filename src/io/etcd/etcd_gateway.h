@@ -2,6 +2,8 @@
 
 #include <absl/status/statusor.h>
 
+#include <atomic>
+#include <cstdint>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -24,6 +26,8 @@ struct EtcdCluster {
 
   std::vector<Endpoint> members;
   std::optional<TlsFiles> tls;
+  // Copies share it. When it is raised, each gateway reads the files again before its next call.
+  std::shared_ptr<std::atomic<uint32_t>> tls_version = std::make_shared<std::atomic<uint32_t>>();
 };
 
 // Blocking calls to an etcd cluster's JSON gateway. Each call is one attempt, at one member; after
@@ -38,11 +42,13 @@ class EtcdGateway {
                                       size_t reply_bytes = 0);
 
  private:
+  void MakeClients();
   absl::StatusOr<nlohmann::json> Post(const std::string& path, const std::string& body,
                                       Duration timeout);
   Duration Timeout(size_t bytes) const;
 
-  const std::vector<Endpoint> members_;
+  const EtcdCluster cluster_;
+  uint32_t tls_version_ = 0;
   std::vector<std::unique_ptr<httplib::Client>> clients_;
   size_t current_ = 0;
   int failures_in_a_row_ = 0;

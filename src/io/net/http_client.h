@@ -16,7 +16,12 @@ inline std::unique_ptr<httplib::Client> MakeHttpClient(const Endpoint& to,
   auto client = tls ? std::make_unique<httplib::Client>("https://" + to.ToString(),
                                                         tls->certificate, tls->key)
                     : std::make_unique<httplib::Client>(to.host, to.port);
-  if (tls && !tls->ca.empty()) client->set_ca_cert_path(tls->ca);
+  if (tls && !tls->ca.empty()) {
+    client->set_ca_cert_path(tls->ca);
+    // The library reads it at the first connection, and by then the file may have been spoilt.
+    if (SSL_CTX* context = client->ssl_context())
+      SSL_CTX_load_verify_file(context, tls->ca.c_str());
+  }
   client->set_tcp_nodelay(true);
   return client;
 }

@@ -98,7 +98,7 @@ absl::StatusOr<std::unique_ptr<CoordinatorService>> CoordinatorService::Start(
 
 CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket peer_listener,
                                        std::unique_ptr<HttpServer> http)
-    : http_(std::move(http)) {
+    : credentials_(options.identity.credentials), etcd_(options.etcd), http_(std::move(http)) {
   const Identity& identity = options.identity;
   const CoordinatorConfig config{.name = identity.name,
                                  .address = Endpoint{identity.host, identity.port}.ToString(),
@@ -118,6 +118,14 @@ CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket
       *http_, [this, name = identity.name] { return CheckUpCoordinator(name, *coordinator_); });
   AddDashboardRoutes(*http_);
   http_->Start();
+}
+
+absl::Status CoordinatorService::ReloadCredentials() {
+  const TlsContext trial(etcd_.tls.value_or(TlsFiles()));
+  if (!trial.error().empty()) return absl::InvalidArgumentError(trial.error());
+  if (absl::Status reloaded = credentials_.Reload(); !reloaded.ok()) return reloaded;
+  if (etcd_.tls) ++*etcd_.tls_version;
+  return absl::OkStatus();
 }
 
 void CoordinatorService::Leave() { coordinator_->Post(&Coordinator::Resign); }

@@ -32,11 +32,16 @@ class CoordinatorService {
                      std::unique_ptr<HttpServer> http);
   ~CoordinatorService();
 
+  // See Credentials::Reload(). The certificates for etcd are read again too.
+  absl::Status ReloadCredentials();
+
   // Lets a standby take over. HasLeft() is true within a bounded time.
   void Leave();
   bool HasLeft() const;
 
  private:
+  Credentials credentials_;
+  EtcdCluster etcd_;
   std::unique_ptr<CoordinatorThread> coordinator_;
   std::unique_ptr<HttpServer> http_;
 };

@@ -116,7 +116,7 @@ bool GuardedHttp::Admit(const httplib::Request& request, httplib::Response& resp
   if (IsFromAnotherSite(request)) {
     return Refuse(response, kHttpForbidden, "pages from other origins may not call this");
   }
-  const std::string& token = identity_.credentials.token;
+  const std::string token = identity_.credentials.token.Get();
   if (token.empty()) {
     return !MayBeRebound(request) ||
            Refuse(response, kHttpForbidden,

@@ -131,6 +131,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   if (absl::Status opened = server->OpenDisks(options.data_dir, setups); !opened.ok()) {
     return opened;
   }
+  server->credentials_ = options.identity.credentials;
   server->http_ = *std::move(http);
   AddMonitorRoutes(*server->http_, std::bind_front(&Server::CheckUp, server.get(), info.name));
   server->http_->Start();
@@ -179,6 +180,14 @@ absl::StatusOr<Checkup> Server::CheckUp(const std::string& name) const {
     vitals.push_back(answer.get());
   }
   return CheckUpServer(name, pool_, vitals);
+}
+
+absl::Status Server::ReloadCredentials() {
+  if (absl::Status reloaded = credentials_.Reload(); !reloaded.ok()) return reloaded;
+  for (const auto& shard : shards_) shard->SetUsers(credentials_.users.value_or(Users()));
+  // A shard runs what is posted to it in order, so an answer shows that it has the users.
+  CheckUp("").IgnoreError();
+  return absl::OkStatus();
 }
 
 void Server::Leave() {

@@ -46,6 +46,9 @@ class Server {
   Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security, SpareCore spare);
   ~Server();
 
+  // See Credentials::Reload(). When it returns, every shard has the new users.
+  absl::Status ReloadCredentials();
+
   // Hands its tablets over. HasLeft() stays false for as long as exiting would lose a copy.
   void Leave();
   bool HasLeft() const;
@@ -55,6 +58,7 @@ class Server {
   void StartShards(std::vector<ShardThread::Setup> setups, const std::vector<int>& cpus);
   absl::StatusOr<Checkup> CheckUp(const std::string& name) const;
 
+  Credentials credentials_;
   DataDir data_dir_;
   // It outlives the relay, which may still be filling the blocks of a shard that has gone.
   MemoryPool pool_;

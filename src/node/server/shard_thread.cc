@@ -71,6 +71,10 @@ void ShardThread::FollowDeparture() {
   has_left_ = departure.MayExit();
 }
 
+void ShardThread::SetUsers(Users users) {
+  loop_.Post([this, users = std::move(users)] { shard_.SetUsers(users); });
+}
+
 void ShardThread::Stop() {
   loop_.Post([this] { stopping_ = true; });
 }

@@ -40,6 +40,9 @@ class ShardThread final : private Mesh::Node, private Outbox {
   void Leave();
   bool HasLeft() const { return has_left_; }
 
+  // Thread-safe.
+  void SetUsers(Users users);
+
   // It saves its state, and ends; the destructor waits for that.
   void Stop();
 
