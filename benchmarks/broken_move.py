@@ -26,7 +26,7 @@ def run(args, folder):
         generator = Generator(args, cores, folder, survivor.address, "--range", f"{shuttle.slots},keys={keys}")
         generator.load()
         event = " && ".join([
-            shell(GIMBAL, "move", shuttle.slots, "--to", shuttle.target, *cluster.admin_flags, "--no-wait"),
+            shell(GIMBAL, "move", shuttle.slots, "--to", shuttle.target, *cluster.admin_flags, "--no-wait", "--ownership-first"),
             await_records_command(cluster, shuttle.target, keys // 2),
             shell("kill", "-KILL", *(victim.pid for victim in victims)),
             await_command(cluster, *(victim.name for victim in victims))])

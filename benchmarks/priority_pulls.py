@@ -57,7 +57,7 @@ def run(args, folder):
         generator = Generator(args, cores, folder, cluster[TARGET].address, "--value-size", 20,
                               "--range", f"{shuttle.slots},keys={args.keys}", connections=8)
         generator.load()
-        move = cluster.admin("move", shuttle.slots, "--to", TARGET, "--max-rate", "64K", "--no-wait")
+        move = cluster.admin("move", shuttle.slots, "--to", TARGET, "--max-rate", "64K", "--no-wait", "--ownership-first")
         summary = generator.run("reads", "--rate", args.rate, "--writes", 0, "--warmup", 0,
                                 "--duration", args.seconds)
         time.sleep(REPORT_SECONDS)

@@ -114,7 +114,7 @@ def test_shutdown_under_load_in_mid_move_loses_nothing(cluster):
     cluster.client().pipeline([("DEL", f"k{i}") for i in range(0, KEYS, 2)])
     once = cluster.client().call("SETV", "once", 1, "ONCE", 7, 1)
     counters = Counters(cluster)
-    cluster.admin("move", "0-4000", "--to", "s5", "--max-rate", "20K", "--no-wait")
+    cluster.admin("move", "0-4000", "--to", "s5", "--max-rate", "20K", "--no-wait", "--ownership-first")
     shut_down(cluster)
     crash(cluster.coordinators + cluster.etcd)
 

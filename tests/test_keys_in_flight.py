@@ -58,7 +58,8 @@ class SlowMove:
 
     def begin(self):
         self.id = self.cluster.admin(
-            "move", SLOT, "--to", self.target, "--max-rate", "1K", "--no-wait", *self.flags)["id"]
+            "move", SLOT, "--to", self.target, "--max-rate", "1K", "--no-wait", "--ownership-first",
+            *self.flags)["id"]
 
     def finish(self, expected, pulled):
         """Checks that at least `pulled` keys were fetched early, and that the old copies, when they
@@ -66,7 +67,7 @@ class SlowMove:
         wait_until(lambda: self.cluster.http(f"/v1/moves/{self.id}")["priority_keys"] >= pulled, "pulls")
         assert self.target in self.cluster.tablet(SLOT)["filling"]
         assert_holds(self.client, expected)
-        self.cluster.admin("move", SLOT, "--to", self.target)
+        self.cluster.admin("move", SLOT, "--to", self.target, "--ownership-first")
         self.cluster.assert_copies_identical(SLOT, SLOT)
         assert_holds(self.client, expected | self.ballast)
 

@@ -26,7 +26,9 @@ def assert_moved(cluster, records, slots, owner):
     assert_holds(cluster.client(), records)
 
 
-@pytest.mark.parametrize("flags", [[], ["--copy-first"], ["--new-backups"]], ids=str)
+@pytest.mark.parametrize("flags", [
+    ["--ownership-first"], ["--through-backups"], ["--copy-first"], ["--ownership-first", "--new-backups"],
+    ["--through-backups", "--new-backups"]], ids=str)
 @pytest.mark.sanitized
 def test_a_move_under_traffic(new_cluster, flags):
     cluster = new_cluster(servers=6, threads=2)
@@ -38,7 +40,8 @@ def test_a_move_under_traffic(new_cluster, flags):
         result = cluster.admin("move", RANGE, "--to", target, "--max-rate", "2M", *flags)
 
     assert result["bytes"] > 0 and result["records"] > 0 and result["handover_ms"] > 0
-    assert (result["priority_keys"] == 0) == ("--copy-first" in flags)
+    assert (result["priority_keys"] == 0) == ("--ownership-first" not in flags)
+    assert "--" + result["way"] == flags[0] and 0 < result["copy_seconds"] <= result["seconds"]
     assert_moved(cluster, records, SLOTS, target)
     for tablet in cluster.tablets(*SLOTS):
         kept = set() if "--new-backups" in flags else set(before["backups"])
@@ -125,7 +128,7 @@ def test_a_second_move_before_the_first_has_finished(cluster, back):
     records = load(cluster.client(), SLOTS, RECORDS)
 
     with Traffic(cluster.client(), records) as traffic:
-        cluster.admin("move", RANGE, "--to", second, "--max-rate", "20K", "--no-wait")
+        cluster.admin("move", RANGE, "--to", second, "--max-rate", "20K", "--no-wait", "--ownership-first")
         traffic.let_run(20)
         tablet = cluster.tablet(SLOTS[0])
         assert (tablet["state"], tablet["owner"], tablet["filling"]) == ("moving", second, [second])

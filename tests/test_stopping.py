@@ -49,7 +49,7 @@ def stop_in_mid_move(cluster, stop):
     """Returns a check of all that was acknowledged."""
     write(cluster, "x" * 200)
     counters = Counters(cluster)
-    cluster.admin("move", "0-4000", "--to", "s5", "--new-backups", "--max-rate", "20K", "--no-wait")
+    cluster.admin("move", "0-4000", "--to", "s5", "--new-backups", "--max-rate", "20K", "--no-wait", "--ownership-first")
     stop(cluster)
 
     def check():

@@ -49,12 +49,12 @@ export function askToMove({servers, tablets}, slots = ['', '']) {
     form.querySelector('.effect').textContent = moveEffect(tablets, chosen(), to.value);
   };
   form.oninput();
-  ask($('#move-dialog'), ({new_backups, copy_first}) =>
+  ask($('#move-dialog'), ({new_backups, way}) =>
     call('moves', {
       slots: chosen(),
       to: to.value,
       new_backups: new_backups.checked,
-      copy_first: copy_first.checked,
+      way: way.value,
     }),
   );
 }
@@ -67,6 +67,11 @@ export function askToDrain({name, state, copies, memory_used}) {
     ? `It keeps its ${held}, and may be given more.`
     : `Its ${held} (${bytes(memory_used)}) move to other servers, and it is given no new ones.`;
   ask($('#drain-dialog'), () => call('drain', {server: name, cancel}));
+}
+
+export function askToCancel(id) {
+  $('#cancel-dialog h2').textContent = `Cancel move ${id}?`;
+  ask($('#cancel-dialog'), () => call(`moves/${id}/cancel`, {}));
 }
 
 export function askForToken() {

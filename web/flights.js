@@ -4,6 +4,8 @@ import {$, bar, bytes, count, element, range, update} from './show.js';
 
 // Worst first.
 const STATES = ['unavailable', 'repairing', 'moving'];
+// So many moves that have ended stay in the list, for their figures.
+const ENDED_MOVES_SHOWN = 3;
 
 function lineage({owner, backups, filling, donors, lacking_memory: lacking}, down) {
   const noted = (name) => {
@@ -16,24 +18,43 @@ function lineage({owner, backups, filling, donors, lacking_memory: lacking}, dow
   return `on ${list([owner, ...backups])}${left}`;
 }
 
-function flight({state, kind, subject, amount, progress, note}) {
+function flight({state, kind, subject, amount, progress, notes}) {
   const title = element('span', element('b', kind), ` ${subject}`);
-  const heading = element('div.row', title, element('small', amount));
-  return element(`li.${state}`, heading, bar(progress), element('small', note));
+  const heading = element('div.row', title, element('small', ...amount));
+  const lines = notes.map((note) => element('div', element('small', note)));
+  return element(`li.${state}`, heading, bar(progress), ...lines);
+}
+
+function latencies({p99_us}) {
+  const known = Object.entries(p99_us).filter(([, us]) => us > 0);
+  const figures = known.map(([period, us]) => `${(us / 1000).toFixed(2)} ms ${period}`);
+  return figures.length > 0 ? `p99 ${figures.join(', ')}` : 'no requests';
+}
+
+function cancelButton(move) {
+  const button = element('button', 'cancel');
+  button.dataset.move = move.id;
+  return button;
 }
 
 function moveFlight(move) {
+  const running = move.state === 'running';
+  const copied = `${bytes(move.bytes)} of ${bytes(move.bytes_total)} `;
   return flight({
-    state: 'moving',
-    kind: 'move',
+    state: running ? 'moving' : 'ok',
+    kind: running ? 'move' : move.state,
     subject: `${range(move)} to ${move.to}`,
-    amount: `${bytes(move.bytes)} of ${bytes(move.bytes_total)}`,
-    progress: move.bytes / move.bytes_total,
-    note: [
-      `${bytes(move.seconds > 0 ? move.bytes / move.seconds : 0)}/s`,
-      `handover ${move.handover_ms.toFixed(1)} ms`,
-      `${count(move.priority_keys)} keys fetched early`,
-    ].join(' · '),
+    amount: running ? [copied, cancelButton(move)] : [copied],
+    progress: move.state === 'done' ? 1 : move.bytes / move.bytes_total,
+    notes: [
+      `${move.way}: ${move.why}`,
+      [
+        latencies(move),
+        `${bytes(move.copy_seconds > 0 ? move.bytes / move.copy_seconds : 0)}/s`,
+        `handover ${move.handover_ms.toFixed(1)} ms`,
+        `${count(move.priority_keys)} keys fetched early`,
+      ].join(' · '),
+    ],
   });
 }
 
@@ -44,9 +65,9 @@ function tabletFlight(tablet, down) {
     state: tablet.state,
     kind: tablet.state,
     subject: range(tablet),
-    amount: `epoch ${tablet.epoch} · ${Math.floor(100 * progress)}%`,
+    amount: [`epoch ${tablet.epoch} · ${Math.floor(100 * progress)}%`],
     progress,
-    note: lineage(tablet, down),
+    notes: [lineage(tablet, down)],
   });
 }
 
@@ -60,5 +81,10 @@ export function showFlights({servers, tablets}, moves) {
   $('#flight-count').textContent =
     unsettled.length > 0 ? `${unsettled.length} of ${tablets.length} tablets` : '';
   if (rows.length === 0) rows.push(element('li.quiet', 'Nothing is moving or being repaired.'));
-  update($('#flights'), rows);
+  const ended = moves.filter((move) => move.state !== 'running').slice(-ENDED_MOVES_SHOWN);
+  update($('#flights'), [...rows, ...ended.reverse().map(moveFlight)]);
+}
+
+export function onCancelChosen(act) {
+  $('#flights').onclick = ({target}) => target.dataset.move && act(target.dataset.move);
 }

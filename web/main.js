@@ -1,9 +1,9 @@
 // Asks the coordinator once a second, and hands the answers to the parts of the page.
 
 import {NeedsToken, Standby, call} from './api.js';
-import {askForToken, askToDrain, askToMove} from './dialogs.js';
+import {askForToken, askToCancel, askToDrain, askToMove} from './dialogs.js';
 import {showEvents} from './events.js';
-import {showFlights} from './flights.js';
+import {onCancelChosen, showFlights} from './flights.js';
 import {showLatency} from './latency.js';
 import {onDrainChosen, showServers} from './servers.js';
 import {$, element, update} from './show.js';
@@ -48,6 +48,7 @@ function showTrouble(trouble) {
 
 $('#move').onclick = () => askToMove(status);
 onTabletChosen((tablet) => askToMove(status, tablet.slots));
+onCancelChosen(askToCancel);
 onDrainChosen((name) => askToDrain(status.servers.find((server) => server.name === name)));
 
 while (true) {

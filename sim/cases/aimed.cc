@@ -23,7 +23,7 @@ struct Change {
   std::optional<size_t> lost_member;
   bool to_backup = false;
   bool new_backups = false;
-  bool copy_first = false;
+  Way way = Way::kOwnershipFirst;
   // Which of the change's epochs is aimed at.
   uint32_t stage = 1;
 
@@ -34,8 +34,8 @@ constexpr Change kChanges[] = {
     {.name = "move"},
     {.name = "new-backups", .new_backups = true},
     {.name = "to-backup", .to_backup = true},
-    {.name = "copy-first-copy", .copy_first = true},
-    {.name = "copy-first-switch", .copy_first = true, .stage = 2},
+    {.name = "copy-first-copy", .way = Way::kCopyFirst},
+    {.name = "copy-first-switch", .way = Way::kCopyFirst, .stage = 2},
     {.name = "owner-repair", .lost_member = 0},
     {.name = "backup-repair", .lost_member = 2},
 };
@@ -187,7 +187,7 @@ class AimedRun {
     scenario_.OrderMove({.slots = kMoving,
                          .to = NameOf(*target_),
                          .new_backups = change_.new_backups,
-                         .copy_first = change_.copy_first,
+                         .way = change_.way,
                          .rate_max = 300'000});
   }
 

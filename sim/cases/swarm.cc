@@ -138,6 +138,25 @@ class Swarm {
     return random_.Below(scenario_.cluster.shape().servers);
   }
 
+  Way DrawWay() {
+    return random_.OneOf({Way::kOwnershipFirst, Way::kThroughBackups, Way::kCopyFirst});
+  }
+
+  // Changes the last move's way, or cancels it, some time from now.
+  void MaybeSteer() {
+    for (int orders = 0; orders < 3 && random_.Chance(steering_); ++orders) {
+      const std::optional<Way> way = random_.Chance(0.3) ? std::nullopt : std::optional(DrawWay());
+      scenario_.world.scheduler.After(random_.Scale(1ms, 500ms), [this, way] {
+        way ? scenario_.OrderWay(*way) : scenario_.OrderCancel();
+      });
+    }
+  }
+
+  void OrderMove() {
+    scenario_.OrderMove(DrawMove());
+    MaybeSteer();
+  }
+
   MoveRequest DrawMove() {
     const Slot slot = random_.Between(hot_.first, hot_.last);
     const Tablet& tablet = scenario_.cluster.TabletOf(slot);
@@ -146,7 +165,7 @@ class Swarm {
             {hot_, hot_, {hot_.first, slot}, {slot, hot_.last}, {slot, slot}, tablet.slots})};
     move.to = NameOf(DrawTarget(tablet));
     move.new_backups = scenario_.cluster.shape().servers >= 6 && random_.Chance(new_backups_);
-    move.copy_first = random_.Chance(copy_first_);
+    move.way = random_.Chance(other_way_) ? DrawWay() : usual_way_;
     // Slow enough that faults and later moves find it unfinished.
     if (random_.Chance(slow_)) move.rate_max = random_.OneOf<uint64_t>({30'000, 300'000});
     if (ballast_) move.rate_max *= 20;
@@ -155,7 +174,7 @@ class Swarm {
 
   // Something that an operator might do.
   void Operate() {
-    if (!random_.Chance(upkeep_)) return scenario_.OrderMove(DrawMove());
+    if (!random_.Chance(upkeep_)) return OrderMove();
     const auto ignore = [](const auto&) {};
     const std::string server = NameOf(random_.Below(scenario_.cluster.shape().servers));
     const uint64_t choice = random_.Below(3);
@@ -170,7 +189,7 @@ class Swarm {
 
   void MoveInPeace() {
     for (int64_t moves = random_.Between(1, 4); moves > 0; --moves) {
-      scenario_.OrderMove(DrawMove());
+      OrderMove();
       scenario_.RunFor(random_.Scale(200us, 50ms));
     }
     if (ballast_ && random_.Chance(0.3)) ballast_->FillTo(1);
@@ -267,7 +286,9 @@ class Swarm {
   const SlotRange hot_;
   // How likely each kind of order is in this run.
   const double new_backups_ = random_.OneOf({0.0, 0.4, 1.0});
-  const double copy_first_ = random_.OneOf({0.0, 0.0, 0.5});
+  const Way usual_way_ = random_.OneOf({Way::kOwnershipFirst, Way::kOwnershipFirst, Way::kAuto});
+  const double other_way_ = random_.OneOf({0.0, 0.0, 0.7});
+  const double steering_ = random_.OneOf({0.0, 0.0, 0.7});
   const double slow_ = random_.OneOf({0.0, 0.5, 1.0});
   const double upkeep_ = random_.OneOf({0.0, 0.0, 0.0, 0.3});
   Scenario scenario_;

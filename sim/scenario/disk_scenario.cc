@@ -103,6 +103,7 @@ void DiskScenario::MoveSlots(bool slowly, bool new_backups) {
   const MoveRequest move{.slots = kSlots,
                          .to = NameOf(Outsider(kSlots.first)),
                          .new_backups = new_backups,
+                         .way = Way::kOwnershipFirst,
                          .rate_max = slowly ? rate_max : 0};
   if (!TryMove(move).ok()) return;
   Await("the move to start", [&] {

@@ -79,12 +79,12 @@ absl::Status Scenario::Insist(const std::function<void(Admin&, Admin::Done)>& or
 }
 
 void Scenario::StartMove(Admin& admin, const MoveRequest& request, Admin::Done done) {
-  world.trace.Note("move {} to {}{}{}", Describe(request.slots), request.to,
-                   request.new_backups ? " with new backups" : "",
-                   request.copy_first ? ", copying first" : "");
+  world.trace.Note("move {} to {}{}, {}", Describe(request.slots), request.to,
+                   request.new_backups ? " with new backups" : "", NameOf(request.way));
   admin.StartMove(request, [this, done = std::move(done)](const absl::StatusOr<MoveId>& id) {
     if (id.ok()) {
       ++moves_;
+      last_move_ = *id;
     } else {
       world.trace.Note("the move is refused: {}", id.status().ToString());
     }
@@ -104,6 +104,31 @@ absl::Status Scenario::TryMove(const MoveRequest& request) {
 void Scenario::Move(const MoveRequest& request) {
   const absl::Status status = TryMove(request);
   Expect(status.ok(), "a move was refused: {}", status.ToString());
+}
+
+void Scenario::OrderWay(Way way) {
+  Order([this, way](Admin& admin) {
+    world.trace.Note("the last move is to go on by {}", NameOf(way));
+    admin.SetWay(last_move_, way, [](auto) {});
+  });
+}
+
+void Scenario::OrderCancel() {
+  Order([this](Admin& admin) {
+    world.trace.Note("the last move is cancelled");
+    admin.CancelMove(last_move_, [](auto) {});
+  });
+}
+
+MoveStatus Scenario::LastMove() {
+  const auto move = std::make_shared<MoveStatus>();
+  const absl::Status status = Insist([this, move](Admin& admin, Admin::Done done) {
+    const absl::StatusOr<MoveStatus> progress = admin.MoveProgress(last_move_);
+    if (progress.ok()) *move = *progress;
+    done(progress.status());
+  });
+  Expect(status.ok(), "the last move is unknown: {}", status.ToString());
+  return *move;
 }
 
 void Scenario::Recover() {

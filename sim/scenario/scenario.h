@@ -43,6 +43,12 @@ class Scenario {
   absl::Status TryMove(const MoveRequest& request);
   void Move(const MoveRequest& request);
 
+  // These are for the move that began last. They do not wait, and may come to nothing.
+  void OrderWay(Way way);
+  void OrderCancel();
+  // Waits for a coordinator that can tell.
+  MoveStatus LastMove();
+
   // As `gimbal recover`, which must be accepted.
   void Recover();
   // Returns when they have all exited.
@@ -67,6 +73,7 @@ class Scenario {
   void StartMove(Admin& admin, const MoveRequest& request, Admin::Done done);
 
   uint64_t moves_ = 0;
+  MoveId last_move_{};
   Duration longest_outage_{};
 };
 

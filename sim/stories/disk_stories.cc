@@ -91,7 +91,7 @@ void OldDisksLastUntilTheyArePulled(Story& s) {
 
 void ARestartLeavesNoFourthMember(Story& s) {
   const auto bulk = s.Lose<SlotPull>();
-  s.Move({.slots = Story::kSlots, .to = NameOf(s.Outsider()), .copy_first = true});
+  s.Move({.slots = Story::kSlots, .to = NameOf(s.Outsider()), .way = Way::kCopyFirst});
   s.RunFor(300ms);
   ServerProcess& backup = s.ServerOf(s.tablet().members[1]);
   s.faults.Stop(backup);

@@ -61,6 +61,10 @@ class Story : public Scenario {
   void SeeWaiting(const Awaited& reply,
                   std::source_location where = std::source_location::current());
 
+  // A story is about one way, which is ownership first unless the request names another.
+  void Move(MoveRequest request) { Scenario::Move(Forced(std::move(request))); }
+  void OrderMove(MoveRequest request) { Scenario::OrderMove(Forced(std::move(request))); }
+
   // Each returns once the new epoch has started, with the new owner.
   NodeId MoveTo(ServerNumber target, bool new_backups = false);
   NodeId AwaitEpochAfter(Epoch epoch);
@@ -95,6 +99,12 @@ class Story : public Scenario {
   void Forge(const Envelope& like, Message message);
 
   Losses losses = Losses::kTolerable;
+
+ private:
+  static MoveRequest Forced(MoveRequest request) {
+    if (request.way == Way::kAuto) request.way = Way::kOwnershipFirst;
+    return request;
+  }
 };
 
 inline Obstacle::Filter To(NodeId node) {

@@ -11,9 +11,9 @@ void LatencyCounts::Record(Duration duration, uint64_t times) {
   sum_ += duration.count() * times;
 }
 
-void LatencyCounts::Add(const LatencyCounts& other) {
-  std::ranges::transform(buckets_, other.buckets_, buckets_.begin(), std::plus());
-  sum_ += other.sum_;
+void LatencyCounts::Add(const LatencyCounts& other, uint64_t times) {
+  for (size_t i = 0; i < buckets_.size(); ++i) buckets_[i] += times * other.buckets_[i];
+  sum_ += times * other.sum_;
 }
 
 LatencyCounts LatencyCounts::Since(const LatencyCounts& earlier) const {

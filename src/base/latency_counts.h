@@ -19,7 +19,7 @@ class LatencyCounts {
        1ms, 1500us, 2ms,  3ms,  5ms,  7ms,  10ms, 20ms, 50ms,  100ms, 200ms, 500ms, 1s,    2s});
 
   void Record(Duration duration, uint64_t times = 1);
-  void Add(const LatencyCounts& other);
+  void Add(const LatencyCounts& other, uint64_t times = 1);
   // What has been recorded since it was equal to `earlier`.
   LatencyCounts Since(const LatencyCounts& earlier) const;
 

@@ -84,7 +84,7 @@ class FakeShard {
   std::string Answer(const RespValue& words, const std::string& map) {
     const std::string_view name = words.elements[0].text;
     if (name == "CLUSTER" || name == "GIMBAL") return map;
-    if (name == "READONLY" || name == "PING") return "+OK\r\n";
+    if (name == "READONLY" || name == "CLIENT" || name == "PING") return "+OK\r\n";
     std::string& command = received.emplace_back();
     for (const RespValue& word : words.elements) {
       command.append(command.empty() ? "" : " ").append(word.text);

@@ -32,6 +32,8 @@ struct ClientState {
   Role role = Role::kPrimary;
   Protocol protocol = Protocol::kResp2;
   bool read_only = false;
+  // It has said that it sends no reads to a member that is filling.
+  bool skips_filling = false;
   Rights rights = Rights::kReadWrite;
   uint8_t wrong_passwords = 0;
   // Whom it has logged in as, if anyone, and which list of users that was last checked against.

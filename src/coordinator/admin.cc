@@ -15,8 +15,13 @@ std::string_view NameOf(TabletState state) {
 }
 
 std::string_view NameOf(MoveState state) {
-  constexpr std::array kNames = {"running", "done", "overtaken"};
+  constexpr std::array kNames = {"running", "done", "overtaken", "cancelled"};
   return kNames.at(static_cast<size_t>(state));
+}
+
+std::string_view NameOf(Way way) {
+  constexpr std::array kNames = {"auto", "copy-first", "ownership-first", "through-backups"};
+  return kNames.at(static_cast<size_t>(way));
 }
 
 }  // namespace gimbal

@@ -9,6 +9,7 @@
 #include <functional>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "base/fields.h"
@@ -98,25 +99,52 @@ struct ClusterStatus {
   std::vector<TabletStatus> tablets;
 };
 
+// Who owns a range while its target fills. See docs/moves.md.
+enum class Way : uint8_t {
+  // Only in a request: the move chooses, and corrects its choice.
+  kAuto,
+  // The source.
+  kCopyFirst,
+  // The target.
+  kOwnershipFirst,
+  // The source's backups.
+  kThroughBackups,
+};
+
 struct MoveRequest {
   SlotRange slots;
   // A server's name.
   std::string to;
   bool new_backups = false;
-  bool copy_first = false;
+  Way way = Way::kAuto;
   // Bulk bytes a second for the whole move; 0 leaves it to the flow controller.
   uint64_t rate_max = 0;
-  GIMBAL_FIELDS(slots, to, new_backups, copy_first, rate_max)
+
+  // The stored form calls `way` by the name of the flag that format 2 has in the same byte.
+  auto Fields() { return std::tie(slots, to, new_backups, way, rate_max); }
+  auto Fields() const { return std::tie(slots, to, new_backups, way, rate_max); }
+  static constexpr const char* FieldNames() {
+    return "slots, to, new_backups, copy_first, rate_max";
+  }
 };
 
-enum class MoveState : uint8_t { kRunning, kDone, kOvertaken };
+// kCancelled is stored as kOvertaken, because format 2 does not know it.
+enum class MoveState : uint8_t { kRunning, kDone, kOvertaken, kCancelled };
+
+// The p99 of a range's requests inside the servers; zero where there were none.
+struct MoveLatency {
+  Duration before{};
+  Duration during{};
+  Duration after{};
+  GIMBAL_FIELDS(before, during, after)
+};
 
 struct MoveStatus {
   MoveId id{};
   MoveRequest request;
   MoveState state = MoveState::kRunning;
-  // For kOvertaken, what happened. For kDone it is empty, unless a later move took over or a donor
-  // was too busy to free its memory in time.
+  // For kOvertaken and kCancelled, what happened. For kDone it is empty, unless a later move took
+  // over or a donor was too busy to free its memory in time.
   std::string why;
   // The target owns the whole range, and serves it.
   bool handed_over = false;
@@ -128,6 +156,14 @@ struct MoveStatus {
   Duration handover{};
   Duration elapsed{};
   GIMBAL_FIELDS(id, request, state, why, handed_over, filled, bytes_total, handover, elapsed)
+
+  // The rest is stored with the move's Course. The way is the last one taken.
+  Way way = Way::kOwnershipFirst;
+  std::string why_this_way;
+  uint32_t changes_of_way = 0;
+  // From the start until the last member was complete, or until now.
+  Duration copy_time{};
+  MoveLatency p99;
 };
 
 // One step that the balancer would take.
@@ -162,6 +198,7 @@ struct LatencySecond {
 std::string_view NameOf(ServerState state);
 std::string_view NameOf(TabletState state);
 std::string_view NameOf(MoveState state);
+std::string_view NameOf(Way way);
 
 // A refusal changes nothing, and its message is meant for the operator. Only kUnavailable is worth
 // repeating, here or at another coordinator: the request came too early, or the coordinator was
@@ -182,6 +219,10 @@ class Admin {
   virtual void Init(size_t servers, Done done) = 0;
 
   virtual void StartMove(const MoveRequest& request, Reply<MoveId> reply) = 0;
+  // Sends the slots that have not arrived back to their members. Follow it by MoveProgress().
+  virtual void CancelMove(MoveId id, Done done) = 0;
+  // Makes a running move take that way from now on.
+  virtual void SetWay(MoveId id, Way way, Done done) = 0;
   // A move outlives its coordinator: ask the next one. kNotFound once it is long over.
   virtual absl::StatusOr<MoveStatus> MoveProgress(MoveId id) const = 0;
   // Operators' moves, running and recent.

@@ -60,6 +60,11 @@ class Coordinator::Parts {
     outbox.Send(from, MapChecked{check.sent_at, map().version(), age});
   }
 
+  void OnLatency(NodeId from, const LatencyReport& report) {
+    senses.pulse.Take(report.requests);
+    senses.latencies.Take(from, report);
+  }
+
   void Hurry() {
     const Duration rest = kRestPerTablet * map().tablets().size();
     next_round = std::min(next_round, last_round + rest);
@@ -67,6 +72,7 @@ class Coordinator::Parts {
 
   void Round() {
     senses.reports.ForgetTheLongGone();
+    senses.latencies.ForgetTheOld();
     senses.patience.Review(map());
     senses.links.Review(map());
     heard = senses.reports.CountHeard();
@@ -118,7 +124,7 @@ void Coordinator::OnMessage(NodeId from, const Message& message) {
   } else if (const auto* load = std::get_if<LoadReport>(&message)) {
     if (!parts_->IsStray(from.server)) parts_->senses.load.Take(from, *load, map());
   } else if (const auto* latency = std::get_if<LatencyReport>(&message)) {
-    if (!parts_->IsStray(from.server)) parts_->senses.pulse.Take(latency->requests);
+    if (!parts_->IsStray(from.server)) parts_->OnLatency(from, *latency);
   } else if (const auto* check = std::get_if<MapCheck>(&message)) {
     parts_->OnMapCheck(from, *check);
   }

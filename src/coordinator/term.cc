@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <random>
+#include <set>
 #include <utility>
 
 #include "coordinator/decide/absentees.h"
@@ -29,7 +30,8 @@ Term::Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, Meta
               [this](const MapUpdate& update) { publisher_.Publish(update); }),
       publisher_(senses.clock, outbox, ledger_.map(), recorded.updates),
       draft_(senses.clock, recorded.map, DrawClusterId(config.seed + recorded.head.term)),
-      context_{senses.clock, senses.reports, senses.links, senses.load, draft_, senses.events},
+      context_{senses.clock,     senses.reports, senses.links, senses.load,
+               senses.latencies, draft_,         senses.events},
       roster_(context_, recorded.notes, senses.patience),
       moves_(context_, recorded.notes),
       repair_(context_, moves_),
@@ -50,7 +52,9 @@ void Term::Decide() {
 
   roster_.Review();
   SeatHeirs(context_, moves_);
-  RecordProgress(context_, moves_, balancer_.HandoversThatWait());
+  std::set<Slot> held_back = moves_.HeldBack();
+  held_back.merge(balancer_.HandoversThatWait());
+  RecordProgress(context_, moves_, held_back);
   ReleaseLoadedCopies(context_);
   if (!roster_.IsRegrouping()) repair_.Review();
   RecallAbsentees(context_);
@@ -122,6 +126,14 @@ void Term::Init(size_t servers, Done done) {
 
 void Term::StartMove(const MoveRequest& request, Reply<MoveId> reply) {
   moves_.Start(request, std::move(reply));
+}
+
+void Term::CancelMove(MoveId id, Done done) {
+  ConfirmWhenRecorded(moves_.Cancel(id), std::move(done));
+}
+
+void Term::SetWay(MoveId id, Way way, Done done) {
+  ConfirmWhenRecorded(moves_.SetWay(id, way), std::move(done));
 }
 
 void Term::Drain(const std::string& server, Done done) {

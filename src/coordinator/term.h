@@ -43,6 +43,8 @@ class Term : public Admin {
   ClusterStatus Status() const override;
   void Init(size_t servers, Done done) override;
   void StartMove(const MoveRequest& request, Reply<MoveId> reply) override;
+  void CancelMove(MoveId id, Done done) override;
+  void SetWay(MoveId id, Way way, Done done) override;
   absl::StatusOr<MoveStatus> MoveProgress(MoveId id) const override { return moves_.Progress(id); }
   std::vector<MoveStatus> Moves() const override { return moves_.All(); }
   void Drain(const std::string& server, Done done) override;

@@ -99,10 +99,11 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
   if (transaction_.missed_slot()) return Hold(slot);
   if (!transaction_.missed().empty()) {
     out.resize(begin);
+    ++replica.traffic().misses;
     return PullMissedKeys(call.route, reply);
   }
   // A sweep makes one shard after another look hot, and the balancer must not chase it.
-  if (call.route.procedure == nullptr) ++(transaction_.wrote() ? state.writes : state.reads);
+  if (call.route.procedure == nullptr) Count(call, state);
   if (!transaction_.wrote()) return FinishRead(replica, slot);
 
   if (!replica.IsOwner()) {
@@ -122,6 +123,14 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
   out.resize(begin);
   reply.Error("OOM command not allowed: a server that holds this key is at its memory limit");
   return {};
+}
+
+void Executor::Count(const Call& call, SlotState& state) const {
+  TabletTraffic& traffic = state.replica->traffic();
+  ++(transaction_.wrote() ? state.writes : state.reads);
+  ++(transaction_.wrote() ? traffic.writes : traffic.reads);
+  traffic.skipping += call.skips_filling;
+  traffic.exposed += transaction_.looked_up() && !call.skips_filling;
 }
 
 Admission::Verdict Executor::Admit(Owner& owner) {

@@ -45,6 +45,8 @@ class Executor {
  private:
   Result RunAtMember(const Call& call, Args args, bool follows_pending, std::string& out);
   void Execute(const Call& call, Args args, SlotTransaction::View view, std::string& out);
+  // Counts the request that has just run, for the reports.
+  void Count(const Call& call, SlotState& state) const;
   Admission::Verdict Admit(Owner& owner);
   Result PullMissedKeys(const Route& route, Reply& reply);
   Result Order(Owner& owner, Slot slot);

@@ -10,7 +10,10 @@ namespace {
 
 constexpr size_t kStripes = 32;
 constexpr size_t kSlotsPerStripe = kSlotCount / kStripes;
-constexpr size_t kStripesPerLatencyReport = 8;
+
+constexpr Duration kLatencyInterval = 250ms;
+// A move's last figure is the latency after it, and its command waits for that.
+constexpr Duration kAfterAMove = 200ms;
 
 // News often comes in bursts, such as the tablets of one failover starting.
 constexpr Duration kNewsSpacing = 2ms;
@@ -34,11 +37,24 @@ Reporter::Reporter(Context& context, Tablets& tablets, const Meters& meters, Sha
       coordinators_(coordinators),
       reported_at_(context.clock.Now() - kReportInterval),
       stripe_counted_since_(kStripes, context.clock.Now()),
-      next_load_at_(context.clock.Now()) {}
+      next_load_at_(context.clock.Now()),
+      latency_reported_at_(context.clock.Now()) {}
 
 void Reporter::OnScan() {
   const Instant now = context_.clock.Now();
   has_news_ |= std::exchange(scanned_until_, now + kScanPauseMax) <= now;
+}
+
+void Reporter::OnMapChanged(std::span<const Tablet> changed) {
+  const auto moves_here = [&](const Tablet& tablet) {
+    return tablet.move != MoveId{} && Includes(tablet.members, context_.self);
+  };
+  if (std::ranges::any_of(changed, moves_here)) moving_until_ = context_.clock.Now() + kAfterAMove;
+}
+
+Instant Reporter::NextLatencyAt() const {
+  return latency_reported_at_ +
+         (latency_reported_at_ < moving_until_ ? kMoveReportInterval : kLatencyInterval);
 }
 
 Instant Reporter::NextReportAt() const {
@@ -48,8 +64,8 @@ Instant Reporter::NextReportAt() const {
 }
 
 Instant Reporter::NextDeadline() const {
-  return std::min(
-      {NextReportAt(), next_load_at_, said_freeing_ ? next_freeing_check_ : Instant::max()});
+  return std::min({NextReportAt(), next_load_at_, NextLatencyAt(),
+                   said_freeing_ ? next_freeing_check_ : Instant::max()});
 }
 
 void Reporter::Advance(Instant now) {
@@ -59,6 +75,7 @@ void Reporter::Advance(Instant now) {
   }
   if (now >= NextReportAt()) SendReport(now);
   if (now >= next_load_at_) SendLoad(now);
+  if (now >= NextLatencyAt()) SendLatency(now);
 }
 
 bool Reporter::IsFreeing() const {
@@ -114,12 +131,26 @@ void Reporter::SendLoad(Instant now) {
     }
   }
   if (!load.slots.empty()) Broadcast(std::move(load));
-  if (stripe % kStripesPerLatencyReport == 0) SendLatency();
 }
 
-void Reporter::SendLatency() {
-  const LatencyCounts earlier = std::exchange(latency_reported_, meters_.AllRequests());
-  LatencyReport report{latency_reported_.Since(earlier)};
+void Reporter::SendLatency(Instant now) {
+  const auto since_last = [&](LatencyCounts LatencyReport::*field, const LatencyCounts& total) {
+    return total.Since(std::exchange(latency_reported_.*field, total));
+  };
+  LatencyReport report{
+      .requests = since_last(&LatencyReport::requests, meters_.AllRequests()),
+      .period = now - std::exchange(latency_reported_at_, now),
+      .replicated = since_last(&LatencyReport::replicated, meters_.replicated),
+      .held = since_last(&LatencyReport::held, meters_.held),
+      .round_trips = since_last(&LatencyReport::round_trips, tablets_.peers().round_trips())};
+  for (const Replica& replica : tablets_.replicas().All()) {
+    TabletTraffic traffic = std::exchange(tablets_.replicas().Find(replica.ref())->traffic(), {});
+    if (traffic.reads == 0 && traffic.writes == 0 && traffic.misses == 0) continue;
+    traffic.slots = replica.ref().slots;
+    report.tablets.push_back(traffic);
+    const Tablet* tablet = context_.map.FindTablet(traffic.slots.first);
+    if (tablet != nullptr && tablet->move != MoveId{}) moving_until_ = now + kAfterAMove;
+  }
   if (report.requests.Count() > 0) Broadcast(std::move(report));
 }
 

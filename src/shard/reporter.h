@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "disk/shard_disk.h"
@@ -19,6 +20,7 @@ class Reporter {
 
   void OnNews() { has_news_ = true; }
   void OnScan();
+  void OnMapChanged(std::span<const Tablet> changed);
   void SayLeaving() { leaving_ = has_news_ = true; }
   void Advance(Instant now);
   Instant NextDeadline() const;
@@ -28,7 +30,8 @@ class Reporter {
   bool IsFreeing() const;
   void SendReport(Instant now);
   void SendLoad(Instant now);
-  void SendLatency();
+  Instant NextLatencyAt() const;
+  void SendLatency(Instant now);
   void Broadcast(const Message& message);
 
   Context& context_;
@@ -51,7 +54,12 @@ class Reporter {
   std::vector<Instant> stripe_counted_since_;
   size_t next_stripe_ = 0;
   Instant next_load_at_;
-  LatencyCounts latency_reported_;
+
+  // The shard's totals as of the last latency report.
+  LatencyReport latency_reported_;
+  Instant latency_reported_at_;
+  // Until then the latency is reported as in a move.
+  Instant moving_until_ = Instant::min();
 };
 
 }  // namespace gimbal

@@ -41,6 +41,7 @@ struct Call {
   Route route;
   Protocol protocol = Protocol::kResp2;
   bool backups_may_read = false;
+  bool skips_filling = false;
 };
 
 // A request whose reply could not be sent at once.

@@ -84,7 +84,7 @@ void Session::Dispatch(Args args) {
   const size_t begin = out.size();
   Reply reply(out, client_.protocol);
   const Call call{services_.commands.Resolve(args, client_, reply), client_.protocol,
-                  client_.read_only};
+                  client_.read_only, client_.skips_filling};
   if (call.route.command == nullptr) return CountNextReply();
   if (!call.route.slot) {
     services_.commands.RunOnNode(*call.route.command, args, client_, out);

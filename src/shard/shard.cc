@@ -91,6 +91,7 @@ void Shard::On(NodeId from, const MapUpdate& update) {
   if (disk_ != nullptr) disk_->OnMapChanged();
   if (!TakesPart()) return;
   tablets_.OnMapChanged(took_part ? update.tablets : map().tablets());
+  reporter_.OnMapChanged(update.tablets);
   // A move is done when its former members say, of the new map, that they have nothing to free.
   if (tablets_.slots().HasFreeingWork()) reporter_.OnNews();
 }

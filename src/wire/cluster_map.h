@@ -86,7 +86,7 @@ struct Tablet {
 
   // The move that this epoch belongs to; none for a repair, which outranks moves.
   MoveId move{};
-  // For --copy-first: the members to propose once this epoch has settled.
+  // For a move that takes two steps: the members to propose once this epoch has settled.
   Nodes next_members;
   // Bulk bytes a second for each filling member; 0 leaves it to flow control. See RateMaxOf().
   uint64_t rate_max = 0;

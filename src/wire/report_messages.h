@@ -114,10 +114,38 @@ struct LoadReport {
   GIMBAL_FIELDS(period, slots)
 };
 
-// Shard to every coordinator, a few times a second while it has requests: those since the last one.
+// The requests that one member has run for one tablet.
+struct TabletTraffic {
+  SlotRange slots;
+  uint32_t reads = 0;
+  uint32_t writes = 0;
+  // Those of clients that keep their reads away from filling members.
+  uint32_t skipping = 0;
+  // Those of other clients that looked a key up, and so would wait for a priority pull if this
+  // member lacked it.
+  uint32_t exposed = 0;
+  // Those that did wait for one.
+  uint32_t misses = 0;
+  GIMBAL_FIELDS(slots, reads, writes, skipping, exposed, misses)
+};
+
+// Shard to every coordinator while it has requests: those since the last report. It is sent a few
+// times a second, and each kMoveReportInterval while some of them are for a tablet that is moving.
 struct LatencyReport {
   LatencyCounts requests;
-  GIMBAL_FIELDS(requests)
+  Duration period{};
+  // The share of its time that the shard spends on requests.
+  double load = 0;
+  // Two parts of `requests`: those that waited only for a commit, and those that were held.
+  LatencyCounts replicated;
+  LatencyCounts held;
+  // Of its pings, which wait in the same queues as a priority pull.
+  LatencyCounts round_trips;
+  std::vector<TabletTraffic> tablets;
+  GIMBAL_FIELDS(requests, period, load, replicated, held, round_trips, tablets)
+  static constexpr size_t kFieldsAdded = 6;
+
+  bool Valid() const { return load >= 0 && load <= 1; }
 };
 
 // To a peer whose map is newer, from a shard that the coordinator has not reached.

@@ -16,6 +16,8 @@ inline constexpr Duration kPromiseMargin = 20ms;
 
 inline constexpr Duration kReportInterval = 100ms;
 inline constexpr Duration kLoadInterval = 1s;
+// A move corrects its way by these reports.
+inline constexpr Duration kMoveReportInterval = 50ms;
 
 // A request is answered within 2 s, the timeout of some stock clients. The rest is for the tick
 // that notices, and for a busy machine.

@@ -19,7 +19,7 @@ def filling(cluster):
     """A connection to the target of a move that has some seconds to go, and the moving records."""
     records = load(cluster.client(), SLOTS, 10_000)
     target = cluster.outsiders(cluster.tablet(SLOTS[0]))[0]
-    cluster.admin("move", "10-109", "--to", target, "--max-rate", "500K", "--no-wait")
+    cluster.admin("move", "10-109", "--to", target, "--max-rate", "500K", "--no-wait", "--ownership-first")
     connection = cluster.connect(target)
     wait_until(lambda: connection.call("EXISTS", next(iter(records))) == 1, "the handover")
     assert connection.call("DBSIZE") < len(records)

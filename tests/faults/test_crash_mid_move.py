@@ -14,8 +14,8 @@ from .load import WITHIN_2_S
 PARTIES = ["source", "target", "backup", "coordinator", "etcd"]
 VICTIMS = [*itertools.combinations(PARTIES, 1), *itertools.combinations(PARTIES, 2),
            ("backup", "other_backup")]
-FLAGS = {"default": [], "new_backups": ["--new-backups"], "copy_first": ["--copy-first"],
-         "to_backup": []}
+FLAGS = {"default": ["--ownership-first"], "new_backups": ["--ownership-first", "--new-backups"],
+         "copy_first": ["--copy-first"], "to_backup": []}
 
 
 class Move:
@@ -88,7 +88,7 @@ def test_source_that_gets_its_range_back_revives_nothing(cluster):
     deleted = move.ballast.keys[::10]
     assert set(cluster.call_all([("DEL", key) for key in deleted])) == {1}
     assert move.parties["source"] in move.tablet()["donors"]
-    cluster.admin("move", move.range, "--to", move.parties["source"])
+    cluster.admin("move", move.range, "--to", move.parties["source"], *FLAGS["default"])
     assert set(cluster.call_all([("GET", key) for key in deleted])) == {None}
     for load in move.loads:
         load.assert_promises_kept(*WITHIN_2_S)
@@ -121,7 +121,7 @@ def test_waiting_command_tells_whether_the_move_survived(cluster, victim, exit_c
     move = Move(cluster, "default")
     command = cluster.network.start(
         "move", *cluster.admin_command("move", move.range, "--to", move.parties["target"],
-                                       "--max-rate", "1M"), host=cluster.network.router)
+                                       "--max-rate", "1M", *FLAGS["default"]), host=cluster.network.router)
     move.wait_until_midway()
     cluster.faults.kill(move.parties[victim])
     assert command.popen.wait(60) == exit_code, command.log.read_text()

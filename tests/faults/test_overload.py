@@ -64,7 +64,7 @@ def test_overload_mid_move_is_refused_and_ejects_nobody(cluster, victim):
     ballast, load = Ballast(cluster, slots), cluster.load()
     # So that the owner falls behind however fast the machine is.
     cluster.network.throttle(tablet["backups"][0], 200)
-    move = ["move", "{}-{}".format(*slots), "--to", target]
+    move = ["move", "{}-{}".format(*slots), "--to", target, "--ownership-first"]
     cluster.admin(*move, "--max-rate", "1K", "--no-wait")
     before = cluster.wait_status(
         lambda status: all(t["started"] for t in status["tablets"])

@@ -54,7 +54,7 @@ def test_it_shows_a_move_and_then_trouble(new_cluster, browser):
     tablet = cluster.tablet(0)
     target = cluster.outsiders(tablet)[0]
     load(cluster.client(), (0, 99), 5000)
-    cluster.admin("move", "0-99", "--to", target, "--max-rate", "1K", "--no-wait")
+    cluster.admin("move", "0-99", "--to", target, "--max-rate", "1K", "--no-wait", "--ownership-first")
     browser.await_text("#flights", f"on {target} (filling), {', '.join(tablet['backups'])} ← left by {tablet['owner']}")
     browser.await_text("#health", "Moving")
     wait_until(lambda: browser.run("Chart.getChart('latency').data.datasets[1].data.some((point) => point.y > 0)"))

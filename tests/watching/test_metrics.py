@@ -44,7 +44,7 @@ def test_a_move_shows_in_the_metrics(cluster):
     durations = "gimbal_request_duration_seconds_count"
     assert total(at_source, durations + '{path="replicated"}') + total(at_source, durations + '{path="held"}') == 5000
 
-    cluster.admin("move", "0-99", "--to", target, "--max-rate", "1K", "--no-wait")
+    cluster.admin("move", "0-99", "--to", target, "--max-rate", "1K", "--no-wait", "--ownership-first")
     client.pipeline([("GET", key) for key in list(records)[:500]])
     assert total(at_target, "gimbal_priority_keys_total") > 0
     assert total(at_target, durations + '{path="held"}') > 0
@@ -54,7 +54,7 @@ def test_a_move_shows_in_the_metrics(cluster):
     assert total(cluster["c1"].port, "gimbal_copies_missing") == 0
     wait_until(lambda: any(s["moving"] for s in cluster.http("/v1/latency")["seconds"]), "the move's mark")
 
-    cluster.admin("move", "0-99", "--to", target, "--max-rate", "1G")
+    cluster.admin("move", "0-99", "--to", target, "--max-rate", "1G", "--ownership-first")
     assert total(at_target, "gimbal_filled_bytes_total") == sum(len(k) + len(v) for k, v in records.items())
     slices = "gimbal_background_slice_duration_seconds"
     assert total(at_target, slices + "_count") > 0

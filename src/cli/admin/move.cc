@@ -8,6 +8,9 @@
 namespace gimbal {
 namespace {
 
+// Leaves --no-wait the time to return within a second.
+constexpr Duration kHandoverWaitMax = 500ms;
+
 struct Flags : AdminFlags {
   MoveRequest request;
   bool no_wait = false;
@@ -25,29 +28,54 @@ void ShowProgress(ProgressLine& line, const Json& move) {
                                                       ShowBytes(total), ShowBytes(rate), left));
 }
 
-std::string Describe(const Json& move) {
-  const std::string what =
-      fmt::format("slots {} to {}", ShowSlots(move["slots"]), move["to"].get<std::string>());
-  if (IsIn(move, MoveState::kRunning)) {
-    return fmt::format("Moving {}. Follow it with `gimbal status`.", what);
-  }
+std::string DescribeWay(const Json& move) {
   const std::string why = move["why"];
-  return fmt::format(
-      "{} {}, copying {} records, {}, in {}.\nThe handover took {:.1f} ms; {} keys were fetched "
-      "early, in {} priority pulls.{}",
-      IsIn(move, MoveState::kDone) ? "Moved" : "Did not finish moving", what,
-      ShowCount(move["records"]), ShowBytes(move["bytes"]), ShowSeconds(move["seconds"]),
-      move["handover_ms"].get<double>(), ShowCount(move["priority_keys"]),
-      ShowCount(move["priority_pulls"]),
-      IsIn(move, MoveState::kDone) && !why.empty() ? "\nNote: " + why : "");
+  return fmt::format("Way: {}{}{}.", move.value("way", "unknown"), why.empty() ? "" : "; ", why);
 }
 
-// Even --no-wait stays for the handover, so that the next command finds the new owner.
+std::string DescribeLatency(const Json& move) {
+  const Json p99 = move.value("p99_us", Json::object());
+  const auto show = [&](const char* period) {
+    const double us = p99.value(period, 0.0);
+    return us > 0 ? fmt::format("{:.2f} ms", us / 1000) : "no requests";
+  };
+  return fmt::format("p99 in the servers: {} before, {} during, {} after.", show("before"),
+                     show("during"), show("after"));
+}
+
+std::string Subject(const Json& move) {
+  return fmt::format("slots {} to {}", ShowSlots(move["slots"]), move["to"].get<std::string>());
+}
+
+std::string Describe(const Json& move) {
+  const uint64_t id = move["id"];
+  if (IsIn(move, MoveState::kRunning)) {
+    return fmt::format(
+        "Moving {}. Follow it with `gimbal status`, or end it with `gimbal cancel {}`.\n{}",
+        Subject(move), id, DescribeWay(move));
+  }
+  return fmt::format(
+      "{} {} (move {}), copying {} records, {}, in {}.\n{}\n{}\nThe handover took {:.1f} ms; {} "
+      "keys "
+      "were fetched early, in {} priority pulls.",
+      IsIn(move, MoveState::kDone) ? "Moved" : "Did not finish moving", Subject(move), id,
+      ShowCount(move["records"]), ShowBytes(move["bytes"]), ShowSeconds(move["seconds"]),
+      DescribeWay(move), DescribeLatency(move), move["handover_ms"].get<double>(),
+      ShowCount(move["priority_keys"]), ShowCount(move["priority_pulls"]));
+}
+
+// Even --no-wait stays for a handover that is due at once, so that the next command finds the new
+// owner.
+bool IsUnderWay(const Json& move) {
+  return move["handed_over"] || move.value("way", "") != NameOf(Way::kOwnershipFirst) ||
+         move["seconds"] > Seconds(kHandoverWaitMax);
+}
+
 absl::StatusOr<Json> Await(AdminClient& client, uint64_t id, const Flags& flags) {
   ProgressLine line;
   return Follow(client, fmt::format("/v1/moves/{}", id), [&](const Json& move) {
     if (!IsIn(move, MoveState::kRunning)) return true;
-    if (flags.no_wait) return flags.request.copy_first || move["handed_over"];
+    if (flags.no_wait) return IsUnderWay(move);
     ShowProgress(line, move);
     return false;
   });
@@ -59,14 +87,30 @@ absl::Status Run(const Flags& flags) {
   const auto started = client.Post("/v1/moves", flags.request);
   if (!started.ok()) return started.status();
 
-  const auto move = Await(client, started->at("id"), flags);
+  const uint64_t id = started->at("id");
+  SayIfInterrupted(fmt::format("Interrupted. The move goes on; `gimbal cancel {}` ends it.", id));
+  const auto move = Await(client, id, flags);
   if (!move.ok()) {
     return absl::UnavailableError(fmt::format("lost sight of the move, which goes on: {}",
                                               std::string(move.status().message())));
   }
   absl::Status printed = flags.Print(move, Describe);
+  if (IsIn(*move, MoveState::kCancelled)) return absl::AbortedError("the move was cancelled");
   if (!IsIn(*move, MoveState::kOvertaken)) return printed;
   return absl::AbortedError("the move was overtaken: " + move->at("why").get<std::string>());
+}
+
+void AddWayFlags(CLI::App& app, Way& way) {
+  std::vector<CLI::Option*> flags;
+  for (const auto& [forced, help] :
+       {std::pair(Way::kOwnershipFirst, "Make the target the owner at once, while it fills"),
+        {Way::kThroughBackups, "Let the source's backups own the range until the target is full"},
+        {Way::kCopyFirst, "Let the source own the range until the target is full"}}) {
+    CLI::Option* flag = app.add_flag_callback(
+        fmt::format("--{}", NameOf(forced)), [&way, forced = forced] { way = forced; }, help);
+    for (CLI::Option* other : flags) flag->excludes(other);
+    flags.push_back(flag);
+  }
 }
 
 Action Define(CLI::App& app) {
@@ -75,14 +119,15 @@ Action Define(CLI::App& app) {
   AddSlotsArgument(app, request.slots, "Any range; tablets are split as needed")->required();
   app.add_option("--to", request.to, "The server that is to own them")->required();
   app.add_flag("--new-backups", request.new_backups, "Replace the backups too (needs six servers)");
-  app.add_flag("--copy-first", request.copy_first, "Fill the target before it becomes the owner");
+  AddWayFlags(app, request.way);
   AddSizeFlag(app, "--max-rate", request.rate_max,
               "The most to copy in a second, in all, unless a copy is lost");
   app.add_flag("--no-wait", flags->no_wait, "Return without waiting for the data");
   flags->AddTo(app);
   app.footer(
-      "Ownership passes at once, and the data follows while the target serves. The command\n"
-      "returns when all three copies are complete. Interrupting it does not stop the move.\n\n"
+      "Ownership passes at once and the data follows, unless that would take p99 past 1.5 times\n"
+      "its steady value. The move then takes another way, and says why. The command returns when\n"
+      "all three copies are complete. Interrupting it does not stop the move.\n\n"
       "Examples:\n"
       "  gimbal move 0-4095 --to s5\n"
       "  gimbal move 866 --to s2 --max-rate 50M --no-wait");
@@ -90,6 +135,41 @@ Action Define(CLI::App& app) {
 }
 
 const Subcommand kMove("move", "Move a range of slots to another server while it serves", Define);
+
+std::string DescribeCancelled(const Json& move) {
+  if (IsIn(move, MoveState::kDone)) return "Too late: moved " + Subject(move) + " already.";
+  const char* outcome = IsIn(move, MoveState::kRunning) ? "Cancelling" : "Cancelled";
+  return fmt::format("{} the move of {}.", outcome, Subject(move));
+}
+
+absl::Status Cancel(const Flags& flags, uint64_t id) {
+  AdminClient client = flags.Client();
+  SayIfInterrupted("Interrupted. If the move was cancelled, its slots still go back.");
+  const auto accepted = client.Post(fmt::format("/v1/moves/{}/cancel", id), Json::object());
+  if (!accepted.ok()) return accepted.status();
+  const auto move = Follow(client, fmt::format("/v1/moves/{}", id), [&](const Json& now) {
+    return flags.no_wait || !IsIn(now, MoveState::kRunning);
+  });
+  if (!move.ok() || !IsIn(*move, MoveState::kOvertaken))
+    return flags.Print(move, DescribeCancelled);
+  return absl::AbortedError("a fault overtook the move: " + move->at("why").get<std::string>());
+}
+
+Action DefineCancel(CLI::App& app) {
+  auto flags = std::make_shared<Flags>();
+  auto id = std::make_shared<uint64_t>();
+  app.add_option("id", *id, "The move's id, as `gimbal move` prints it")->required();
+  app.add_flag("--no-wait", flags->no_wait, "Return without waiting for three complete copies");
+  flags->AddTo(app);
+  app.footer(
+      "The slots go back to the servers that they came from, except for tablets that have already\n"
+      "arrived. The command returns when all have three complete copies.\n\n"
+      "Example:\n"
+      "  gimbal cancel 7");
+  return [flags, id] { return Cancel(*flags, *id); };
+}
+
+const Subcommand kCancel("cancel", "End a running move, and send its slots back", DefineCancel);
 
 }  // namespace
 }  // namespace gimbal

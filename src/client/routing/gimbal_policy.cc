@@ -38,6 +38,8 @@ class GimbalPolicy final : public RoutingPolicy {
 
   void Configure(RemoteSettings& settings) const override {
     AppendCommand({"READONLY"}, settings.greeting.emplace_back());
+    // This tells a move that it can pass ownership first without making reads wait.
+    AppendCommand({"CLIENT", "CAPA", "SKIP-FILLING"}, settings.greeting.emplace_back());
     settings.writes_apart = true;
     settings.gathers = gather_;
   }

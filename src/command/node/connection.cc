@@ -165,6 +165,14 @@ void ClientSetInfo(NodeCall& call) {
   if (SetLabel(attribute, call.args[3], label, call.reply)) call.reply.Ok();
 }
 
+// Words that are not known are ignored, so that a client can name later ones.
+void ClientCapa(NodeCall& call) {
+  for (size_t i = 2; i < call.args.size(); ++i) {
+    call.client.skips_filling |= IsWord(call.args[i], "skip-filling");
+  }
+  call.reply.Ok();
+}
+
 void ClientInfo(NodeCall& call) {
   const ClientState& client = call.client;
   call.reply.Text(fmt::format("id={} name={} flags={} db=0 resp={} lib-name={} lib-ver={}\n",

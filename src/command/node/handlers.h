@@ -13,7 +13,7 @@ namespace handlers {
 
 // connection.cc
 NodeHandler Ok, Ping, Echo, Quit, Select, Hello, Auth, ReadOnly, ReadWrite;
-NodeHandler ClientId, ClientGetName, ClientSetName, ClientSetInfo, ClientInfo;
+NodeHandler ClientId, ClientGetName, ClientSetName, ClientSetInfo, ClientCapa, ClientInfo;
 
 // cluster.cc
 NodeHandler ClusterSlots, ClusterShards, ClusterNodes, ClusterInfo, ClusterMyId, ClusterKeySlot;

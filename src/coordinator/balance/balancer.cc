@@ -48,7 +48,7 @@ void Balancer::Review() {
   Plan plan(context_, moves_.Pinned(), Plan::Pace::kLimited);
   if (WaitsForAScan()) {
     PlanOnlyRelief(plan);
-    return plan.CarryOut();
+    return plan.CarryOut(moves_);
   }
   present_requests_ = {};
   PlanDrains(plan).IgnoreError();  // Room may yet be made; the server stays draining meanwhile.
@@ -61,7 +61,7 @@ void Balancer::Review() {
     asked_ = false;
     if (context_.map().balancer_on()) PlanGathering(plan);
   }
-  plan.CarryOut();
+  plan.CarryOut(moves_);
 }
 
 void Balancer::PlanLevels(Plan& plan) {
@@ -142,8 +142,9 @@ absl::Status Balancer::Drain(const std::string& name) {
   ServerInfo draining = *server;
   draining.state = ServerState::kDraining;
   trial.PutServer(draining);
-  const Context supposed{context_.clock, context_.reports, context_.links, context_.load,
-                         trial,          context_.events};
+  const Context supposed{context_.clock, context_.reports,   context_.links,
+                         context_.load,  context_.latencies, trial,
+                         context_.events};
   Plan plan(supposed, {}, Plan::Pace::kUnlimited);
   if (absl::Status status = PlanDrains(plan); !status.ok()) return status;
 

@@ -18,7 +18,7 @@ namespace gimbal::coordination {
 // Decides when to pursue which of the goals in goals.h. See journal/balancing.md.
 class Balancer {
  public:
-  Balancer(const Context& context, Roster& roster, const Moves& moves)
+  Balancer(const Context& context, Roster& roster, Moves& moves)
       : context_(context), roster_(roster), moves_(moves) {}
 
   void Review();
@@ -52,7 +52,7 @@ class Balancer {
 
   const Context& context_;
   Roster& roster_;
-  const Moves& moves_;
+  Moves& moves_;
   Instant next_round_;
   Instant calm_at_ = Instant::min();
   Trigger memory_;

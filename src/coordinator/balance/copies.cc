@@ -92,7 +92,7 @@ bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, const Levels& owner
     if (!best || rank < best->rank) best = {rank, stock, cut->slots, members};
   }
   if (!best) return false;
-  plan.Step(*best->stock, best->slots, best->members, /*urgent=*/false,
+  plan.Step(*best->stock, best->slots, best->members,
             fmt::format("{} holds {:.2f} of its share of the data, and {} holds {:.2f}",
                         context.Server(giver).name, levels.Ratio({giver}),
                         context.Server(taker).name, levels.Ratio({taker})));
@@ -136,7 +136,7 @@ absl::Status PlanDrains(Plan& plan) {
     } else if (plan.MayCopy(stock, stock.slots, *members, /*urgent=*/false)) {
       const bool owner_leaves = Includes(leavers, stock.tablet->Owner());
       plan.Step(stock, stock.slots, owner_leaves ? WithIdlestAsOwner(plan, *members) : *members,
-                /*urgent=*/false, context.List(leavers) + " is draining");
+                context.List(leavers) + " is draining");
     }
   }
   return status;
@@ -154,7 +154,7 @@ void PlanSeparation(Plan& plan) {
       const std::optional<Nodes> members = Replace(plan, stock, {leaver});
       if (!members || Crowding(context, *members) >= crowding) continue;
       if (plan.MayCopy(stock, stock.slots, *members, /*urgent=*/false)) {
-        plan.Step(stock, stock.slots, *members, /*urgent=*/false, "copies share a zone or a host");
+        plan.Step(stock, stock.slots, *members, "copies share a zone or a host");
       }
       break;
     }

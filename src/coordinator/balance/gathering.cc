@@ -104,7 +104,7 @@ void PlanGathering(Plan& plan) {
       continue;
     }
     taken.insert({stray.stock->tablet, stray.neighbour});
-    plan.Step(*stray.stock, stray.stock->slots, stray.neighbour->members, /*urgent=*/false,
+    plan.Step(*stray.stock, stray.stock->slots, stray.neighbour->members,
               "the map has many tablets, and these can then be merged with their neighbours");
     --runs;
     memory = MemoryLevels(plan);

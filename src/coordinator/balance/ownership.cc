@@ -21,8 +21,8 @@ constexpr double kOneHotSlot = 0.85;
 constexpr double kWorthOfACopy = 0.25;
 // Of its share. A shard that is less busy copies only what would not make memory uneven.
 constexpr double kOutranksMemoryFrom = 1.2;
-// Likewise. In a cluster at half of its capacity such a shard is saturated, and cannot wait for a
-// copy. Any other is relieved only when its successor has the records, and so needs no pulls.
+// Likewise. In a cluster at half of its capacity such a shard is saturated, and cannot wait for
+// its other copies to end.
 constexpr double kUrgentFrom = 2;
 
 bool IsBusy(const Plan& plan) {
@@ -79,7 +79,7 @@ class Relief {
     if (busy_) ConsiderCopying();
     if (stock_ == nullptr) return false;
     const NodeId taker = members_.front();
-    plan_.Step(*stock_, cut_.slots, members_, IsUrgent(),
+    plan_.Step(*stock_, cut_.slots, members_,
                fmt::format("{} has {:.2f} of its share of the {}, and {} has {:.2f}",
                            NameOf(giver_), levels_.Ratio(giver_), busy_ ? "requests" : "slots",
                            NameOf(taker), levels_.Ratio(taker)));

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/decide/moves.h"
 #include "coordinator/decide/proposal.h"
+#include "coordinator/decide/way_review.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -23,7 +23,11 @@ constexpr int kCopyingPerShardMax = 2;
 }  // namespace
 
 Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pace)
-    : context_(context), pace_(pace), placement_(context), willing_(context.Willing()) {
+    : context_(context),
+      pace_(pace),
+      placement_(context),
+      willing_(context.Willing()),
+      departures_(context) {
   for (const Tablet& tablet : context.map().tablets()) {
     if (!tablet.filling.empty()) ++copying_;
     if (!context.IsAtRest(tablet)) continue;
@@ -71,16 +75,18 @@ bool Plan::MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, bo
          (urgent || std::ranges::none_of(old, gives_enough));
 }
 
-void Plan::Step(Stock& stock, SlotRange slots, const Nodes& members, bool urgent,
-                std::string reason) {
+void Plan::Step(Stock& stock, SlotRange slots, const Nodes& members, std::string reason) {
   const Tablet& old = *stock.tablet;
-  Tablet piece = urgent ? Propose(old, slots, members) : ProposeCopyFirst(old, slots, members);
-  piece.move = kBalancerMove;
-  if (!piece.filling.empty()) ++copying_;
+  const Leg leg{slots, old.members, members};
+  const Course& course = courses_.emplace_back(PlanCourse(context_, {leg}, Way::kAuto, 0));
+  const size_t newcomers = NotIn(old.members, members).size();
+  if (newcomers > 0) ++copying_;
 
   Tablet rest{.slots = stock.slots, .members = old.members};
   placement_.census().Remove(rest);
-  placement_.census().Add(piece);
+  for (const Tablet& piece : departures_.Add(course, leg, kBalancerMove)) {
+    placement_.census().Add(piece);
+  }
   if (slots == stock.slots) {
     stock.used_up = true;
   } else {
@@ -94,23 +100,20 @@ void Plan::Step(Stock& stock, SlotRange slots, const Nodes& members, bool urgent
   steps_.push_back({.slots = slots,
                     .from = context_.Names(old.members),
                     .to = context_.Names(members),
-                    .bytes = piece.filling.size() * context_.load.Of(slots).key_value_bytes,
+                    .bytes = newcomers * context_.load.Of(slots).key_value_bytes,
                     .reason = std::move(reason)});
-  std::vector<Tablet>& pieces = pieces_[old.slots.first];
-  pieces.insert(std::ranges::lower_bound(pieces, slots, {}, &Tablet::slots), std::move(piece));
 }
 
-void Plan::CarryOut() const {
+void Plan::CarryOut(Moves& moves) const {
   if (steps_.empty()) return;
-  std::vector<Tablet> proposals;
-  for (const auto& [first, pieces] : pieces_) {
-    std::ranges::move(WithRemainders(*context_.map().FindTablet(first), pieces),
-                      std::back_inserter(proposals));
-  }
-  context_.draft.PutTablets(std::move(proposals));
-  for (const PlannedMove& step : steps_) {
+  context_.draft.PutTablets(departures_.Proposals());
+  for (size_t i = 0; i < steps_.size(); ++i) {
+    const PlannedMove& step = steps_[i];
+    const Course& course = courses_[i];
     context_.events.Add("balancer", "{} go from {} to {}: {}", Describe(step.slots),
                         fmt::join(step.from, ", "), fmt::join(step.to, ", "), step.reason);
+    if (course.way != Way::kOwnershipFirst) moves.AnnounceWay(step.slots, course);
+    moves.AddBalancerStep(course);
   }
 }
 

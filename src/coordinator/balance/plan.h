@@ -7,6 +7,8 @@
 
 #include "coordinator/admin.h"
 #include "coordinator/decide/context.h"
+#include "coordinator/decide/course.h"
+#include "coordinator/decide/moves.h"
 #include "coordinator/decide/placement.h"
 
 namespace gimbal::coordination {
@@ -50,11 +52,10 @@ class Plan {
   // memory.
   bool MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, bool urgent) const;
 
-  // `slots` are at one end of the stock. Unless it is `urgent`, new members fill before the old
-  // ones leave, so that no request waits for a pull.
-  void Step(Stock& stock, SlotRange slots, const Nodes& members, bool urgent, std::string reason);
+  // `slots` are at one end of the stock. The step chooses its way as an operator's move does.
+  void Step(Stock& stock, SlotRange slots, const Nodes& members, std::string reason);
 
-  void CarryOut() const;
+  void CarryOut(Moves& moves) const;
 
  private:
   const Context& context_;
@@ -66,8 +67,9 @@ class Plan {
   size_t copying_ = 0;
 
   std::vector<PlannedMove> steps_;
-  // By the first slot of the tablet that they are cut from.
-  std::map<Slot, std::vector<Tablet>> pieces_;
+  // One for each step.
+  std::vector<Course> courses_;
+  Departures departures_;
 };
 
 }  // namespace gimbal::coordination

@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "coordinator/event_log.h"
 #include "coordinator/ledger/draft.h"
+#include "coordinator/watch/latencies.h"
 #include "coordinator/watch/links.h"
 #include "coordinator/watch/load.h"
 #include "coordinator/watch/reports.h"
@@ -20,6 +21,7 @@ struct Context {
   const Reports& reports;
   const Links& links;
   const Load& load;
+  const Latencies& latencies;
   Draft& draft;
   EventLog& events;
   // Decisions are made on the draft; only the status is told from what is recorded.

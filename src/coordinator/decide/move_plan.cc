@@ -5,6 +5,7 @@
 #include "coordinator/decide/placement.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
+#include "coordinator/decide/way_review.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -58,11 +59,15 @@ class Planner {
       return Refusal("{} is too full: it has memory for {:.1f} MB more, and would get {:.1f} MB",
                      target_.name, target_room_ / 1e6, target_bytes_ / 1e6);
     }
-    if (context_.map().tablets().size() + proposals_.size() - replaced > kTabletsMax) {
+    Course course = PlanCourse(context_, std::move(legs_), request_.way, request_.rate_max);
+    Departures departures(context_);
+    for (const Leg& leg : course.legs) departures.Add(course, leg, id_);
+    std::vector<Tablet> proposals = departures.Proposals();
+    if (context_.map().tablets().size() + proposals.size() - replaced > kTabletsMax) {
       return Refusal("there would be more than {} tablets", kTabletsMax);
     }
-    DivideRate(context_.load, request_.rate_max, id_, proposals_);
-    return MovePlan{target_.id, std::move(proposals_)};
+    DivideRate(context_.load, request_.rate_max, id_, proposals);
+    return MovePlan{target_.id, std::move(proposals), std::move(course)};
   }
 
  private:
@@ -72,17 +77,16 @@ class Planner {
     const size_t slots_per_shard = DivideUp(request_.slots.Size(), target_.shards);
     const size_t parts = has_shard ? 1 : DivideUp(slots.Size(), slots_per_shard);
 
-    std::vector<Tablet> pieces;
     for (size_t i = 0; i < parts; ++i) {
       absl::StatusOr<Tablet> piece = PlanPiece(old, PartOf(slots, i, parts));
       if (!piece.ok()) return piece.status();
       placement_.census().Add(*piece);
-      pieces.push_back(*std::move(piece));
+      legs_.push_back({piece->slots, ServingMembers(old), piece->members});
     }
-    std::ranges::move(WithRemainders(old, pieces), std::back_inserter(proposals_));
     return absl::OkStatus();
   }
 
+  // As it is to end up.
   absl::StatusOr<Tablet> PlanPiece(const Tablet& old, SlotRange slots) {
     const NodeId owner = ChooseOwner(old, slots);
     const std::optional<Nodes> members =
@@ -94,11 +98,10 @@ class Planner {
       target_bytes_ += placement_.census().memory().Lacking(target_.id, slots);
     }
 
-    Tablet piece = (request_.copy_first ? ProposeCopyFirst : Propose)(old, slots, *members);
+    Tablet piece = Propose(old, slots, *members);
     if (context_.links.AnyBroken(piece.members)) {
       return Refusal("a link is broken among {}", context_.List(piece.members));
     }
-    piece.move = id_;
     return piece;
   }
 
@@ -121,7 +124,7 @@ class Planner {
   const double target_room_;
   double target_bytes_ = 0;
   std::vector<size_t> slots_given_;
-  std::vector<Tablet> proposals_;
+  std::vector<Leg> legs_;
 };
 
 }  // namespace

@@ -7,6 +7,7 @@
 
 #include "coordinator/admin.h"
 #include "coordinator/decide/context.h"
+#include "coordinator/decide/course.h"
 
 namespace gimbal::coordination {
 
@@ -15,6 +16,7 @@ struct MovePlan {
   // Those that belong to the move, and the remainders of the tablets that it splits. Empty if the
   // target has the range already.
   std::vector<Tablet> proposals;
+  Course course;
 };
 
 // Shares a cap, if there is one, among the members that are filling for that move.

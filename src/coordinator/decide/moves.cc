@@ -5,6 +5,7 @@
 
 #include "base/marks.h"
 #include "coordinator/decide/proposal.h"
+#include "coordinator/decide/refusal.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -18,6 +19,8 @@ constexpr size_t kRunningMax = 256;
 // Every record is read by the next coordinator as it takes over.
 constexpr size_t kRecordsMax = 1024;
 constexpr Duration kPinnedFor = 10min;
+// Each is kept in the record. A move makes two at most by itself.
+constexpr size_t kChangesOfWayMax = 64;
 
 std::string NoteName(MoveId id) {
   return fmt::format("{}{}", kNotePrefix, static_cast<uint64_t>(id));
@@ -35,7 +38,11 @@ Duration FreeingTimeMax(uint64_t moved_bytes) {
 Moves::Moves(const Context& context, const Notes& notes) : context_(context) {
   for (const auto& [name, value] : notes) {
     if (!name.starts_with(kNotePrefix)) continue;
-    if (const auto record = FromStored<Record>(value)) records_[record->status.id] = *record;
+    std::optional<Record> record = FromStored<Record>(value);
+    if (!record) continue;
+    const Way asked = record->status.request.way;
+    if (record->course.why.empty() && asked == Way::kCopyFirst) record->course.way = asked;
+    records_[record->status.id] = *std::move(record);
   }
 }
 
@@ -73,7 +80,8 @@ bool Moves::TryToStart(const Waiting& waiting) {
 void Moves::Begin(const MoveRequest& request, MoveId id, MovePlan plan) {
   Record record{.status = {.id = id, .request = request},
                 .target = plan.target,
-                .began_at = context_.clock.WallNow()};
+                .began_at = context_.clock.WallNow(),
+                .course = std::move(plan.course)};
   for (const Tablet& piece : plan.proposals) {
     const Tablet& old = *context_.map().FindTablet(piece.slots.first);
     if (piece.slots.first == old.slots.first) Supersede(old, request);
@@ -85,6 +93,113 @@ void Moves::Begin(const MoveRequest& request, MoveId id, MovePlan plan) {
   Save(records_[id] = std::move(record));
   context_.events.Add("move", "{} go to {}: an operator asked", Describe(request.slots),
                       request.to);
+  AnnounceWay(request.slots, records_[id].course);
+}
+
+void Moves::AnnounceWay(SlotRange slots, const Course& course) const {
+  context_.events.Add("move", "{} move by {}: {}", Describe(slots), NameOf(course.way), course.why);
+}
+
+absl::Status Moves::Cancel(MoveId id) {
+  const auto found = records_.find(id);
+  if (found == records_.end()) return absl::NotFoundError("there is no such move");
+  Record& record = found->second;
+  if (record.course.cancelled) return absl::OkStatus();
+  if (record.status.state != MoveState::kRunning) return Refusal("the move has already ended");
+  const auto has_arrived = [&](const Tablet& tablet) {
+    return tablet.move != id || (tablet.filling.empty() && tablet.next_members.empty());
+  };
+  if (std::ranges::all_of(context_.map().Overlapping(record.status.request.slots), has_arrived)) {
+    return absl::OkStatus();
+  }
+  if (record.course.legs.empty()) return Refusal("an older coordinator has handled this move");
+  Mark("move.cancelled");
+  record.course.Cancel();
+  record.status.why = "an operator cancelled it";
+  record.status.request.rate_max = 0;
+  Save(record);
+  context_.events.Add("move", "{} go back: an operator asked",
+                      Describe(record.status.request.slots));
+  KeepOnCourse(id, record.course);
+  return absl::OkStatus();
+}
+
+absl::Status Moves::SetWay(MoveId id, Way way) {
+  if (way == Way::kAuto) return absl::InvalidArgumentError("name one of the three ways");
+  if (!records_.contains(id)) return absl::NotFoundError("there is no such move");
+  Record* record = FindRunning(id);
+  if (record == nullptr || record->course.cancelled || record->copy_time != Duration{}) {
+    return Refusal("the move is no longer copying");
+  }
+  if (record->course.legs.empty()) return Refusal("an older coordinator has handled this move");
+  if (record->course.earlier_ways.size() >= kChangesOfWayMax) {
+    return Refusal("the move has changed its way too often");
+  }
+  record->course.forced = true;
+  record->course.TurnTo(way, "an operator chose it");
+  Save(*record);
+  AnnounceWay(record->status.request.slots, record->course);
+  KeepOnCourse(id, record->course);
+  ShareRateAgain(*record);
+  return absl::OkStatus();
+}
+
+bool Moves::KeepOnCourse(MoveId id, const Course& course) {
+  LoadSharing sharing(context_);
+  std::vector<Tablet> changed;
+  bool moving = false;
+  for (const Leg& leg : course.legs) {
+    for (const Tablet& tablet : context_.map().Overlapping(leg.slots)) {
+      if (tablet.move != id) continue;
+      moving = true;
+      std::vector<Tablet> next = Steer(context_, course, leg, tablet, sharing);
+      if (!next.empty() && next.front().epoch != tablet.epoch) {
+        Mark("move.steered");
+        CloseEpoch(tablet);
+      }
+      std::ranges::move(next, std::back_inserter(changed));
+    }
+  }
+  if (!changed.empty()) context_.draft.PutTablets(std::move(changed));
+  return moving;
+}
+
+void Moves::Correct(Record& record) {
+  const MoveId id = record.status.id;
+  if (record.review.ReviewDuring(context_, id, record.course)) {
+    Save(record);
+    AnnounceWay(record.status.request.slots, record.course);
+  }
+  KeepOnCourse(id, record.course);
+}
+
+void Moves::FollowBalancerSteps() {
+  std::erase_if(balancer_steps_, [&](BalancerStep& step) {
+    if (step.review.ReviewDuring(context_, kBalancerMove, step.course)) {
+      AnnounceWay(step.course.legs.front().slots, step.course);
+    }
+    return !KeepOnCourse(kBalancerMove, step.course);
+  });
+}
+
+// The tablets of one move pass to the target together, so that a client reloads its map only once.
+// And a proposal that was cancelled before it started must be turned back before it can settle.
+std::set<Slot> Moves::HeldBack() const {
+  std::set<Slot> held;
+  for (const auto& [id, record] : records_) {
+    if (record.status.state != MoveState::kRunning) continue;
+    const bool is_copying = IsCopying(record);
+    for (const Leg& leg : record.course.legs) {
+      for (const Tablet& tablet : context_.map().Overlapping(leg.slots)) {
+        if (tablet.move != id) continue;
+        const bool redirects = FinalMembers(tablet).front() != tablet.Owner();
+        const bool goes_on = record.course.cancelled && FinalMembers(tablet) == leg.from;
+        if ((is_copying && redirects) || (goes_on && !tablet.started))
+          held.insert(tablet.slots.first);
+      }
+    }
+  }
+  return held;
 }
 
 // A move that has handed over ends when the lineage does, which is now up to the later one.
@@ -109,7 +224,9 @@ void Moves::Review(MapVersion recorded) {
     if (record.status.state == MoveState::kRunning) Follow(record, recorded);
     // An overtaken move too: the pieces that no fault touched go on.
     if (record.status.state != MoveState::kDone) ShareRateAgain(record);
+    if (record.status.state != MoveState::kRunning) MeasureAfter(record);
   }
+  FollowBalancerSteps();
   ForgetTheOld();
 }
 
@@ -139,15 +256,21 @@ void Moves::Overtake(const Tablet& tablet, std::string_view why) {
 
 void Moves::Follow(Record& record, MapVersion recorded) {
   if (record.settled_in == 0) {
-    record.status.handed_over = record.status.handed_over || HasHandedOver(record);
+    // Once a later move has taken some of the slots, the map no longer shows it.
+    const bool superseded = !record.status.why.empty() && !record.course.cancelled;
+    record.status.handed_over = (superseded && record.status.handed_over) || HasHandedOver(record);
     if (std::string why = FindDeadEnd(record); !why.empty()) {
       record.status.why = std::move(why);
       return Finish(record, MoveState::kOvertaken);
     }
-    if (!HasSettled(record)) return;
+    if (record.copy_time == Duration{} && !IsCopying(record)) {
+      record.copy_time = std::max<Duration>(StatusOf(record).elapsed, 1ms);
+    }
+    if (!HasSettled(record)) return Correct(record);
     record.settled_in = context_.draft.version();
   }
-  if (recorded < record.settled_in) return;
+  const bool is_measured = record.review.ReviewAfter(context_, record.course);
+  if (recorded < record.settled_in || !is_measured) return;
   const Instant now = context_.clock.Now();
   if (!record.freed_by) record.freed_by = now + FreeingTimeMax(record.status.filled.bytes);
   if (const Nodes freeing = StillFreeing(record); !freeing.empty()) {
@@ -156,8 +279,20 @@ void Moves::Follow(Record& record, MapVersion recorded) {
     why += fmt::format("{}{} had not yet given all the memory back", why.empty() ? "" : "; ",
                        context_.List(freeing));
   }
+  if (record.course.cancelled) return Finish(record, MoveState::kCancelled);
   record.status.handed_over = true;
   Finish(record, MoveState::kDone);
+}
+
+// A move ends with a first figure for the latency after it, which gets better for a little while.
+void Moves::MeasureAfter(Record& record) {
+  if (record.course.legs.empty()) return;
+  if (!record.review.HasEnded(context_.clock.Now())) {
+    record.review.ReviewAfter(context_, record.course);
+    return;
+  }
+  record.course.legs.clear();
+  Save(record);
 }
 
 // What the pieces that have finished no longer use goes to the rest.
@@ -200,6 +335,17 @@ bool Moves::HasHandedOver(const Record& record) const {
                              });
 }
 
+bool Moves::IsCopying(const Record& record) const {
+  for (const Tablet& tablet : context_.map().Overlapping(record.status.request.slots)) {
+    if (tablet.move != record.status.id) continue;
+    for (const NodeId member : tablet.filling) {
+      const ReplicaStatus* status = context_.reports.StatusOf(member, tablet);
+      if (status == nullptr || status->slots_incomplete > 0) return true;
+    }
+  }
+  return false;
+}
+
 bool Moves::HasSettled(const Record& record) const {
   return std::ranges::all_of(record.pieces, [&](const Piece& piece) {
     return std::ranges::all_of(context_.map().Overlapping(piece.slots), [&](const Tablet& tablet) {
@@ -220,14 +366,32 @@ Nodes Moves::StillFreeing(const Record& record) const {
 
 void Moves::Finish(Record& record, MoveState state) {
   record.status = StatusOf(record);
-  record.status.state = state;
-  if (state == MoveState::kDone) record.status.bytes_total = record.status.filled.bytes;
+  record.copy_time = record.status.copy_time;
+  record.course.cancelled = state == MoveState::kCancelled;
+  record.status.state = state == MoveState::kCancelled ? MoveState::kOvertaken : state;
+  if (state == MoveState::kDone) {
+    if (!record.course.earlier_ways.empty()) MakeUpCounts(record);
+    record.status.bytes_total = record.status.filled.bytes;
+  }
   record.pieces.clear();
   record.donors.clear();
   Save(record);
   const MoveStatus& status = record.status;
   context_.events.Add("move", "the move of {} to {} is {}{}{}", Describe(status.request.slots),
                       status.request.to, NameOf(state), status.why.empty() ? "" : ": ", status.why);
+}
+
+// What a member completes between its last report and a change of way is in no epoch's counts.
+void Moves::MakeUpCounts(Record& record) const {
+  FillCounts copied;
+  for (const Piece& piece : record.pieces) {
+    const Usage usage = context_.load.Of(piece.slots);
+    copied.bytes += piece.fillers * usage.key_value_bytes;
+    copied.records += piece.fillers * usage.records;
+  }
+  FillCounts& counted = record.status.filled;
+  counted.bytes = std::max(counted.bytes, copied.bytes);
+  counted.records = std::max(counted.records, copied.records);
 }
 
 // The newest record stays, so that ids go on rising.
@@ -268,9 +432,19 @@ bool Moves::IsPinned(const Record& record) const {
 
 MoveStatus Moves::StatusOf(const Record& record) const {
   MoveStatus status = record.status;
-  if (status.state != MoveState::kRunning) return status;
+  const Course& course = record.course;
+  status.way = course.way;
+  status.why_this_way = course.why;
+  status.changes_of_way = course.earlier_ways.size();
+  status.copy_time = record.copy_time;
+  status.p99 = course.p99;
+  if (status.state != MoveState::kRunning) {
+    if (course.cancelled) status.state = MoveState::kCancelled;
+    return status;
+  }
   status.elapsed =
       std::chrono::milliseconds(std::max<WallMs>(0, context_.clock.WallNow() - record.began_at));
+  if (status.copy_time == Duration{}) status.copy_time = status.elapsed;
 
   for (const Tablet& tablet : context_.map().Overlapping(status.request.slots)) {
     if (tablet.move == status.id) AddCounts(tablet, status);

@@ -77,18 +77,6 @@ Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members) {
   return next;
 }
 
-Tablet ProposeCopyFirst(const Tablet& old, SlotRange slots, const Nodes& members) {
-  Tablet direct = Propose(old, slots, members);
-  if (direct.filling.empty()) return direct;
-  Nodes both = ServingMembers(old);
-  for (const NodeId member : members) {
-    if (!Includes(both, member)) both.push_back(member);
-  }
-  Tablet first = Propose(old, slots, both);
-  first.next_members = members;
-  return first;
-}
-
 std::vector<Tablet> WithRemainders(const Tablet& old, const std::vector<Tablet>& pieces) {
   std::vector<Tablet> all;
   Slot next = old.slots.first;

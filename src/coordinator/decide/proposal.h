@@ -20,11 +20,11 @@ Nodes NotIn(const Nodes& others, Nodes nodes);
 // Puts `owner` first, adding it if need be.
 Nodes OwnedBy(NodeId owner, const Nodes& nodes);
 
-// Without those that a copy-first move has added.
+// Without the extra members of a move that takes two steps. Complete ones come first.
 inline Nodes ServingMembers(const Tablet& tablet) {
   return {tablet.members.begin(), tablet.members.begin() + kCopies};
 }
-// Once a copy-first move has taken its second step.
+// Once a move has taken its last step.
 inline const Nodes& FinalMembers(const Tablet& tablet) {
   return tablet.next_members.empty() ? tablet.members : tablet.next_members;
 }
@@ -37,10 +37,6 @@ inline bool HasEpochsLeft(const Tablet& tablet) { return tablet.epoch < kEpochMa
 
 // The next epoch of some or all of `old`'s slots. It belongs to no move.
 Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members);
-
-// The same, but in two steps if `members` have anything to copy: they join the old ones, and take
-// over when they are complete.
-Tablet ProposeCopyFirst(const Tablet& old, SlotRange slots, const Nodes& members);
 
 // `pieces`, which succeed `old` and are in order, together with proposals that carry the slots
 // between them on as they were.

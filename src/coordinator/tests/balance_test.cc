@@ -64,6 +64,7 @@ class Balance : public Rig {
 
   // Adds s5, and starts a scan while a tablet is being copied for it to own. Returns the slots.
   SlotRange ScanDuringAStep() {
+    clients_.reads_per_slot = 10;  // So that the step copies first.
     AddServer("s5").fills = false;
     SwitchOn();
     const auto is_bound_for_s5 = [&](const Tablet& tablet) {

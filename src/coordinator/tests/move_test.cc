@@ -85,9 +85,12 @@ TEST_F(Move, ToABackupCopiesNothing) {
 TEST_F(Move, NewBackupsReplacesAllThreeAndSharesTheRate) {
   Form(6);
   for (auto& [id, server] : servers_) server.fills = false;
-  ASSERT_TRUE(
-      StartMove({.slots = kRange, .to = Outsider(100), .new_backups = true, .rate_max = 3000})
-          .ok());
+  ASSERT_TRUE(StartMove({.slots = kRange,
+                         .to = Outsider(100),
+                         .new_backups = true,
+                         .way = Way::kOwnershipFirst,
+                         .rate_max = 3000})
+                  .ok());
   EXPECT_THAT(TabletAt(100).filling, SizeIs(3));
   EXPECT_THAT(TabletAt(100).donors, SizeIs(3));
   EXPECT_NEAR(map().FindTablet(100)->rate_max, 1000, 1);
@@ -102,7 +105,7 @@ TEST_F(Move, CopyFirstHandsOverOnlyWhenTheTargetIsComplete) {
   const TabletStatus old = TabletAt(100);
   const std::string target = Outsider(100);
   server(target).fills = false;
-  const MoveId id = *StartMove({.slots = kRange, .to = target, .copy_first = true});
+  const MoveId id = *StartMove({.slots = kRange, .to = target, .way = Way::kCopyFirst});
   Run(1s);
   EXPECT_EQ(TabletAt(100).owner, old.owner);
   EXPECT_THAT(TabletAt(100).backups, Contains(target));

@@ -33,11 +33,17 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     bool freeing = false;
     bool worn = false;
     bool scanned = false;
+    // Of each shard, apart from the reads of `clients_`.
+    double load = 0;
+    Duration read_latency = 100us;
+    // What a miss adds to that.
+    Duration pull_latency = 200us;
     uint64_t sequence = 0;
     Instant last_ran;
     Instant reported_at;
     Instant next_report;
     Instant next_load;
+    Instant next_latency;
   };
 
   // A coordinator process, and its connection to the store.
@@ -108,6 +114,15 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   std::function<uint32_t(Slot)> records_ = [](Slot) { return kRecordsPerSlot; };
   std::function<uint32_t(Slot)> requests_ = [](Slot) { return 0; };
 
+  // What the latency reports tell of. The balancer goes by `requests_` instead.
+  struct Clients {
+    // A second, at the slot's owner.
+    double reads_per_slot = 0;
+    double load_of_a_read = 0;
+    bool skip_filling = false;
+    Duration round_trip = 200us;
+  } clients_;
+
   std::map<ServerId, Server> servers_;
   std::vector<std::unique_ptr<Process>> processes_;
   std::map<std::string, std::string> stored_;
@@ -123,6 +138,7 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
 
   void Step();
   void SendReports(Server& server);
+  void SendLatency(Server& server);
   void Deliver(const Server& server, uint16_t shard, const Message& message);
   void Describe(const Server& server, const Tablet& tablet, NodeId node, Report& report);
   bool Reaches(const Server& from, ServerId to, Duration within);

@@ -112,6 +112,7 @@ void Rig::Step() {
     if (!server.running) continue;
     server.last_ran = now_;
     if (now_ >= server.next_report) SendReports(server);
+    if (now_ >= server.next_latency && clients_.reads_per_slot > 0) SendLatency(server);
   }
   for (const auto& process : processes_) {
     if (!process->running) continue;
@@ -170,6 +171,28 @@ void Rig::SendReports(Server& server) {
   for (uint16_t shard = 0; shard < server.info.shards; ++shard) {
     reports[shard].memory_used = memory;
     Deliver(server, shard, reports[shard]);
+  }
+}
+
+void Rig::SendLatency(Server& server) {
+  server.next_latency = now_ + kMoveReportInterval;
+  for (uint16_t shard = 0; shard < server.info.shards; ++shard) {
+    const NodeId self{server.info.id, shard};
+    LatencyReport report{.period = kMoveReportInterval, .load = server.load};
+    report.round_trips.Record(clients_.round_trip);
+    for (const Tablet& tablet : server.map.tablets()) {
+      if (tablet.Owner() != self) continue;
+      const double rate = clients_.reads_per_slot * static_cast<double>(tablet.slots.Size());
+      const auto reads = static_cast<uint32_t>(rate * Seconds(report.period));
+      const uint32_t exposed = clients_.skip_filling ? 0 : reads;
+      const uint32_t misses = Includes(tablet.filling, self) ? exposed : 0;
+      report.tablets.push_back({tablet.slots, reads, 0, reads - exposed, exposed, misses});
+      report.load = std::min(1.0, report.load + rate * clients_.load_of_a_read);
+      report.requests.Record(server.read_latency, reads - misses);
+      report.held.Record(server.read_latency + server.pull_latency, misses);
+    }
+    report.requests.Add(report.held);
+    Deliver(server, shard, report);
   }
 }
 

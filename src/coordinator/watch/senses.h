@@ -2,6 +2,7 @@
 
 #include "coordinator/awake_clock.h"
 #include "coordinator/event_log.h"
+#include "coordinator/watch/latencies.h"
 #include "coordinator/watch/links.h"
 #include "coordinator/watch/load.h"
 #include "coordinator/watch/patience.h"
@@ -22,6 +23,7 @@ struct Senses {
   Reports reports{clock, patience};
   Links links{clock, reports, patience};
   Load load;
+  Latencies latencies{clock, load};
   Pulse pulse{clock};
 };
 

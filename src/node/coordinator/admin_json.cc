@@ -81,11 +81,19 @@ void to_json(Json& json, const ClusterStatus& cluster) {
           {"tablets", cluster.tablets}};
 }
 
+Way WayNamed(std::string_view name) {
+  for (const Way way : {Way::kAuto, Way::kOwnershipFirst, Way::kThroughBackups, Way::kCopyFirst}) {
+    if (name == NameOf(way)) return way;
+  }
+  throw std::invalid_argument("a way is auto, ownership-first, through-backups or copy-first");
+}
+
 void to_json(Json& json, const MoveRequest& request) {
   json = {{"slots", request.slots},
           {"to", request.to},
           {"new_backups", request.new_backups},
-          {"copy_first", request.copy_first},
+          {"way", NameOf(request.way)},
+          {"copy_first", request.way == Way::kCopyFirst},
           {"max_rate", request.rate_max}};
 }
 
@@ -93,15 +101,37 @@ void from_json(const Json& json, MoveRequest& request) {
   request = {.slots = json.at("slots"),
              .to = json.at("to"),
              .new_backups = json.value("new_backups", false),
-             .copy_first = json.value("copy_first", false),
+             .way = WayNamed(json.value("way", "auto")),
              .rate_max = json.value("max_rate", uint64_t{0})};
+  if (!json.value("copy_first", false)) return;
+  if (request.way != Way::kAuto && request.way != Way::kCopyFirst) {
+    throw std::invalid_argument("copy_first contradicts the way");
+  }
+  request.way = Way::kCopyFirst;
+}
+
+// Why the move ended early; or else why it took its way, and anything notable about its end.
+static std::string WhyOf(const MoveStatus& move) {
+  const bool ended_early =
+      move.state == MoveState::kOvertaken || move.state == MoveState::kCancelled;
+  if (ended_early || move.why_this_way.empty()) return move.why;
+  return move.why_this_way + (move.why.empty() ? "" : "; ") + move.why;
+}
+
+void to_json(Json& json, const MoveLatency& p99) {
+  json = {
+      {"before", p99.before / 1.0us}, {"during", p99.during / 1.0us}, {"after", p99.after / 1.0us}};
 }
 
 void to_json(Json& json, const MoveStatus& move) {
   json = {{"id", move.id}};
   json.update(Json(move.request));
   json.update({{"state", NameOf(move.state)},
-               {"why", move.why},
+               {"way", NameOf(move.way)},
+               {"why", WhyOf(move)},
+               {"changes_of_way", move.changes_of_way},
+               {"copy_seconds", move.copy_time / 1.0s},
+               {"p99_us", move.p99},
                {"handed_over", move.handed_over},
                {"bytes", move.filled.bytes},
                {"bytes_total", move.bytes_total},

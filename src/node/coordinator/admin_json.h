@@ -15,6 +15,8 @@ void to_json(Json& json, const SlotRange& slots);
 void to_json(Json& json, const ServerStatus& server);
 void to_json(Json& json, const TabletStatus& tablet);
 void to_json(Json& json, const ClusterStatus& cluster);
+// Throws if there is none of that name.
+Way WayNamed(std::string_view name);
 void to_json(Json& json, const MoveRequest& request);
 void to_json(Json& json, const MoveStatus& move);
 void to_json(Json& json, const PlannedMove& move);

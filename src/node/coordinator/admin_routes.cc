@@ -61,6 +61,17 @@ void StartMove(const Call& call) {
   call.admin.StartMove(call.arguments.get<MoveRequest>(), ReplyAs<MoveId>(call, "id"));
 }
 
+void CancelMove(const Call& call) {
+  const MoveId id = call.arguments.at("id");
+  call.admin.CancelMove(id, ReplyWith(call, Json::object({{"id", id}})));
+}
+
+void SetWay(const Call& call) {
+  const MoveId id = call.arguments.at("id");
+  const Way way = WayNamed(call.arguments.at("way").get<std::string>());
+  call.admin.SetWay(id, way, ReplyWith(call, {{"id", id}, {"way", NameOf(way)}}));
+}
+
 void Drain(const Call& call) {
   const std::string server = call.arguments.at("server");
   const bool cancel = call.arguments.value("cancel", false);
@@ -109,6 +120,8 @@ constexpr AdminRoute kRoutes[] = {
     {kPost, "/v1/accept-loss", AcceptLoss},
     {kPost, "/v1/recover", Recover},
     {kPost, "/v1/shutdown", ShutDown},
+    {kPost, R"(/v1/moves/(\d{1,20})/cancel)", CancelMove},
+    {kPost, R"(/v1/moves/(\d{1,20})/way)", SetWay},
 };
 
 }  // namespace

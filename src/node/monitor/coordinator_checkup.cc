@@ -70,6 +70,32 @@ void AddMoves(Metrics& out, const std::vector<MoveStatus>& moves) {
   out.Add("moves_expected_bytes", "What they are expected to copy in all.", expected);
 }
 
+void AddWays(Metrics& out, const std::vector<MoveStatus>& moves) {
+  for (const Way way : {Way::kOwnershipFirst, Way::kThroughBackups, Way::kCopyFirst}) {
+    const auto runs_so = [&](const MoveStatus& move) {
+      return move.state == MoveState::kRunning && move.way == way;
+    };
+    out.Add("moves_by_way", "Operators' moves in flight, by their way.",
+            std::ranges::count_if(moves, runs_so), {{"way", std::string(NameOf(way))}});
+  }
+}
+
+// A move's labels replace those of the one before, so the series do not pile up.
+void AddLastMove(Metrics& out, const MoveStatus& move) {
+  out.Add("last_move_info", "The id of the newest move of an operator.",
+          static_cast<uint64_t>(move.id),
+          {{"way", std::string(NameOf(move.way))},
+           {"why", move.why_this_way},
+           {"state", std::string(NameOf(move.state))}});
+  out.Add("last_move_changes_of_way", "How often it has changed its way.", move.changes_of_way);
+  out.Add("last_move_copy_seconds", "For how long it has copied.", move.copy_time);
+  for (const auto& [period, p99] : {std::pair("before", move.p99.before),
+                                    {"during", move.p99.during},
+                                    {"after", move.p99.after}}) {
+    out.Add("last_move_p99_seconds", "The p99 of its range's requests.", p99, {{"period", period}});
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<Checkup> CheckUpCoordinator(const std::string& name, CoordinatorThread& thread) {
@@ -93,6 +119,9 @@ absl::StatusOr<Checkup> CheckUpCoordinator(const std::string& name, CoordinatorT
     AddServers(out, cluster->servers);
     AddTablets(out, cluster->tablets);
     AddMoves(out, snapshot.moves);
+    AddWays(out, snapshot.moves);
+    AddLastMove(out, snapshot.moves.empty() ? MoveStatus{.state = MoveState::kDone}
+                                            : snapshot.moves.back());
   }
   return checkup;
 }

@@ -84,6 +84,7 @@ void Peers::OnPong(NodeId from, const Pong& pong) {
   peer.answered_ping_at = std::max(peer.answered_ping_at, pong.ping_sent_at);
   peer.unanswered = 0;
   peer.room = pong.room;
+  if (pong.ping_sent_at > now - kSuspicion) round_trips_.Record(now - pong.ping_sent_at);
   if (std::exchange(peer.silent, false)) {
     context_.events.OnChanged(kAllSlots);
     context_.events.OnNews();

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/latency_counts.h"
 #include "tablet/context.h"
 #include "tablet/log/replicas.h"
 
@@ -33,6 +34,8 @@ class Peers {
   bool HasAnswered(NodeId node, Instant asked_since) const;
   bool IsSilent(NodeId node) const;
   std::vector<ServerId> SilentServers() const;
+  // Of every ping that has been answered.
+  const LatencyCounts& round_trips() const { return round_trips_; }
 
  private:
   struct Peer {
@@ -55,6 +58,7 @@ class Peers {
   Context& context_;
   Replicas& replicas_;
   std::map<NodeId, Peer> peers_;
+  LatencyCounts round_trips_;
   bool any_ping_soon_ = false;
 };
 

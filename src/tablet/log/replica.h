@@ -10,6 +10,7 @@
 #include "tablet/slots/prefetcher.h"
 #include "tablet/slots/slot_table.h"
 #include "wire/log_messages.h"
+#include "wire/report_messages.h"
 
 namespace gimbal {
 
@@ -26,6 +27,8 @@ class Replica {
   bool IsOwner() const { return members_.front() == context_.self; }
   const PendingLog& log() const { return log_; }
   Promises& promises() { return promises_; }
+  // Counted since the last latency report.
+  TabletTraffic& traffic() { return traffic_; }
 
   // Nothing until the epoch starts, when all the inherited entries commit together.
   Version commit() const { return commit_; }
@@ -71,6 +74,7 @@ class Replica {
   Nodes members_;
   PendingLog log_;
   Promises promises_;
+  TabletTraffic traffic_;
   Reservation reservation_;
   RoomClaim granted_;
   Version commit_{};

@@ -44,6 +44,7 @@ void SlotTransaction::Begin(const Replica& replica, Slot slot, const Copy& copy,
   missed_.clear();
   depends_on_ = {};
   missed_slot_ = false;
+  looked_up_ = false;
   if (wrote()) DiscardWrites();
 }
 
@@ -89,6 +90,7 @@ std::optional<Record> SlotTransaction::FindStored(const Key& key, Version since)
 }
 
 std::optional<Record> SlotTransaction::GetSince(const Key& key, Version since) {
+  looked_up_ = true;
   auto record = Find(key, since);
   if (record && record->IsTombstone()) record.reset();
   if (record && record->expires_at != 0 && record->ExpiredAt(Now())) {

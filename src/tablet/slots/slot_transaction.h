@@ -52,6 +52,9 @@ class SlotTransaction final : public Transaction {
   // Nor does it if it scanned a slot that is still filling, or counted before the epoch started.
   bool missed_slot() const { return missed_slot_; }
 
+  // Whether it read any key. A plain SET does not.
+  bool looked_up() const { return looked_up_; }
+
   // The newest pending entry that it read, if any.
   Version depends_on() const { return depends_on_; }
 
@@ -88,6 +91,7 @@ class SlotTransaction final : public Transaction {
 
   std::vector<MissedKey> missed_;
   bool missed_slot_ = false;
+  bool looked_up_ = false;
   Version depends_on_{};
   // One encoded record each. Overwritten ones stay, since views of them may be in use.
   std::vector<std::string> writes_;
