@@ -24,11 +24,30 @@ struct Change {
   bool to_backup = false;
   bool new_backups = false;
   Way way = Way::kOwnershipFirst;
+  // Once the move's first epoch has started, it is turned to this way, or cancelled.
+  std::optional<Way> then;
+  bool cancelled = false;
   // Which of the change's epochs is aimed at.
   uint32_t stage = 1;
 
-  bool Copies() const { return !to_backup && stage == 1; }
+  bool Turns() const { return then || cancelled; }
+  // Whether a member fills in that epoch. After a cancel that is the source, if it had left the
+  // log.
+  bool Copies() const {
+    if (cancelled) return stage == 2 && way != Way::kCopyFirst;
+    return then || (!to_backup && stage == 1);
+  }
+  // An epoch in which the source catches up may be replaced before it settles.
+  bool Settles() const { return then != Way::kCopyFirst || stage > 2; }
 };
+
+constexpr Change Turning(std::string_view name, Way way, Way then, uint32_t stage = 2) {
+  return {.name = name, .way = way, .then = then, .stage = stage};
+}
+
+constexpr Change Cancelling(std::string_view name, Way way, uint32_t stage = 2) {
+  return {.name = name, .way = way, .cancelled = true, .stage = stage};
+}
 
 constexpr Change kChanges[] = {
     {.name = "move"},
@@ -36,6 +55,19 @@ constexpr Change kChanges[] = {
     {.name = "to-backup", .to_backup = true},
     {.name = "copy-first-copy", .way = Way::kCopyFirst},
     {.name = "copy-first-switch", .way = Way::kCopyFirst, .stage = 2},
+    {.name = "through-backups-copy", .way = Way::kThroughBackups},
+    {.name = "through-backups-switch", .way = Way::kThroughBackups, .stage = 2},
+    Turning("ownership-to-backups", Way::kOwnershipFirst, Way::kThroughBackups),
+    Turning("ownership-to-copy", Way::kOwnershipFirst, Way::kCopyFirst),
+    Turning("ownership-to-copy-switch", Way::kOwnershipFirst, Way::kCopyFirst, 3),
+    Turning("backups-to-ownership", Way::kThroughBackups, Way::kOwnershipFirst),
+    Turning("backups-to-copy", Way::kThroughBackups, Way::kCopyFirst),
+    Turning("copy-to-ownership", Way::kCopyFirst, Way::kOwnershipFirst),
+    Turning("copy-to-backups", Way::kCopyFirst, Way::kThroughBackups),
+    Cancelling("cancel-ownership", Way::kOwnershipFirst),
+    Cancelling("cancel-ownership-switch", Way::kOwnershipFirst, 3),
+    Cancelling("cancel-backups", Way::kThroughBackups),
+    Cancelling("cancel-copy", Way::kCopyFirst),
     {.name = "owner-repair", .lost_member = 0},
     {.name = "backup-repair", .lost_member = 2},
 };
@@ -124,32 +156,58 @@ class AimedRun {
                                 .cold_keys_max = 100}}) {}
 
   Tally Run(const Step& step, const std::vector<Role>& victims) {
-    // Some workloads hardly write, and some overwrite all that they wrote before it is pulled.
-    for (const Slot slot : kMoving.Each()) {
-      scenario_.console.Send({"SET", KeyIn(slot, "ballast"), std::string(100, 'b')});
-    }
+    WriteBallast();
     scenario_.traffic.Start();
     scenario_.traffic.Burst(400, 40ms);
     scenario_.RunFor(50ms);
     // Writes that are still pending would travel in the handover, and leave nothing to copy.
     scenario_.Await("the first writes", [&] { return scenario_.traffic.in_flight() == 0; });
-    scenario_.cluster.on_new_map = [this] { OnNewMap(); };
     before_ = scenario_.cluster.TabletOf(kMoving.first);
     epoch_ = Epoch{static_cast<uint32_t>(before_.epoch) + change_.stage};
 
+    if (change_.Turns()) BeginAndStall();
+    scenario_.cluster.on_new_map = [this] { OnNewMap(); };
     Watch(step);
-    Begin();
+    change_.Turns() ? Turn() : Begin();
     Expect(scenario_.RunUntil([&] { return sightings_ >= step.occurrence; }, 10s),
            "the step never came");
     const Tablet& now = scenario_.cluster.TabletOf(kMoving.first);
     Expect(step.name == "freeing" || now.settled < epoch_, "too late: {}", Describe(now));
     for (const Role victim : victims) Crash(victim);
+    has_struck_ = true;
 
     ExpectServiceBy(scenario_, scenario_.world.now() + kRecoveryBound);
     return Conclude(scenario_);
   }
 
  private:
+  // Some workloads hardly write, and some overwrite all that they wrote before it is pulled.
+  void WriteBallast() {
+    for (const Slot slot : kMoving.Each()) {
+      scenario_.console.Send({"SET", KeyIn(slot, "ballast"), std::string(100, 'b')});
+    }
+  }
+
+  // The target copies nothing before the epoch that is aimed at, and the source misses some writes
+  // if it has left the log.
+  void BeginAndStall() {
+    const Epoch first = Next(before_.epoch);
+    scenario_.world.network.AddTap([this](Envelope& envelope) {
+      envelope.lost |= !has_struck_ && envelope.As<SlotPull>() != nullptr &&
+                       NumberOf(envelope.from) == target_ &&
+                       scenario_.cluster.TabletOf(kMoving.first).epoch < epoch_;
+    });
+    Begin();
+    scenario_.Await("the move to start", [&] {
+      const Tablet& tablet = scenario_.cluster.TabletOf(kMoving.first);
+      return tablet.epoch == first && tablet.started;
+    });
+    if (change_.cancelled) WriteBallast();
+    scenario_.RunFor(20ms);
+  }
+
+  void Turn() { change_.then ? scenario_.OrderWay(*change_.then) : scenario_.OrderCancel(); }
+
   void OnNewMap() {
     if (scenario_.cluster.IsSettled()) return;
     scenario_.traffic.Burst(40, 3ms);
@@ -222,6 +280,7 @@ class AimedRun {
   std::optional<ServerNumber> target_;
   std::optional<Nodes> proposed_;
   int sightings_ = 0;
+  bool has_struck_ = false;
 };
 
 std::vector<std::vector<Role>> VictimsFor(const Change& change) {
@@ -243,6 +302,7 @@ std::vector<Case> AimedCrashes() {
   for (const Change& change : kChanges) {
     for (const Step& step : kSteps) {
       if (step.needs_copying && !change.Copies()) continue;
+      if (step.name == "freeing" && !change.Settles()) continue;
       for (const std::vector<Role>& victims : VictimsFor(change)) {
         std::string name = fmt::format("aimed/{}/{}", change.name, step.name);
         for (const Role role : victims) name += fmt::format("/{}", kRoleNames[size_t(role)]);

@@ -135,7 +135,7 @@ void AMemberAwaitsTheClustersSecret(Story& s) {
   const auto installs = s.Watch<Install>([&](const Envelope& envelope, const Install&) {
     offered |= NumberOf(envelope.to) == newcomer;
   });
-  s.Move({.slots = Story::kSlots, .to = NameOf(newcomer), .copy_first = true});
+  s.Move({.slots = Story::kSlots, .to = NameOf(newcomer), .way = Way::kCopyFirst});
   s.Await("an install", [&] { return offered; });
   s.RunFor(100ms);
   maps.Lift();

@@ -6,7 +6,7 @@ std::vector<Case> Stories() {
   std::vector<Case> cases;
   for (const auto& scripts :
        {FillingStories(), HandoverStories(), CoordinatorStories(), LossStories(), DiskStories(),
-        MemoryStories(), ReturnStories(), CompoundStories(), CostStories()}) {
+        MemoryStories(), ReturnStories(), CompoundStories(), CostStories(), WayStories()}) {
     for (const Script& script : scripts) {
       cases.push_back({fmt::format("story/{}", script.name), [script](World& world) {
                          Story story(world, script.shape);

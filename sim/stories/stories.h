@@ -24,6 +24,7 @@ std::vector<Script> LossStories();
 std::vector<Script> DiskStories();
 std::vector<Script> MemoryStories();
 std::vector<Script> ReturnStories();
+std::vector<Script> WayStories();
 
 // All of those, as story/NAME.
 std::vector<Case> Stories();

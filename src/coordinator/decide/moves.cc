@@ -42,7 +42,7 @@ Moves::Moves(const Context& context, const Notes& notes) : context_(context) {
     if (!record) continue;
     const Way asked = record->status.request.way;
     if (record->course.why.empty() && asked == Way::kCopyFirst) record->course.way = asked;
-    records_[record->status.id] = *std::move(record);
+    records_[record->status.id] = *record;
   }
 }
 
