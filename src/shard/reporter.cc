@@ -27,11 +27,13 @@ constexpr Duration kScanPauseMax = 10s;
 
 }  // namespace
 
-Reporter::Reporter(Context& context, Tablets& tablets, const Meters& meters, ShardDisk* disk,
-                   const ServerInfo& server, uint16_t coordinators)
+Reporter::Reporter(Context& context, Tablets& tablets, const Meters& meters,
+                   const Scheduler& scheduler, ShardDisk* disk, const ServerInfo& server,
+                   uint16_t coordinators)
     : context_(context),
       tablets_(tablets),
       meters_(meters),
+      scheduler_(scheduler),
       disk_(disk),
       server_(server),
       coordinators_(coordinators),
@@ -137,9 +139,13 @@ void Reporter::SendLatency(Instant now) {
   const auto since_last = [&](LatencyCounts LatencyReport::*field, const LatencyCounts& total) {
     return total.Since(std::exchange(latency_reported_.*field, total));
   };
+  const Duration period = now - std::exchange(latency_reported_at_, now);
+  const Duration busy = scheduler_.busy_time() - busy_time_reported_;
+  busy_time_reported_ += busy;
   LatencyReport report{
       .requests = since_last(&LatencyReport::requests, meters_.AllRequests()),
-      .period = now - std::exchange(latency_reported_at_, now),
+      .period = period,
+      .load = std::clamp(Seconds(busy) / Seconds(period), 0.0, 1.0),
       .replicated = since_last(&LatencyReport::replicated, meters_.replicated),
       .held = since_last(&LatencyReport::held, meters_.held),
       .round_trips = since_last(&LatencyReport::round_trips, tablets_.peers().round_trips())};

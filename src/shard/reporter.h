@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "disk/shard_disk.h"
+#include "scheduler/scheduler.h"
 #include "shard/meters.h"
 #include "tablet/tablets.h"
 #include "wire/report_messages.h"
@@ -15,8 +16,8 @@ namespace gimbal {
 // Tells the coordinators how the shard is, and how busy its slots are.
 class Reporter {
  public:
-  Reporter(Context& context, Tablets& tablets, const Meters& meters, ShardDisk* disk,
-           const ServerInfo& server, uint16_t coordinators);
+  Reporter(Context& context, Tablets& tablets, const Meters& meters, const Scheduler& scheduler,
+           ShardDisk* disk, const ServerInfo& server, uint16_t coordinators);
 
   void OnNews() { has_news_ = true; }
   void OnScan();
@@ -37,6 +38,7 @@ class Reporter {
   Context& context_;
   Tablets& tablets_;
   const Meters& meters_;
+  const Scheduler& scheduler_;
   // Null without one.
   ShardDisk* disk_;
   const ServerInfo& server_;
@@ -57,6 +59,7 @@ class Reporter {
 
   // The shard's totals as of the last latency report.
   LatencyReport latency_reported_;
+  Duration busy_time_reported_{};
   Instant latency_reported_at_;
   // Until then the latency is reported as in a move.
   Instant moving_until_ = Instant::min();

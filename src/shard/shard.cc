@@ -26,7 +26,8 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
                 ? nullptr
                 : std::make_unique<ShardDisk>(context_, tablets_, options.server.name, *disk)),
       scheduler_(clock, options.busy_poll),
-      reporter_(context_, tablets_, meters_, disk_.get(), options_.server, options.coordinators),
+      reporter_(context_, tablets_, meters_, scheduler_, disk_.get(), options_.server,
+                options.coordinators),
       expirer_(context_, tablets_),
       commands_(*this, options.users),
       executor_(context_, tablets_, map_follower_, waitlist_),

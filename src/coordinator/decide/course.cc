@@ -9,8 +9,6 @@
 namespace gimbal::coordination {
 namespace {
 
-// Recent enough to show a sudden overload, and long enough for two reports.
-constexpr Duration kLoadWindow = 600ms;
 // A tablet is not split between two backups for less than this much of a shard's time.
 constexpr double kLoadWorthASplit = 0.03;
 
@@ -161,13 +159,14 @@ std::vector<LoadSharing::Share> LoadSharing::Give(const Tablet& tablet, SlotRang
 double LoadSharing::LoadOf(NodeId shard) {
   const auto [entry, is_new] = loads_.emplace(shard, 0);
   if (is_new) {
-    entry->second = context_.latencies.OfShard(shard, context_.clock.Now() - kLoadWindow).load;
+    entry->second =
+        context_.latencies.OfShard(shard, context_.clock.Now() - Latencies::kKeptFor).load;
   }
   return entry->second;
 }
 
 double LoadSharing::CostOf(const Tablet& tablet, SlotRange slots) const {
-  const Instant since = context_.clock.Now() - kLoadWindow;
+  const Instant since = context_.clock.Now() - Latencies::kKeptFor;
   const NodeId owner = tablet.Owner();
   const ShardSample shard = context_.latencies.OfShard(owner, since);
   const Sample range = context_.latencies.OfSlots(slots, {&owner, 1}, since);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "wire/timing.h"
 
@@ -10,6 +11,8 @@ namespace {
 
 // Twice what a shard sends in that time, in case its reports were held up.
 constexpr size_t kReportsKeptMax = 2 * Latencies::kKeptFor / kMoveReportInterval;
+// A load is averaged over about this long, so that it shows a sudden overload or relief.
+constexpr Duration kLoadWindow = 200ms;
 // A histogram counts in whole numbers, so a request weighs this much.
 constexpr double kWeightOfARequest = 1024;
 
@@ -83,10 +86,13 @@ ShardSample Latencies::OfShard(NodeId shard, Instant since) const {
   ShardSample sample{SampleOf(shard, nullptr, since)};
   const auto found = shards_.find(shard);
   if (found == shards_.end()) return sample;
-  for (const auto& [at, report] : found->second) {
-    if (at <= since) continue;
-    sample.load = report.load;
+  double seconds = 0;
+  for (const auto& [at, report] : found->second | std::views::reverse) {
+    if (at <= since) break;
     sample.round_trips.Add(report.round_trips);
+    if (seconds >= Seconds(kLoadWindow)) continue;
+    seconds += Seconds(report.period);
+    sample.load += (report.load - sample.load) * Seconds(report.period) / seconds;
   }
   return sample;
 }
