@@ -156,12 +156,12 @@ Route Commands::ResolveForTransaction(const Route& route, Args& args, ClientStat
       return exec;
     }
     case InMulti::kQueued:
-      QueueRequest(route, args, client.multi, multi_budget_, reply);
+      QueueRequest(route, args, client.multi, reply);
       break;
     case InMulti::kAnsweredAhead: {
       std::string result;
       RunOnNode(command, args, client, result);
-      QueueResult(result, client.multi, multi_budget_, reply);
+      QueueResult(result, client.multi, reply);
       break;
     }
     case InMulti::kRefused:
@@ -178,8 +178,7 @@ void Commands::RunOnSlot(const Route& route, Args args, Transaction& transaction
 }
 
 void Commands::RunOnNode(const Command& command, Args args, ClientState& client, std::string& out) {
-  NodeCall call{args,          node_,     users_,        client,
-                *map_replies_, slow_log_, multi_budget_, Reply(out, client.protocol)};
+  NodeCall call{args, node_, users_, client, *map_replies_, slow_log_, Reply(out, client.protocol)};
   command.on_node(call);
 }
 

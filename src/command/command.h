@@ -47,6 +47,11 @@ struct ClientState {
   MultiState multi;
   // Left by a command instead of a reply, for the shard to run and then reset.
   std::unique_ptr<Procedure> procedure;
+
+  size_t MemoryBytes() const {
+    return name.capacity() + library_name.capacity() + library_version.capacity() +
+           multi.MemoryBytes();
+  }
 };
 
 struct NodeFacts {
@@ -134,7 +139,6 @@ class Commands {
   Users users_;
   uint32_t users_version_ = 0;
   SlowLog slow_log_;
-  MultiBudget multi_budget_;
   std::vector<std::string> exec_request_;
   std::vector<std::string_view> exec_args_;
   std::unique_ptr<MapReplies> map_replies_;

@@ -36,6 +36,15 @@ class RequestParser {
   Args args() const { return args_; }
   std::string_view error() const { return error_; }
 
+  size_t MemoryBytes() const {
+    return args_.capacity() * sizeof(std::string_view) + words_.capacity();
+  }
+  // Ends args(). An unfinished request is not forgotten.
+  void ReleaseMemory() {
+    std::vector<std::string_view>().swap(args_);
+    std::string().swap(words_);
+  }
+
  private:
   Status ParseArray(std::string_view& input);
   Status ParseBulks(std::string_view input);

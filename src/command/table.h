@@ -19,7 +19,6 @@ struct NodeCall {
   ClientState& client;
   MapReplies& map_replies;
   SlowLog& slow_log;
-  MultiBudget& multi_budget;
   Reply reply;
 
   bool AtBackup() const { return client.role == Role::kBackup; }

@@ -98,6 +98,20 @@ bool TlsSession::Established() const {
   return error_.empty() && SSL_is_init_finished(ssl_.get()) == 1;
 }
 
+size_t TlsSession::BufferBytes() const {
+  constexpr size_t kRecordBytes = size_t{20} * 1024;
+  constexpr size_t kHandshakeBytes = size_t{64} * 1024;
+  // OpenSSL allocates as much as a client's first message announces, which may be 128 KiB.
+  constexpr size_t kHelloBytes = size_t{192} * 1024;
+  if (ssl_ == nullptr) return 0;
+  const size_t unsent = pipe_->outgoing.capacity();
+  if (SSL_is_init_finished(ssl_.get()) == 1) return unsent + (amid_record_ ? kRecordBytes : 0);
+  if (!has_received_) return unsent;
+  const OSSL_HANDSHAKE_STATE state = SSL_get_state(ssl_.get());
+  const bool amid_hello = state == TLS_ST_BEFORE || state == TLS_ST_SR_CLNT_HELLO;
+  return unsent + kHandshakeBytes + (amid_hello ? kHelloBytes : 0);
+}
+
 bool TlsSession::MayGoOn(int result) {
   const int kind = SSL_get_error(ssl_.get(), result);
   if (kind == SSL_ERROR_NONE || kind == SSL_ERROR_WANT_READ) return true;
@@ -121,6 +135,8 @@ bool TlsSession::Decrypt(std::string_view wire, const Sink& sink) {
     if (count > 0) sink({record.data(), static_cast<size_t>(count)});
   } while (count > 0 && !pipe_->incoming.empty());
   pipe_->incoming = {};
+  has_received_ = true;
+  amid_record_ = count <= 0;
   return count > 0 || MayGoOn(count);
 }
 

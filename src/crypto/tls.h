@@ -3,6 +3,7 @@
 // TLS as a filter on bytes, so that each kind of connection keeps its own way of doing I/O. The
 // client library includes it, so it uses nothing but OpenSSL.
 
+#include <cstddef>
 #include <functional>
 #include <memory>
 #include <string>
@@ -24,6 +25,11 @@ struct TlsFiles {
 class TlsSession {
  public:
   using Sink = std::function<void(std::string_view)>;
+
+  // OpenSSL does not say what it has allocated, so these two are estimates from above. The first is
+  // for a session that is established and idle, and the second is what it holds beyond that.
+  static constexpr size_t kIdleBytes = size_t{20} * 1024;
+  size_t BufferBytes() const;
 
   // Null makes a session that has failed.
   explicit TlsSession(ssl_st* ssl);
@@ -53,6 +59,9 @@ class TlsSession {
   std::unique_ptr<Pipe> pipe_ = std::make_unique<Pipe>();
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
   std::string error_;
+  bool has_received_ = false;
+  // The last bytes received did not complete a record of data.
+  bool amid_record_ = false;
 };
 
 // Loaded certificates. Copies share them, and may be used by different threads.

@@ -31,6 +31,8 @@ class LaterReplies {
     }
   }
 
+  size_t SpareBytes() const { return bytes_.capacity() - (bytes_.size() - front_); }
+
  private:
   // A server's part of a typical batch.
   static constexpr size_t kFirstBytes = 4000;

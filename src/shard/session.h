@@ -82,6 +82,14 @@ class Session {
   // Close the connection once the output is sent.
   bool Finished() const { return client_.quit && Idle(); }
 
+  // All that it has allocated, but for the link's output.
+  size_t MemoryBytes() const {
+    return parser_.MemoryBytes() + client_.MemoryBytes() + queue_.size() * sizeof(Request) +
+           queued_bytes_ + later_replies_.SpareBytes();
+  }
+  void ReleaseSpareMemory() { parser_.ReleaseMemory(); }
+  bool HasOpenTransaction() const { return client_.multi.bytes > 0; }
+
  private:
   friend class Waitlist;
 

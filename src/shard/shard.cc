@@ -21,6 +21,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       map_follower_(clock, outbox, options.coordinators),
       store_(pool),
       context_{{options.server.id, options.index}, clock, outbox, pool, store_, map(), *this},
+      client_memory_(pool, options.server.shards),
       tablets_(context_, options.server.shards, options.chunk_bytes),
       disk_(disk == nullptr
                 ? nullptr
@@ -179,6 +180,7 @@ Vitals Shard::TakeVitals() const {
           .ready = has_seen_full_replication_,
           .leaving = departure_.has_value(),
           .clients = services_.sessions,
+          .client_memory = client_memory_.usage(),
           .requests = services_.requests,
           .requests_waiting = waitlist_.size(),
           .records = store_.RecordCount(),

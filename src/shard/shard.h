@@ -12,6 +12,7 @@
 #include "base/time.h"
 #include "disk/shard_disk.h"
 #include "scheduler/scheduler.h"
+#include "shard/client_memory.h"
 #include "shard/departure.h"
 #include "shard/executor.h"
 #include "shard/expirer.h"
@@ -74,6 +75,9 @@ class Shard : private TabletEvents, private NodeView {
   // To borrow blocks from, for bulk data on its way in.
   Store& store() { return store_; }
 
+  // The transport opens an account there for each connection, and reclaims memory in each turn.
+  ClientMemory& client_memory() { return client_memory_; }
+
   // The transport tells these how long input has waited for the shard.
   Meters& meters() { return meters_; }
   Vitals TakeVitals() const;
@@ -110,6 +114,7 @@ class Shard : private TabletEvents, private NodeView {
   MapFollower map_follower_;
   Store store_;
   Context context_;
+  ClientMemory client_memory_;
   Waitlist waitlist_;
   Tablets tablets_;
   std::unique_ptr<ShardDisk> disk_;

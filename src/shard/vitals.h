@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "shard/client_memory.h"
 #include "shard/meters.h"
 #include "wire/cluster_map.h"
 #include "wire/report_messages.h"
@@ -20,6 +21,7 @@ struct Vitals {
   bool ready = false;
   bool leaving = false;
   size_t clients = 0;
+  ClientMemory::Usage client_memory;
   uint64_t requests = 0;
   size_t requests_waiting = 0;
   uint64_t records = 0;

@@ -19,12 +19,12 @@ constexpr size_t kWatchedArguments = 3;
 // A transaction cannot stop to let the shard answer its peers.
 constexpr Duration kWorkMax = kSuspicion / 4;
 
-void Queue(Args args, MultiState& multi, MultiBudget& budget, Reply& reply) {
+void Queue(Args args, MultiState& multi, Reply& reply) {
   std::string encoded;
   Reply encoder(encoded, Protocol::kResp2);
   encoder.Array(args.size());
   for (const std::string_view argument : args) encoder.Bulk(argument);
-  if (!budget.Take(encoded.size(), multi.share)) {
+  if (!multi.Grow(encoded.size())) {
     multi.refused = true;
     return reply.Error(kNoRoomForTransaction);
   }
@@ -54,15 +54,14 @@ bool IsUnchanged(Args watched, Transaction& transaction) {
 
 }  // namespace
 
-void QueueRequest(const Route& route, Args args, MultiState& multi, MultiBudget& budget,
-                  Reply& reply) {
+void QueueRequest(const Route& route, Args args, MultiState& multi, Reply& reply) {
   multi.AddSlot(*route.slot);
   multi.writes |= route.writes;
-  Queue(args, multi, budget, reply);
+  Queue(args, multi, reply);
 }
 
-void QueueResult(std::string_view result, MultiState& multi, MultiBudget& budget, Reply& reply) {
-  Queue(std::array<std::string_view, 2>{"", result}, multi, budget, reply);
+void QueueResult(std::string_view result, MultiState& multi, Reply& reply) {
+  Queue(std::array<std::string_view, 2>{"", result}, multi, reply);
 }
 
 Route PrepareExec(const Command& exec, MultiState& multi, std::vector<std::string>& request,

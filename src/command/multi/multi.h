@@ -11,12 +11,11 @@
 namespace gimbal {
 
 inline constexpr std::string_view kNoRoomForTransaction =
-    "ERR transaction too large: one may hold 8 MiB, and all those open at a node 64 MiB";
+    "ERR transaction too large: it may hold 8 MiB";
 
 // Both write the reply. The second is for a command whose `result` is known before EXEC.
-void QueueRequest(const Route& route, Args args, MultiState& multi, MultiBudget& budget,
-                  Reply& reply);
-void QueueResult(std::string_view result, MultiState& multi, MultiBudget& budget, Reply& reply);
+void QueueRequest(const Route& route, Args args, MultiState& multi, Reply& reply);
+void QueueResult(std::string_view result, MultiState& multi, Reply& reply);
 
 // Ends the transaction. Returns the route of the request that is put in `request`, or replies.
 Route PrepareExec(const Command& exec, MultiState& multi, std::vector<std::string>& request,

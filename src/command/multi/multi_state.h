@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -10,25 +9,6 @@
 #include "base/slot.h"
 
 namespace gimbal {
-
-// The memory that a shard's connections hold in unfinished transactions, which they may keep for as
-// long as they like. It must outlive their shares.
-class MultiBudget {
- public:
-  // One connection's part, given back when it is destroyed.
-  struct Share {
-    MultiBudget& budget;
-    size_t bytes = 0;
-
-    ~Share() { budget.used_ -= bytes; }
-  };
-
-  // Returns false, and takes nothing, if that would be too much for the connection or the shard.
-  bool Take(size_t bytes, std::unique_ptr<Share>& share);
-
- private:
-  size_t used_ = 0;
-};
 
 // What a connection has gathered for its next EXEC.
 struct MultiState {
@@ -49,8 +29,15 @@ struct MultiState {
   size_t queued_count = 0;
   // Each key, then its stamp.
   std::vector<std::string> watched;
-  std::unique_ptr<MultiBudget::Share> share;
+  // Of all that has been queued or watched.
+  size_t bytes = 0;
 
+  // Returns false, and counts nothing, if the transaction would become too large.
+  bool Grow(size_t more);
+  size_t MemoryBytes() const {
+    return bytes + (queued.capacity() - queued.size()) +
+           (watched.capacity() - watched.size()) * sizeof(std::string);
+  }
   void AddSlot(Slot added) { cross_slot |= slot.emplace(slot.value_or(added)) != added; }
   // Unlike an assignment, this leaves no buffer behind.
   MultiState End() { return std::exchange(*this, {}); }

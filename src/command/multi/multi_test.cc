@@ -63,16 +63,6 @@ TEST(Multi, QueuesABoundedAmount) {
   EXPECT_THAT(node("exec"), testing::StartsWith("-EXECABORT"));
 }
 
-TEST(MultiBudget, IsSharedAndGivenBackButAlwaysAdmitsTheSmall) {
-  MultiBudget budget;
-  std::vector<std::unique_ptr<MultiBudget::Share>> shares(10);
-  for (int i = 0; i < 8; ++i) EXPECT_TRUE(budget.Take(kRequestBytesMax, shares[i]));
-  EXPECT_FALSE(budget.Take(100'000, shares[8]));
-  EXPECT_TRUE(budget.Take(1000, shares[9]));
-  shares[0].reset();
-  EXPECT_TRUE(budget.Take(100'000, shares[8]));
-}
-
 TEST(Watch, NoticesAKeyThatCameAndWentOrExpired) {
   FakeNode node;
   EXPECT_THAT(node("watch k\nset k v\ndel k\nmulti\nexec"), EndsWith("*-1\r\n"));

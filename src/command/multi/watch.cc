@@ -52,7 +52,7 @@ void Watch(NodeCall& call) {
   const Args keys = call.args.subspan(1);
   size_t bytes = 0;
   for (const std::string_view key : keys) bytes += key.size() + kBytesPerWatch;
-  if (!call.multi_budget.Take(bytes, multi.share)) {
+  if (!multi.Grow(bytes)) {
     multi.watch_failed = true;
     return call.reply.Error(kNoRoomForTransaction);
   }

@@ -62,17 +62,28 @@ bool Stream::ReadAhead() {
   const std::span<char> scratch = loop_.Scratch();
   const auto count = socket_.Receive(scratch);
   if (count.value_or(0) == 0) return count.has_value();
-  if (ahead_.empty() || ahead_.back().size() + *count > scratch.size()) ahead_.emplace_back();
+  if (ahead_.empty() || ahead_.back().size() + *count > scratch.size()) {
+    ahead_.emplace_back().reserve(scratch.size());
+    ahead_capacity_ += ahead_.back().capacity();
+  }
   ahead_.back().append(scratch.data(), *count);
   bytes_ahead_ += *count;
   return true;
 }
 
 std::optional<size_t> Stream::Receive(std::span<char> into) {
-  if (ahead_.empty()) return socket_.Receive(into);
+  if (ahead_.empty()) {
+    const std::optional<size_t> count = socket_.Receive(into);
+    bytes_received_ += count.value_or(0);
+    return count;
+  }
   const size_t count = ahead_.front().copy(into.data(), into.size());
-  if (ahead_.front().erase(0, count).empty()) ahead_.pop_front();
+  if (ahead_.front().erase(0, count).empty()) {
+    ahead_capacity_ -= ahead_.front().capacity();
+    ahead_.pop_front();
+  }
   bytes_ahead_ -= count;
+  bytes_received_ += count;
   return count;
 }
 
@@ -88,20 +99,31 @@ void Stream::Reoffer(Consumer consume) {
 }
 
 std::span<char> Stream::MakeRoom(size_t bytes) {
-  if (kept_end_ + bytes > kept_capacity_) {
-    const std::string_view kept = Unconsumed();
-    if (kept.size() + bytes > kept_capacity_) {
-      kept_capacity_ = 2 * kept.size() + bytes;
-      auto larger = std::make_unique_for_overwrite<char[]>(kept_capacity_);
-      kept.copy(larger.get(), kept.size());
-      kept_ = std::move(larger);
-    } else {
-      std::char_traits<char>::move(kept_.get(), kept.data(), kept.size());
-    }
+  const std::string_view kept = Unconsumed();
+  if (kept.size() + bytes > kept_capacity_) {
+    MoveKeptTo(2 * kept.size() + bytes);
+  } else if (kept_end_ + bytes > kept_capacity_) {
+    std::char_traits<char>::move(kept_.get(), kept.data(), kept.size());
     kept_begin_ = 0;
     kept_end_ = kept.size();
   }
   return {kept_.get() + kept_end_, bytes};
+}
+
+void Stream::MoveKeptTo(size_t capacity) {
+  auto buffer = capacity == 0 ? nullptr : std::make_unique_for_overwrite<char[]>(capacity);
+  kept_end_ = Unconsumed().copy(buffer.get(), capacity);
+  kept_begin_ = 0;
+  kept_ = std::move(buffer);
+  kept_capacity_ = capacity;
+}
+
+void Stream::ReleaseSpareMemory() {
+  // A buffer that has just grown is half full, and is left alone.
+  if (kept_capacity_ > 4 * Unconsumed().size()) MoveKeptTo(Unconsumed().size());
+  for (std::string* buffer : {&output_, &encrypted_, &sending_}) {
+    if (buffer->empty()) buffer->shrink_to_fit();
+  }
 }
 
 void Stream::SetReading(bool reading) {
@@ -113,7 +135,7 @@ bool Stream::Flush() {
   if (Blocked()) {
     const auto count = socket_.Send(std::string_view(sending_).substr(sent_));
     if (!count) return false;
-    has_sent_ |= *count > 0;
+    bytes_sent_ += *count;
     sent_ += *count;
     if (sent_ < sending_.size()) return true;
     sent_ = 0;
@@ -132,7 +154,7 @@ bool Stream::Send(std::string& bytes) {
   if (bytes.empty()) return true;
   const auto count = socket_.Send(bytes);
   if (!count) return false;
-  has_sent_ |= *count > 0;
+  bytes_sent_ += *count;
   if (*count == bytes.size()) {
     Recycle(bytes);
   } else {

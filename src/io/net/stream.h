@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstddef>
+#include <cstdint>
 #include <list>
 #include <memory>
 #include <span>
@@ -58,9 +59,20 @@ class Stream {
   [[nodiscard]] bool Flush();
   size_t Unsent() const { return output_.size() + sending_.size() - sent_; }
   // Some bytes have gone, so the connection has come up.
-  bool HasSent() const { return has_sent_; }
+  bool HasSent() const { return bytes_sent_ > 0; }
   // The last Flush() left some unsent, so another is useless until the socket is writable.
   bool Blocked() const { return !sending_.empty(); }
+
+  // Read and sent since it was opened. Input that is set aside counts only when it is read.
+  uint64_t BytesMoved() const { return bytes_received_ + bytes_sent_; }
+
+  // The capacity of its buffers, and what its TLS session holds beyond TlsSession::kIdleBytes.
+  size_t MemoryBytes() const {
+    return kept_capacity_ + ahead_capacity_ + output_.capacity() + encrypted_.capacity() +
+           sending_.capacity() + (tls_ == nullptr ? 0 : tls_->BufferBytes());
+  }
+  // Gives back the capacity of the buffers that are empty or mostly so.
+  void ReleaseSpareMemory();
 
   Socket& socket() { return socket_; }
   // Null without.
@@ -73,6 +85,7 @@ class Stream {
   bool Send(std::string& bytes);
   void Keep(std::string_view input);
   std::span<char> MakeRoom(size_t bytes);
+  void MoveKeptTo(size_t capacity);
   void Recycle(std::string& buffer) const;
   void UpdateInterest();
 
@@ -80,7 +93,8 @@ class Stream {
   Socket socket_;
   std::unique_ptr<TlsSession> tls_;
   size_t spare_bytes_;
-  bool has_sent_ = false;
+  uint64_t bytes_received_ = 0;
+  uint64_t bytes_sent_ = 0;
   bool reading_ = true;
 
   std::unique_ptr<char[]> kept_;
@@ -91,6 +105,7 @@ class Stream {
   // In pieces, since growing one large buffer would stall the thread.
   std::list<std::string> ahead_;
   size_t bytes_ahead_ = 0;
+  size_t ahead_capacity_ = 0;
 
   std::string output_;
   std::string encrypted_;

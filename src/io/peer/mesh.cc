@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "base/check.h"
 
 namespace gimbal {
@@ -11,19 +14,36 @@ namespace {
 constexpr Duration kRedialGap = 10ms;
 constexpr Duration kCheckInterval = 25ms;
 
+// Of connections that have yet to prove the secret. Each can hold 200 KB in a TLS handshake. Every
+// shard of the cluster may dial a coordinator at once, but only a few dozen dial one shard.
+constexpr size_t kUnprovenAtServerMax = 128;
+constexpr size_t kUnprovenAtCoordinatorMax = 4096;
+
 }  // namespace
 
 Mesh::Mesh(EventLoop& loop, NodeId self, std::optional<Socket> listener, Node& node,
            PeerSecurity security, Lane lane)
     : loop_(loop), self_(self), lane_(lane), security_(std::move(security)), node_(node) {
   if (!listener) return;
-  acceptor_.emplace(loop, *std::move(listener),
-                    [this](Socket socket) { AddLink(std::move(socket), std::nullopt); });
+  acceptor_.emplace(loop, *std::move(listener), [this](Socket socket) {
+    AddLink(std::move(socket), std::nullopt);
+    LimitUnproven();
+  });
 }
 
 void Mesh::Adopt(Stream stream) {
   PeerLink::Owner& owner = *this;
   links_.push_back(std::make_unique<PeerLink>(loop_, std::move(stream), owner, security_));
+  LimitUnproven();
+}
+
+// The oldest goes, so that a crowd of strangers cannot keep a peer out.
+void Mesh::LimitUnproven() {
+  const size_t limit = self_.IsCoordinator() ? kUnprovenAtCoordinatorMax : kUnprovenAtServerMax;
+  if (links_.size() <= limit) return;
+  const auto is_unproven = [](const auto& link) { return !link->introduced() && !link->closed(); };
+  if (std::cmp_less_equal(std::ranges::count_if(links_, is_unproven), limit)) return;
+  (*std::ranges::find_if(links_, is_unproven))->Close();
 }
 
 void Mesh::Send(NodeId to, const Message& message) {

@@ -66,6 +66,7 @@ class Mesh final : public Outbox, private PeerLink::Owner {
 
   PeerLink* LinkTo(NodeId peer);
   PeerLink& AddLink(Socket socket, const std::optional<Hello>& hello);
+  void LimitUnproven();
 
   bool OnHello(PeerLink& link, const Hello& hello) override;
   void OnRefused(std::string_view why) override;

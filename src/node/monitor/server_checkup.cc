@@ -43,6 +43,12 @@ void AddShard(Metrics& out, size_t index, const Vitals& shard) {
   add("requests_total", "Requests read.", shard.requests);
   add("requests_waiting", "Requests that have been read and not answered.", shard.requests_waiting);
   add("clients", "Client connections.", shard.clients);
+  const ClientMemory::Usage& memory = shard.client_memory;
+  add("client_connection_bytes", "Memory that its connections take when idle.", memory.fixed_bytes);
+  add("client_buffer_bytes", "Memory of their requests, replies and transactions.",
+      memory.buffered_bytes);
+  add("clients_evicted_total", "Connections closed for the memory that they held.", memory.evicted);
+  add("clients_refused_total", "Connections refused for lack of memory.", memory.refused);
   add("records", "Records in every copy held.", shard.records);
   add("map_version", "The version of the map that it follows.", shard.map_version);
   add("stalls_total", "Background slices that took over 100 microseconds.", shard.meters.stalls);
@@ -73,6 +79,8 @@ Checkup CheckUpServer(const std::string& name, const MemoryPool& pool,
           pool.Overhead());
   out.Add("memory_budget_bytes", "Its --memory.", pool.Budget());
   out.Add("memory_room_bytes", "What may be written before writes are refused.", pool.Room());
+  out.Add("memory_client_limit_bytes", "What all client connections may hold at present.",
+          pool.ClientLimit());
   AddHistograms(out, shards);
   for (size_t i = 0; i < shards.size(); ++i) AddShard(out, i, shards[i]);
   return checkup;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <tuple>
+
 #include "base/check.h"
 #include "io/peer/handshake.h"
 
@@ -21,10 +23,11 @@ constexpr size_t kGatheredMax = 16;
 // replies.
 constexpr size_t kReadAheadBytesMax = size_t{32} * 1024 * 1024;
 
-// Each connection's buffers are bounded, but there can be many connections. Beyond this total for a
-// shard, those that hold more than a small share are closed.
-constexpr size_t kBufferedBytesMax = size_t{256} * 1024 * 1024;
-constexpr size_t kSmallShareBytes = size_t{64} * 1024;
+// A connection that falls idle with more than this gives it back at once, since only a large
+// request leaves so much behind.
+constexpr size_t kIdleBytesMax = size_t{64} * 1024;
+
+constexpr Duration kWarningInterval = 10s;
 
 // Replies are gathered for no longer than this, and more than this many bytes are worth a send.
 constexpr Duration kGatheringTimeMax = 2ms;
@@ -51,20 +54,21 @@ Caller WhoSends(std::string_view first_bytes) {
 
 }  // namespace
 
-class ClientPort::Connection final : private Watcher, private ClientLink {
+class ClientPort::Connection final : private Watcher,
+                                     private ClientLink,
+                                     private ClientMemory::Holder {
  public:
   Connection(ClientPort& port, Role role, Socket socket)
       : port_(port),
         stream_(port.loop_, std::move(socket), port.tls_.Accept(), *this),
         caller_(role == Role::kBackup ? Caller::kUnknown : Caller::kClient),
-        session_(port.shard_.Connect(*this, role)) {
+        session_(port.shard_.Connect(*this, role)),
+        account_(port.shard_.client_memory(), *this) {
     if (!IsKnown()) stranger_ = port.strangers_.Add(*this, port.loop_.Now());
+    AskForFlush();
   }
 
-  ~Connection() override {
-    port_.buffered_bytes_ -= buffered_bytes_;
-    port_.strangers_.Remove(stranger_);
-  }
+  ~Connection() override { port_.strangers_.Remove(stranger_); }
 
   void TurnAway() {
     port_.strangers_.Remove(stranger_);
@@ -73,12 +77,14 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   }
 
   void Resume() {
+    if (IsOutOfMemory()) return AskForFlush();
     const auto receive = [this](std::string_view input) { return Receive(input); };
     if (std::exchange(input_.stalled, false)) {
       stream_.Reoffer(receive);
     } else {
       Read(receive);
     }
+    Recount();
     AskForFlush();
   }
 
@@ -94,13 +100,14 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   }
 
   // Returns false when the connection is over.
-  bool Flush() {
+  bool Flush(Instant now) {
     if (caller_ == Caller::kPeer) {
       port_.on_peer_(std::move(stream_));
       return false;
     }
     const bool writable = std::exchange(writable_, false) || !stream_.Blocked();
-    if (broken_ || (writable && !stream_.Flush()) || !WithinBudget()) return false;
+    if (broken_ || (writable && !stream_.Flush()) || !MayStay()) return false;
+    SettleAccount(now);
     const bool finished =
         session_->Finished() || (input_.ended && !input_.stalled && session_->Idle());
     if (finished && stream_.Unsent() == 0) return false;
@@ -131,6 +138,7 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
 
   void Wake() override {
     resumed_ = true;
+    Recount();
     AskForFlush();
   }
 
@@ -141,11 +149,14 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   void OnReady(Readiness ready) override {
     broken_ |= ready.failed;
     writable_ |= ready.write;
+    // The poller will tell of this input again, after Flush() has made room for it.
+    ready.read &= !IsOutOfMemory();
     if (ready.read && !input_.stalled && session_->Ready()) {
       Read([this](std::string_view input) { return ReceiveOrGather(input); });
     } else if (ready.read && ShouldReadAhead()) {
       input_.ends_ahead = !stream_.ReadAhead();
     }
+    Recount();
     AskForFlush();
     if (port_.resumable_.size() >= kGatheredMax) port_.Resume();
   }
@@ -179,21 +190,57 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
     return taken;
   }
 
-  bool WithinBudget() {
-    const size_t buffered = stream_.Unconsumed().size() + stream_.BytesAhead() + stream_.Unsent();
-    const size_t before = std::exchange(buffered_bytes_, buffered);
-    port_.buffered_bytes_ += buffered - before;
-    if (stranger_ && IsKnown()) port_.strangers_.Remove(stranger_);
-    if (stranger_) return buffered <= Strangers<Connection>::kBytesMax;
-    if (port_.buffered_bytes_ <= kBufferedBytesMax || buffered <= kSmallShareBytes) return true;
-    spdlog::warn("client buffers are full: closing a connection that holds {} bytes", buffered);
+  // A connection is admitted once it is known for a client's, so that a crowd keeps no peer out.
+  bool MayStay() {
+    if (account_.admitted()) return true;
+    if (!IsKnown()) {
+      const size_t buffered = stream_.Unconsumed().size() + stream_.BytesAhead() + stream_.Unsent();
+      return buffered <= Strangers<Connection>::kBytesMax;
+    }
+    port_.strangers_.Remove(stranger_);
+    if (caller_ != Caller::kClient || account_.Admit(FixedBytes())) return true;
+    port_.Warn("there is no memory for more connections: closing new ones");
+    if (session_->Idle()) {
+      stream_.Output() += "-ERR max number of clients reached\r\n";
+      std::ignore = stream_.Flush();
+    }
     return false;
+  }
+
+  bool IsOutOfMemory() const { return port_.shard_.client_memory().IsExceeded(); }
+
+  size_t FixedBytes() const {
+    return sizeof(Connection) + sizeof(Session) + (stream_.tls() ? TlsSession::kIdleBytes : 0);
+  }
+
+  void Recount() {
+    account_.SetBuffered(stream_.MemoryBytes() + session_->MemoryBytes() +
+                         (account_.admitted() ? 0 : FixedBytes()));
+  }
+
+  void SettleAccount(Instant now) {
+    Recount();
+    const bool answered = stream_.Unsent() == 0 && session_->Idle() && !input_.stalled;
+    if (answered && account_.buffered_bytes() > kIdleBytesMax) ReleaseSpareMemory();
+    const bool busy = !answered || !stream_.Unconsumed().empty() ||
+                      session_->HasOpenTransaction() || !account_.admitted();
+    account_.NoteTurn(busy, stream_.BytesMoved(), now);
+  }
+
+  void ReleaseSpareMemory() override {
+    stream_.ReleaseSpareMemory();
+    session_->ReleaseSpareMemory();
+    Recount();
+  }
+
+  void Evict() override {
+    port_.Warn("client buffers are full: closing the connections that hold them");
+    TurnAway();
   }
 
   ClientPort& port_;
   Stream stream_;
   Caller caller_;
-  size_t buffered_bytes_ = 0;
   // Set while its replies are being gathered.
   std::optional<Instant> send_by_;
   // Since the last flush, a request that had to wait has been answered.
@@ -206,6 +253,7 @@ class ClientPort::Connection final : private Watcher, private ClientLink {
   bool broken_ = false;
   Strangers<Connection>::Place stranger_;
   std::unique_ptr<Session> session_;
+  ClientMemory::Account account_;
 };
 
 ClientPort::ClientPort(EventLoop& loop, Listeners listeners, TlsContext tls, Shard& shard,
@@ -232,9 +280,21 @@ void ClientPort::Resume() {
   resumable_.clear();
 }
 
+void ClientPort::Warn(std::string_view text) {
+  const Instant now = loop_.Now();
+  if (now < next_warning_at_) return;
+  next_warning_at_ = now + kWarningInterval;
+  spdlog::warn("{} (see gimbal_memory_client_limit_bytes)", text);
+}
+
 void ClientPort::Flush(bool gathers) {
   const Instant now = loop_.Now();
   while (Connection* stranger = strangers_.NextUnwelcome(now)) stranger->TurnAway();
+  FlushWoken(gathers, now);
+  if (shard_.client_memory().Reclaim(now) > 0) FlushWoken(/*gathers=*/false, now);
+}
+
+void ClientPort::FlushWoken(bool gathers, Instant now) {
   // Replies that have waited for a peer have been through this queue once, and make the tail.
   flushing_.swap(gathering_);
   gathering_.clear();
@@ -246,7 +306,7 @@ void ClientPort::Flush(bool gathers) {
   for (Connection* connection : flushing_) {
     if (gathers && connection->MayGather(now)) {
       gathering_.push_back(connection);
-    } else if (!connection->Flush()) {
+    } else if (!connection->Flush(now)) {
       std::erase(resumable_, connection);
       connections_.erase(connection);
     }

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <string_view>
 #include <vector>
 
 #include "crypto/tls.h"
@@ -47,6 +48,9 @@ class ClientPort {
   class Connection;
 
   void Accept(Role role, Socket socket);
+  void FlushWoken(bool gathers, Instant now);
+  // Logs it, unless there has just been a warning.
+  void Warn(std::string_view text);
 
   EventLoop& loop_;
   const TlsContext tls_;
@@ -57,7 +61,7 @@ class ClientPort {
   std::vector<Connection*> flushing_;
   std::vector<Connection*> resumable_;
   Strangers<Connection> strangers_;
-  size_t buffered_bytes_ = 0;
+  Instant next_warning_at_;
   absl::flat_hash_set<std::unique_ptr<Connection>> connections_;
   Acceptor primary_;
   Acceptor backup_;

@@ -5,6 +5,10 @@
 #include "store/paging/pager.h"
 #include "store/paging/resident.h"
 
+// jemalloc's control function. It is null in programs that use another allocator.
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" int mallctl(const char*, void*, size_t*, void*, size_t) __attribute__((weak));
+
 namespace gimbal {
 namespace {
 
@@ -20,6 +24,15 @@ constexpr size_t kHugePagesBudgetMin = 512 * kMiB;
 // full.
 constexpr size_t kOverheadBudgetMin = 1024 * kMiB;
 constexpr size_t kOverheadShareMax = 12;
+
+// A full store leaves clients a sixteenth of the budget, which with the allocator's slack keeps the
+// process within 1.1 times it. Even the smallest server has room for the largest transaction.
+constexpr size_t kAssuredClientShare = 16;
+constexpr size_t kAssuredClientBytesMin = 32 * kMiB;
+constexpr size_t kClientRoomShare = 3;
+
+constexpr size_t kUntrimmedShareMax = 20;
+constexpr const char* kPurgeAllArenas = "arena.4096.purge";
 
 // In a virtual machine whose host must find the pages too, one thread faults in only 0.5 GB/s.
 constexpr int kPagerHelpersMax = 3;
@@ -61,6 +74,18 @@ void MemoryPool::MeasureOverhead() {
 
 size_t MemoryPool::Allowance() const {
   return Unreserved() / (kAllowancesShare * std::max<size_t>(reservations_, 1));
+}
+
+size_t MemoryPool::AssuredClientBytes() const {
+  return std::max(budget_ / kAssuredClientShare, kAssuredClientBytesMin);
+}
+
+size_t MemoryPool::ClientLimit() const { return AssuredClientBytes() + Room() / kClientRoomShare; }
+
+void MemoryPool::TrimHeapIfOverBudget() const {
+  if (!pager_ || budget_ < kOverheadBudgetMin || mallctl == nullptr) return;
+  if (ResidentBytes() <= budget_ + budget_ / kUntrimmedShareMax) return;
+  mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
 }
 
 size_t MemoryPool::Returning() const {

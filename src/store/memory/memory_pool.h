@@ -55,6 +55,18 @@ class MemoryPool {
   // fits on another like it, though no two lay it out alike.
   size_t RoomForCopies() const { return copied_max_ - std::min(copied_max_, Taken() + reserved_); }
 
+  // What all clients' connections may hold: an assured part of the budget, and a share of the room
+  // that data has not taken yet. They give that share back as the store fills.
+  size_t ClientLimit() const;
+  size_t AssuredClientBytes() const;
+  // What they hold, as each shard's ClientMemory has told it. The change may wrap around.
+  size_t ClientBytes() const { return client_bytes_.load(std::memory_order_relaxed); }
+  void AddClientBytes(size_t change) { client_bytes_.fetch_add(change, std::memory_order_relaxed); }
+
+  // The allocator keeps freed pages for a second. If the process is well over its budget, this
+  // gives them back at once, which can take milliseconds. Otherwise it costs one system call.
+  void TrimHeapIfOverBudget() const;
+
   // Freed, and on its way back to the kernel.
   size_t Returning() const;
 
@@ -86,6 +98,7 @@ class MemoryPool {
   std::atomic<size_t> incoming_ = 0;
   std::atomic<size_t> awaited_ = 0;
   std::atomic<size_t> garbage_ = 0;
+  std::atomic<size_t> client_bytes_ = 0;
   RegionList regions_;
   std::unique_ptr<Pager> pager_;
 };

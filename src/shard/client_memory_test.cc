@@ -1,0 +1,101 @@
+#include "shard/client_memory.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <string>
+#include <utility>
+
+#include "base/bytes.h"
+#include "store/store.h"
+
+namespace gimbal {
+namespace {
+
+constexpr Instant kStart{1h};
+
+struct Client final : ClientMemory::Holder {
+  Client(ClientMemory& memory, size_t bytes, Instant since) : account(memory, *this) {
+    account.SetBuffered(bytes);
+    account.NoteTurn(true, 0, since);
+  }
+
+  void ReleaseSpareMemory() override {
+    account.SetBuffered(account.buffered_bytes() - std::exchange(spare_bytes, 0));
+  }
+  void Evict() override { evicted = true; }
+
+  ClientMemory::Account account;
+  size_t spare_bytes = 0;
+  bool evicted = false;
+};
+
+class ClientMemoryTest : public testing::Test {
+ protected:
+  void CrowdUntilExceeded(ClientMemory& memory, size_t bytes, Instant since) {
+    while (!memory.IsExceeded()) crowd_.emplace_back(memory, bytes, since);
+  }
+
+  MemoryPool pool_{96 * kMiB, MemoryPool::Backing::kHeap};
+  ClientMemory memory_{pool_, 2};
+  ClientMemory other_shard_{pool_, 2};
+  std::deque<Client> crowd_;
+};
+
+TEST_F(ClientMemoryTest, ACrowdOfSmallHoardersGoesBeforeALargeRequest) {
+  CrowdUntilExceeded(memory_, 10 * kKiB, kStart);
+  const Client innocent(memory_, kMiB, kStart + 1s);
+  EXPECT_GT(memory_.Reclaim(kStart + 1s), 0);
+  EXPECT_FALSE(memory_.IsExceeded());
+  EXPECT_FALSE(innocent.evicted);
+}
+
+TEST_F(ClientMemoryTest, ThoseWhoTrickleGoBeforeOneWhoGetsOn) {
+  Client innocent(memory_, kMiB, kStart);
+  CrowdUntilExceeded(memory_, 100 * kKiB, kStart);
+  innocent.account.NoteTurn(true, kMiB, kStart + 1s);
+  for (Client& client : crowd_) client.account.NoteTurn(true, 100, kStart + 1s);
+  EXPECT_GT(memory_.Reclaim(kStart + 1s), 0);
+  EXPECT_FALSE(innocent.evicted);
+}
+
+TEST_F(ClientMemoryTest, FreshHoardersGoBeforeASlowClientThatHoldsLittle) {
+  const Client innocent(memory_, 8 * kKiB, kStart);
+  CrowdUntilExceeded(memory_, 100 * kKiB, kStart + 1h);
+  EXPECT_GT(memory_.Reclaim(kStart + 1h), 0);
+  EXPECT_FALSE(innocent.evicted);
+}
+
+TEST_F(ClientMemoryTest, SpareCapacityGoesBeforeAnyConnection) {
+  CrowdUntilExceeded(memory_, 10 * kKiB, kStart);
+  for (Client& client : crowd_) client.spare_bytes = 8 * kKiB;
+  EXPECT_EQ(memory_.Reclaim(kStart), 0);
+  EXPECT_FALSE(memory_.IsExceeded());
+}
+
+TEST_F(ClientMemoryTest, AShardGivesBackWhatItTookBeyondItsShare) {
+  const Client hoarder(memory_, pool_.ClientLimit() / 8 * 7, kStart);
+  EXPECT_EQ(memory_.Reclaim(kStart), 0);
+  const Client innocent(other_shard_, pool_.ClientLimit() / 4, kStart);
+  EXPECT_EQ(other_shard_.Reclaim(kStart), 0);
+  EXPECT_EQ(memory_.Reclaim(kStart), 1);
+}
+
+TEST_F(ClientMemoryTest, IdleConnectionsLeaveRoomForRequestsAsTheStoreFills) {
+  while (crowd_.emplace_back(memory_, 0, kStart).account.Admit(20 * kKiB)) continue;
+  const Client request(memory_, pool_.AssuredClientBytes() / 8, kStart);
+  const Client elsewhere(other_shard_, pool_.AssuredClientBytes() / 2, kStart);
+  other_shard_.Reclaim(kStart);
+  EXPECT_EQ(memory_.Reclaim(kStart), 0);
+
+  Store store(pool_);
+  const auto slot = store.Create();
+  const std::string value(kMiB, 'v');
+  for (int key = 0; pool_.Room() > 0; ++key) slot->Merge({{std::to_string(key)}, value});
+  EXPECT_GT(memory_.Reclaim(kStart), 0);
+  EXPECT_FALSE(memory_.IsExceeded());
+  EXPECT_FALSE(crowd_.front().evicted);
+}
+
+}  // namespace
+}  // namespace gimbal
