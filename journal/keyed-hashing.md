@@ -47,3 +47,28 @@ secret as soon as it is upgraded, and nothing needs to be agreed.
 In a rolling upgrade the two kinds of server order keys differently. Pulls name keys by their bytes, and a filler hashes what it
 receives, so moves only lose the quicker merge. A cursor of `SLOTDUMP` from the other kind would silently skip keys, so new cursors
 have bit 32 set and each kind refuses the other's. `GIMBAL DIGEST` still uses XXH3, so that copies on both kinds can be compared.
+
+## A secret was not enough
+
+A client need not predict hashes, because `SCAN` sorts its keys by them. It can write many keys of one slot, keep those that the first
+page lists, and delete the rest. The index is linear probing in the order of the hash, so keys from a narrow range form one run, and each
+insertion passes or shifts much of it. Hiding the cursor would not help, since the order itself gives the range away.
+
+| inserting 32,000 keys into one slot | keys tried to find them | with a secret only | with sampled homes |
+|---|---|---|---|
+| ordinary | 32,000 | 5 ms | 7 ms |
+| from a hundredth of the range | 3.2 M | 264 ms | 18 ms |
+| from a thousandth | 32 M | 370 ms | 20 ms |
+
+These are single runs on a busy machine. A few million writes thus bought an `MSET` that outlasts the failure timeout, and could be
+sent again for ever.
+
+We considered placing keys within a table by other, unseen bits of the hash. That would make a scan's step a whole table, and end the
+sorted merge. Changing a crowded slot's secret would read all its records at once, and break its cursors. What was built rests on the
+observation that a table needs only that a higher hash never has an earlier home. When an insertion takes over 1,024 steps, or a table
+is built with a long run, it is rebuilt with one sampled hash for every 16 cells, and finds homes by a binary search of those. A client
+who keeps aiming at one place needs some hundreds of insertions for each further rebuild. Ordinary tables pay one predictable branch. In
+`store_benchmark` a move merged 39 to 45 M records a second before both changes, and 39 to 49 M after.
+
+**What is left.** Crowded keys still share one table, and a rebuild takes time in proportion to it. To double that table, a client
+must try about four times as many keys.

@@ -20,8 +20,13 @@ Record Decode(std::string_view bytes) { return TakeRecord(bytes).value(); }
 // One slot, what it should hold, and an export that is always under way.
 class ModelledSlot {
  public:
-  ModelledSlot(Store& store, std::mt19937_64& random, uint64_t keys)
-      : store_(store), slot_(store.Create()), random_(random), keys_(keys) {}
+  ModelledSlot(Store& store, std::mt19937_64& random, uint64_t keys, uint32_t hash_max = UINT32_MAX)
+      : store_(store), slot_(store.Create()), random_(random), keys_(keys) {
+    for (uint64_t number = 0; names_.size() < keys; ++number) {
+      std::string name = std::to_string(number);
+      if (slot_->IndexHashOf({name}) <= hash_max) names_.push_back(std::move(name));
+    }
+  }
 
   void Step(bool shrinking) {
     const uint64_t dice = random_() % 1000;
@@ -68,8 +73,7 @@ class ModelledSlot {
 
  private:
   Name RandomName() {
-    return {random_() % 8 == 0 ? KeySpace::kOnce : KeySpace::kUser,
-            std::to_string(random_() % keys_)};
+    return {random_() % 8 == 0 ? KeySpace::kOnce : KeySpace::kUser, names_[random_() % keys_]};
   }
 
   std::string RandomRecord(bool shrinking) {
@@ -183,6 +187,7 @@ class ModelledSlot {
   std::unique_ptr<SlotStore> slot_;
   std::mt19937_64& random_;
   uint64_t keys_;
+  std::vector<std::string> names_;
   Contents model_;
   uint64_t clock_ = 1;
   bool keeps_tombstones_ = false;
@@ -204,6 +209,7 @@ TEST_P(RandomOperations, MatchAModel) {
   std::mt19937_64 random(GetParam());
   std::vector<ModelledSlot> slots;
   for (const uint64_t keys : {3, 40, 600, 8000}) slots.emplace_back(store, random, keys);
+  slots.emplace_back(store, random, 8000, /*hash_max=*/UINT32_MAX / 100);
   for (int phase = 0; phase < 12 && !HasFailure(); ++phase) {
     for (int step = 0; step < 5000 && !HasFailure(); ++step) {
       for (ModelledSlot& slot : slots) slot.Step(/*shrinking=*/phase % 6 >= 2);

@@ -8,6 +8,10 @@ namespace {
 
 constexpr size_t kSmallStep = 3;
 
+constexpr size_t kCellsPerSample = 16;
+// A table that has just been built with random hashes almost never has this many in a row.
+constexpr size_t kLongRun = IndexTable::kStepsMax / 4;
+
 size_t CapacityFor(size_t size, size_t expected) {
   const size_t to_grow =
       size + kSmallStep <= IndexTable::kSmallEntries ? size + kSmallStep : size + size / 3;
@@ -25,13 +29,16 @@ void Clear(IndexEntry* entries, size_t count) {
 }  // namespace
 
 IndexTable IndexTable::Build(Account& account, int depth, size_t expected, Entries low,
-                             Entries high) {
+                             Entries high, Homes homes) {
   IndexTable table;
   table.depth_ = static_cast<uint8_t>(depth);
   table.size_ = static_cast<uint32_t>(CountIn(low) + CountIn(high));
   table.capacity_ = static_cast<uint32_t>(CapacityFor(table.size_, expected));
-  const size_t bytes = table.capacity_ * sizeof(IndexEntry);
+  table.sampled_ = homes == Homes::kSampled;
+  const size_t samples = table.sampled_ ? table.capacity_ / kCellsPerSample : 0;
+  const size_t bytes = (table.capacity_ + samples) * sizeof(IndexEntry);
   table.block_ = account.Allocate(bytes, bytes);
+  if (table.sampled_) table.TakeSamples(low, high);
   IndexEntry* out = table.Data();
   Clear(out, table.capacity_);
   size_t next = 0;
@@ -43,22 +50,58 @@ IndexTable IndexTable::Build(Account& account, int depth, size_t expected, Entri
       out[next++] = entry;
     }
   }
-  return table;
+  if (table.sampled_ || !table.HasLongRun()) return table;
+  table.Free(account);
+  return Build(account, depth, expected, low, high, Homes::kSampled);
+}
+
+IndexTable::Entries IndexTable::Samples() const {
+  return {Data() + capacity_, capacity_ / kCellsPerSample};
+}
+
+// At even steps through the entries, so that as many have their home at each sample's cell.
+void IndexTable::TakeSamples(Entries low, Entries high) {
+  const Entries samples = Samples();
+  size_t taken = 0;
+  size_t passed = 0;
+  for (const Entries entries : {low, high}) {
+    for (const IndexEntry entry : entries) {
+      if (entry.IsEmpty()) continue;
+      ++passed;
+      while (taken * size_ < passed * samples.size()) samples[taken++] = entry;
+    }
+  }
+}
+
+size_t IndexTable::SampledHomeOf(uint32_t hash) const {
+  const Entries later = Samples().subspan(1);
+  return kCellsPerSample *
+         (std::ranges::upper_bound(later, hash, {}, &IndexEntry::Hash) - later.begin());
+}
+
+// It looks at whole stretches of kLongRun, so it finds any run that is twice as long.
+bool IndexTable::HasLongRun() const {
+  for (size_t at = 0; at + kLongRun <= capacity_; at += kLongRun) {
+    if (std::ranges::none_of(All().subspan(at, kLongRun), &IndexEntry::IsEmpty)) return true;
+  }
+  return false;
 }
 
 bool IndexTable::IsSparse() const { return size_ + kSmallStep < capacity_ / 2; }
 
 bool IndexTable::IsRoomy() const { return capacity_ > CapacityFor(size_, 0); }
 
-IndexEntry* IndexTable::MakeGapBefore(IndexEntry* at) {
+IndexEntry* IndexTable::MakeGapBefore(IndexEntry* at, size_t& shifted) {
   IndexEntry* end = Data() + capacity_;
   IndexEntry* gap = at;
   while (gap != end && !gap->IsEmpty()) ++gap;
+  shifted = gap - at;
   if (gap != end) {
     std::move_backward(at, gap, gap + 1);
     return at;
   }
   for (gap = at - 1; !gap->IsEmpty();) --gap;
+  shifted += at - gap;
   return std::move(gap + 1, at, gap);
 }
 

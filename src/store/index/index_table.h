@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <cstdlib>
 #include <memory>
 #include <span>
 
@@ -43,6 +44,10 @@ class __attribute__((packed)) IndexEntry {
 // The entries whose hashes share their top `depth` bits, by linear probing, kept sorted. Each lies
 // at the home that its hash scales to, or beside it with no gap between. Being sorted, a table is
 // resized, split or joined in one pass that never reads a record.
+//
+// The hash is secret, but SCAN shows it, so a client can pick keys whose hashes lie close together.
+// Such a table takes its homes from a sorted sample of its own hashes, which follows the entries in
+// its block. All that the rest of the code needs is that a higher hash never has an earlier home.
 class IndexTable {
  public:
   using Entries = std::span<IndexEntry>;
@@ -51,9 +56,13 @@ class IndexTable {
   // three quarters and seven eighths full.
   static constexpr size_t kSmallEntries = 48;
 
+  // An insertion that passes or shifts more entries than this shows that the hashes are crowded.
+  static constexpr size_t kStepsMax = 1024;
+
   // A table of the entries in `low` and then `high`, with room for `expected` if that is more.
-  static IndexTable Build(Account& account, int depth, size_t expected, Entries low,
-                          Entries high = {});
+  enum class Homes : uint8_t { kScaledUnlessCrowded, kSampled };
+  static IndexTable Build(Account& account, int depth, size_t expected, Entries low, Entries high,
+                          Homes homes);
   void Free(Account& account) { account.Free(block_); }
 
   int Depth() const { return depth_; }
@@ -82,9 +91,13 @@ class IndexTable {
 
   // It must not be full, and `from` is From(hash). An IndexEntry would be passed through memory,
   // and reading that back waits for the record that was just stored.
-  void Insert(Entries from, uint32_t hash, Location location) {
+  // Returns false if it took too many steps, and the table should be rebuilt with sampled homes.
+  [[nodiscard]] bool Insert(Entries from, uint32_t hash, Location location) {
     const bool free = !from.empty() && from.front().IsEmpty();
-    Put(free ? from.data() : MakeGapBefore(from.data()), hash, location);
+    size_t shifted = 0;
+    Put(free ? from.data() : MakeGapBefore(from.data(), shifted), hash, location);
+    return size_ <= kStepsMax ||
+           shifted + std::abs(from.data() - (Data() + HomeOf(hash))) <= kStepsMax;
   }
 
   // Inserts with no search, if it is plain that no entry has this hash and where it belongs: at its
@@ -92,7 +105,7 @@ class IndexTable {
   bool TryToAppend(uint32_t hash, Location location) {
     const size_t home = HomeOf(hash);
     const size_t at = std::max<size_t>(home, after_latest_);
-    if (at == 0 || at >= capacity_ || !Data()[at].IsEmpty()) return false;
+    if (at == 0 || at >= capacity_ || at > home + kStepsMax || !Data()[at].IsEmpty()) return false;
     // Without a branch between them, which could not be predicted.
     if (static_cast<int>(at != home) + static_cast<int>(Data()[at - 1].Hash() >= hash) == 2) {
       return false;
@@ -110,14 +123,23 @@ class IndexTable {
     ++size_;
     std::construct_at(at, hash, location);
   }
-  IndexEntry* MakeGapBefore(IndexEntry* at);
-  size_t HomeOf(uint32_t hash) const { return uint64_t{hash << depth_} * capacity_ >> 32; }
+  IndexEntry* MakeGapBefore(IndexEntry* at, size_t& shifted);
+  size_t HomeOf(uint32_t hash) const {
+    if (sampled_) [[unlikely]]
+      return SampledHomeOf(hash);
+    return uint64_t{hash << depth_} * capacity_ >> 32;
+  }
+  size_t SampledHomeOf(uint32_t hash) const;
+  Entries Samples() const;
+  void TakeSamples(Entries low, Entries high);
+  bool HasLongRun() const;
 
   Block block_;
   uint32_t capacity_ = 0;
   uint32_t size_ = 0;
   uint32_t after_latest_ = 0;  // Only a hint.
   uint8_t depth_ = 0;
+  bool sampled_ = false;
 };
 
 }  // namespace gimbal

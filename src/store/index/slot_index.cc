@@ -82,7 +82,13 @@ bool SlotIndex::FreeSome() {
 
 IndexTable SlotIndex::Build(int depth, IndexTable::Entries low, IndexTable::Entries high) {
   const size_t expected = std::min(expected_ >> depth, 2 * kTableEntriesMax);
-  return IndexTable::Build(account_, depth, expected, low, high);
+  return IndexTable::Build(account_, depth, expected, low, high,
+                           IndexTable::Homes::kScaledUnlessCrowded);
+}
+
+void SlotIndex::Spread(IndexTable& table) {
+  Replace(table, IndexTable::Build(account_, table.Depth(), 0, table.All(), {},
+                                   IndexTable::Homes::kSampled));
 }
 
 void SlotIndex::Replace(IndexTable& table, IndexTable with) {

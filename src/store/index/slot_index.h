@@ -36,7 +36,7 @@ class SlotIndex {
     IndexTable& table = TableWithRoomFor(hash);
     const IndexTable::Entries from = table.From(hash);
     if (IndexEntry* found = FindIn(from, hash, matches)) return found;
-    table.Insert(from, hash, location);
+    if (!table.Insert(from, hash, location)) Spread(table);
     ++size_;
     return nullptr;
   }
@@ -114,6 +114,7 @@ class SlotIndex {
   }
 
   IndexTable Build(int depth, IndexTable::Entries low, IndexTable::Entries high = {});
+  void Spread(IndexTable& table);
   void Replace(IndexTable& table, IndexTable with);
   void AddTable();
   void JoinLast();
