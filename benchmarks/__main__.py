@@ -11,7 +11,7 @@ import shutil
 import sys
 from pathlib import Path
 
-from . import (broken_move, connections, crowd, day, disk, failover, grow, handover, memory, move, move_report,
+from . import (broken_move, bulk, connections, crowd, day, disk, failover, grow, handover, memory, move, move_report,
                priority_pulls, saturation, share, steady, tls)
 from .rig import table
 from .rig.generator import GENERATOR
@@ -19,6 +19,7 @@ from .rig.generator import GENERATOR
 BENCHMARKS = {
     "move": move,
     "move-report": move_report,
+    "bulk": bulk,
     "steady": steady,
     "saturation": saturation,
     "connections": connections,
