@@ -56,17 +56,15 @@ def move_once(args, cluster, shuttle, target, records):
 
     before = [seconds_used(cluster, names) for names in ([target], donors)]
     began = time.monotonic()
-    cluster.admin("move", shuttle.slots, "--to", target, "--no-wait")
+    cluster.admin("move", shuttle.slots, "--to", target, "--no-wait", "--ownership-first")
     while not is_settled():
         time.sleep(0.005)
     seconds = time.monotonic() - began
     filler, giver = (seconds_used(cluster, names) - old for names, old in zip(([target], donors), before))
-    settled = seconds_used(cluster, [source])
     wait_until(lambda: cluster.server_status(source)["memory_used"] < args.size / 8, "the source to free its copy")
     time.sleep(args.pause)
-    freeing = seconds_used(cluster, [source]) - settled
     costs = {"target's shard": filler["shard"], "relay": filler["bulk"], "pager": filler["pager"],
-             "donors' shards": giver["shard"], "their relays": giver["bulk"], "freeing": freeing["shard"]}
+             "donors' shards": giver["shard"], "their relays": giver["bulk"]}
     return {"MB/s": args.size / seconds / 1e6, **{name: cost / records * 1e9 for name, cost in costs.items()}}
 
 

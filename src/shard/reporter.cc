@@ -19,7 +19,7 @@ constexpr Duration kAfterAMove = 200ms;
 constexpr Duration kNewsSpacing = 2ms;
 // A report looks at every replica, so a shard with thousands spaces its news further apart.
 constexpr Duration kNewsSpacingPerReplica = 10us;
-// Freeing ends on another thread, and a move is not done until it has.
+// A move is not done until the freeing has ended.
 constexpr Duration kFreeingCheckInterval = 5ms;
 
 // What a client may spend on one page of a scan.
@@ -81,9 +81,7 @@ void Reporter::Advance(Instant now) {
 }
 
 bool Reporter::IsFreeing() const {
-  // The cleaner also returns memory, so that alone does not begin a spell of freeing.
-  return tablets_.slots().HasFreeingWork() || context_.store.DiscardedBytesLeft() > 0 ||
-         (said_freeing_ && context_.pool.Returning() > 0);
+  return tablets_.slots().HasFreeingWork() || context_.store.DiscardedBytesLeft() > 0;
 }
 
 void Reporter::SendReport(Instant now) {

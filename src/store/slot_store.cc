@@ -88,7 +88,8 @@ bool SlotStore::Apply(std::string_view run) {
   while (const std::optional<Record> record = TakeRecord(run)) {
     const uint32_t hash = IndexHashOf(record->key);
     IndexEntry* entry = Lookup(record->key, hash);
-    if (entry != nullptr && CanOverwrite(log_.Read(entry->Where()), *record)) {
+    if (entry != nullptr && CanOverwrite(log_.Read(entry->Where()), *record) &&
+        !account_.IsPinned()) {
       log_.Overwrite(entry->Where(), *record);
     } else {
       Merge(*record, hash, {.bytes = EncodedSize(*record) + run.size()}, entry);

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "store/index/slot_index.h"
+#include "store/log/gather_list.h"
 #include "store/log/slot_log.h"
 #include "store/memory/account.h"
 #include "store/record/record.h"
@@ -78,10 +79,13 @@ class SlotStore {
 
   // Appends to `out` the current records (kept tombstones too) that lie at or after `cursor` and
   // are among `versions`, looking at about `bytes_max` of the log, and moves the cursor on.
-  // Returns true at the end of the log. Nothing is pinned: new and cleaned records only ever go to
-  // the end, so a sweep that ends has seen every record that is current at that moment.
+  // Returns true at the end of the log. Nothing is kept between calls: new and cleaned records only
+  // ever go to the end, so a sweep that ends has seen every record that is current at that moment.
   // Any cursor value is safe to pass.
   bool Export(LogCursor& cursor, size_t bytes_max, VersionRange versions, std::string& out) const;
+  // The same, and it also takes the cursor of a sweep by hash, whose records it lists without
+  // reading them. `list` must be empty.
+  bool Export(LogCursor& cursor, size_t bytes_max, VersionRange versions, GatherList& list);
 
   // A cursor for a sweep in the order of the index, which is far cheaper to merge. It sees every
   // record that is current from its start to its end, but may miss any that comes meanwhile.
@@ -120,8 +124,7 @@ class SlotStore {
   SlotStore(Store& store, Account account);
 
   IndexEntry* Lookup(const Key& key, uint32_t hash) const;
-  bool ExportByHash(uint64_t& position, size_t bytes_max, VersionRange versions,
-                    std::string& out) const;
+  bool ListByHash(uint64_t& position, size_t bytes_max, GatherList& list) const;
   void TakeAsSegment(BulkRun::Piece& piece, std::span<const BulkRun::Entry> entries);
   bool Replaces(const Record& record, Location old_at) const;
   // `entry` is the key's, if it has one.

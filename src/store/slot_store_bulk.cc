@@ -1,6 +1,8 @@
 // Copying a whole slot: sweeping its records out, and taking runs of them in.
 
 #include <algorithm>
+#include <optional>
+#include <vector>
 
 #include "store/slot_store.h"
 #include "store/store.h"
@@ -13,11 +15,10 @@ constexpr uint64_t kByHash = uint64_t{1} << 63;
 
 // An index must have its tables before sorted entries come, or they all crowd into the first few.
 // For more records than this, it takes too many slices to make them.
-constexpr size_t kRecordsSweptByHashMax = 1'000'000;
+constexpr size_t kRecordsSweptByHashMax = 16'000'000;
 
-// About as many records as a core can fetch at once.
-constexpr size_t kRecordsAhead = 6;
-constexpr size_t kEntriesPerLine = kCacheLineBytes / sizeof(IndexEntry);
+// Indexing a record costs the receiver about as much as this many of its bytes do.
+constexpr size_t kRecordBytesMin = 128;
 
 }  // namespace
 
@@ -28,42 +29,45 @@ LogCursor SlotStore::StartOfSweepByHash() const {
 bool SlotStore::Export(LogCursor& cursor, size_t bytes_max, VersionRange versions,
                        std::string& out) const {
   auto position = static_cast<uint64_t>(cursor);
-  const bool done = (position & kByHash) != 0 ? ExportByHash(position, bytes_max, versions, out)
-                                              : log_.Export(position, bytes_max, versions, out);
+  const bool done = log_.Export(position, bytes_max, versions, out);
   cursor = LogCursor{position};
   return done;
 }
 
-// One segment's worth, so that the receiver makes whole segments of it.
-bool SlotStore::ExportByHash(uint64_t& position, size_t bytes_max, VersionRange versions,
-                             std::string& out) const {
-  absl::InlinedVector<IndexEntry, SlotLog::kSegmentRecordsMax> entries;
-  std::optional<uint32_t> next = index_.Scan(
-      static_cast<uint32_t>(position), SlotLog::kSegmentRecordsMax, [&](const IndexEntry& entry) {
-        entries.push_back(entry);
-        log_.PrefetchSegment(entry.Where().segment);
-      });
-  const auto prefetch = [&](size_t i) {
-    if (i < entries.size()) PrefetchLines(log_.BytesAt(entries[i].Where()), kLinesPerRecord + 1);
-  };
-  for (size_t i = 0; i < kRecordsAhead; ++i) prefetch(i);
+bool SlotStore::Export(LogCursor& cursor, size_t bytes_max, VersionRange versions,
+                       GatherList& list) {
+  auto position = static_cast<uint64_t>(cursor);
+  if ((position & kByHash) == 0) return Export(cursor, bytes_max, versions, list.copied_);
+  list.versions_ = versions;
+  list.account_ = &account_;
+  const bool done = ListByHash(position, bytes_max, list);
+  cursor = LogCursor{position};
+  return done;
+}
 
-  const size_t size_max = out.size() + bytes_max;
-  for (size_t i = 0; i < entries.size(); ++i) {
-    prefetch(i + kRecordsAhead);
-    const Location at = entries[i].Where();
-    const EncodedRecord encoded(log_.BytesAt(at));
-    const Record record = encoded.Decode();
-    if (!versions.Contains(record.version) || log_.IsVoid(record, at)) continue;
-    if (i > 0 && out.size() + encoded.Size() > size_max) {
-      // The cursor cannot stop among records of one hash, and there is no bound on those.
-      const bool stuck = entries[i].Hash() == entries[0].Hash();
-      position = stuck ? 0 : kByHash | entries[i].Hash();
+// It reads the index and the segments' descriptors, and hardly ever a record.
+bool SlotStore::ListByHash(uint64_t& position, size_t bytes_max, GatherList& list) const {
+  const size_t records_max = std::max(bytes_max / kRecordBytesMin, SlotLog::kSegmentRecordsMax);
+  std::vector<const char*>& records = list.records_;
+  records.reserve(std::min(records_max, index_.Size()));
+  size_t bytes = 0;
+  uint32_t first_hash = 0;
+  const auto take = [&](const IndexEntry& entry) {
+    const Location at = entry.Where();
+    const size_t size = log_.MeanRecordBytes(at.segment);
+    if (bytes == 0) {
+      first_hash = entry.Hash();
+    } else if (bytes + size > bytes_max || records.size() >= records_max) {
       return false;
     }
-    out.append(log_.BytesAt(at), encoded.Size());
-  }
-  position = kByHash | next.value_or(UINT32_MAX);
+    bytes += size;
+    if (!log_.IsVoid(at)) records.push_back(log_.BytesAt(at));
+    return true;
+  };
+  const std::optional<uint32_t> next = index_.VisitFrom(static_cast<uint32_t>(position), take);
+  list.estimated_bytes_ = bytes;
+  // The cursor cannot go on among records of one hash, so then the sweep starts again in the log.
+  position = next == first_hash ? 0 : kByHash | next.value_or(UINT32_MAX);
   return !next;
 }
 
@@ -93,17 +97,19 @@ void SlotStore::MergeBulk(BulkRun& run) {
 
 // Records are read only if their hash is in the index already.
 void SlotStore::TakeAsSegment(BulkRun::Piece& piece, std::span<const BulkRun::Entry> entries) {
-  // Sorted entries lie side by side, a few to a cache line.
-  const size_t step =
-      std::ranges::is_sorted(entries, {}, &BulkRun::Entry::hash) ? kEntriesPerLine : 1;
-  for (size_t i = 0; i < entries.size(); i += step) index_.Prefetch(entries[i].hash);
+  if (!piece.sorted) {
+    for (const BulkRun::Entry& entry : entries) index_.Prefetch(entry.hash);
+  }
   const uint32_t segment = log_.AppendSegment(piece);
   account_.Add(&Footprint::records, piece.user_records);
   key_value_bytes_ += piece.key_value_bytes;
   store_->writes_ += entries.size();
-  for (const auto [hash, offset] : entries) {
+  for (; !entries.empty(); entries = entries.subspan(1)) {
+    if (piece.sorted) entries = index_.Append(entries, segment);
+    if (entries.empty()) break;
+    const auto [hash, offset] = entries.front();
     const Location at{segment, offset};
-    IndexEntry* entry = index_.FindOrAppend(
+    IndexEntry* entry = index_.FindOrInsert(
         hash, at, [&](Location other) { return log_.Read(other).key == log_.Read(at).key; });
     if (entry == nullptr) continue;
     if (Replaces(log_.Read(at), entry->Where())) {

@@ -124,8 +124,10 @@ class ModelledSlot {
   }
 
   void ExportSome() {
+    GatherList list;
+    const bool done = slot_->Export(cursor_, random_() % (20 * keys_ + 300), {newer_than_}, list);
     std::string out;
-    const bool done = slot_->Export(cursor_, random_() % (20 * keys_ + 300), {newer_than_}, out);
+    list.AppendTo(out);
     std::string_view run = out;
     while (const auto record = TakeRecord(run)) {
       ASSERT_EQ(Encoded(*record), model_.at(NameOf(record->key)));

@@ -63,6 +63,8 @@ TEST_F(SlotStoreTest, MovesNoBlockWhileItIsLent) {
   for (uint64_t i = 1; i <= 200; ++i) {
     slot->Merge({.key = {fmt::to_string(i)}, .value = value, .version = Version{i}});
   }
+  Store neighbour(pool);
+  const std::unique_ptr<SlotStore> growing = neighbour.Create();
   const std::string record = Encoded({.key = {"k"}, .value = value, .version = Version{1}});
   BulkRun run;
   BulkRun another;
@@ -73,11 +75,15 @@ TEST_F(SlotStoreTest, MovesNoBlockWhileItIsLent) {
   Settle(store);
   EXPECT_EQ(run.pieces()[0].block.Data(), lent_at);
 
-  // Or a stream of loans would keep the holes for ever.
+  // Or a stream of loans would keep the holes from a pool that needs them.
+  for (uint64_t i = 1; pool.Room() > 0; ++i) {
+    growing->Merge({.key = {fmt::to_string(i)}, .value = value, .version = Version{i}});
+  }
+  EXPECT_FALSE(store.CanShare());
   EXPECT_FALSE(store.Lend(another));
   store.EndLoan(run);
   Settle(store);
-  EXPECT_EQ(pool.Used(), 0U);
+  EXPECT_GT(pool.Room(), 200 * value.size());
 }
 
 // Or a filler would drop the run for want of room, get the room back, and pull it again for ever.
@@ -109,7 +115,10 @@ TEST_F(SlotStoreTest, ExportsWholeRecordsFromAnyCursor) {
   for (uint64_t position = -100; position != 2000; ++position) {
     LogCursor cursor{position};
     std::string out;
-    while (!slot->Export(cursor, position % 70, {}, out)) {
+    for (bool done = false; !done;) {
+      GatherList list;
+      done = slot->Export(cursor, position % 70, {}, list);
+      list.AppendTo(out);
     }
     ASSERT_TRUE(IsValidRun(out));
   }
@@ -133,13 +142,52 @@ TEST_F(SlotStoreTest, SweepsByHashInBoundedPartsThoughKeysShareOne) {
   LogCursor cursor = slot->StartOfSweepByHash();
   bool done = false;
   for (int part = 0; part < 10 && !done; ++part) {
+    GatherList list;
+    done = slot->Export(cursor, kKiB, {}, list);
     std::string out;
-    done = slot->Export(cursor, kKiB, {}, out);
+    list.AppendTo(out);
     EXPECT_LT(out.size(), 2 * value.size());
     copy->MergeBulk(out);
   }
   EXPECT_TRUE(done);
   EXPECT_EQ(copy->Digest(), slot->Digest());
+}
+
+TEST_F(SlotStoreTest, PinnedRecordsStayAsTheyWereListed) {
+  constexpr uint64_t kKeys = 1000;
+  const auto write_all = [&](SlotStore& to, char filler, uint64_t version) {
+    const std::string value(200, filler);
+    for (uint64_t i = 0; i < kKeys; ++i) {
+      std::string run;
+      AppendRecord({.key = {fmt::to_string(i)}, .value = value, .version = Version{version}}, run);
+      to.Apply(run);
+    }
+  };
+  // Once this is freed, compaction wants to move the others down.
+  std::unique_ptr<SlotStore> below = store.Create();
+  write_all(*below, 'a', 1);
+  write_all(*slot, 'b', 1);
+  GatherList list;
+  LogCursor cursor = slot->StartOfSweepByHash();
+  ASSERT_TRUE(slot->Export(cursor, kMiB, {}, list));
+  std::string listed;
+  list.AppendTo(listed);
+  const Pin pin = store.PinRecords({&list, 1});
+
+  write_all(*slot, 'c', 2);
+  store.Discard(std::move(below));
+  store.Discard(std::move(slot));
+  while (store.HasWork()) store.Work();
+  slot = store.Create();
+  write_all(*slot, 'd', 3);
+  std::string gathered;
+  list.AppendTo(gathered);
+  EXPECT_TRUE(gathered == listed);
+
+  pin.Release();
+  store.Discard(std::move(slot));
+  while (store.HasWork()) store.Work();
+  EXPECT_EQ(pool.Used(), 0U);
 }
 
 TEST_F(SlotStoreTest, KeepsKeysApartThatShareTheirIndexHash) {

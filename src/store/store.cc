@@ -80,11 +80,21 @@ void Store::PublishGarbage() {
   pool_.garbage_ += garbage - std::exchange(garbage_published_, garbage);
 }
 
+bool Store::CanShare() const { return !IsCrowded(kWastePerRoom); }
+
+Pin Store::PinRecords(std::span<const GatherList> lists) {
+  const Pin pin = arena_.MakePin();
+  for (const GatherList& list : lists) {
+    if (list.account_ != nullptr) list.account_->PinWith(pin);
+  }
+  return pin;
+}
+
 bool Store::Lend(BulkRun& run) {
   // The filler asks for room for the run when it merges it, by when the loan has taken as much.
   const auto kept = static_cast<size_t>(kLendingRoomShare * static_cast<double>(pool_.Budget()));
   if (pool_.RoomForCopies() < run.Bytes() + std::max(kept, run.Bytes())) return false;
-  if (Excess(arena_.HoleBytes(), kHoleShareMax) > 0) return false;
+  if (!CanShare()) return false;
   for (BulkRun::Piece& piece : run.pieces()) {
     const size_t bytes = piece.bytes.size();
     if (piece.IsWorthASegment()) piece.block = arena_.Allocate(bytes, bytes);
@@ -136,7 +146,7 @@ void Store::Work() {
 // Freeing comes first, so that nothing doomed is moved. Holes come before dead records once they
 // are worth it, since cleaning only makes more holes.
 Store::Chore Store::NextChore() const {
-  if (!discarded_.empty()) return Chore::kFree;
+  if (!discarded_.empty() || arena_.CanFreeDeferred()) return Chore::kFree;
   const size_t holes = CanCompact() ? arena_.HoleBytes() : 0;
   if (Excess(holes, kHoleShareMax) > 0) return Chore::kCompact;
   if (IsCrowded(kWastePerRoom)) {
@@ -164,7 +174,9 @@ size_t Store::Excess(size_t bytes, double share) const {
 }
 
 void Store::FreeSlice() {
-  for (size_t blocks = 0; blocks < kFreedBlocksMax && !discarded_.empty(); ++blocks) {
+  size_t blocks = 0;
+  for (; blocks < kFreedBlocksMax && arena_.CanFreeDeferred(); ++blocks) arena_.FreeDeferred();
+  for (; blocks < kFreedBlocksMax && !discarded_.empty(); ++blocks) {
     if (!discarded_.front()->FreeSome()) discarded_.pop_front();
   }
 }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -37,8 +38,13 @@ class Store {
   // Until they have left MemoryPool::Used().
   size_t DiscardedBytesLeft() const;
 
-  // Gives the run a block for each segment, for another thread to fill. Nothing can be compacted
-  // until every loan has ended, so it refuses when that is due, and when memory is short.
+  // Another thread may work on the store's memory in two ways. Nothing is compacted meanwhile, so
+  // neither is allowed while the pool needs the memory that this shard wastes.
+  bool CanShare() const;
+  // Keeps the lists good, for another thread to gather. The store must not have changed since they
+  // were made.
+  Pin PinRecords(std::span<const GatherList> lists);
+  // Gives the run a block for each segment, for another thread to fill. It may refuse.
   bool Lend(BulkRun& run);
   // Frees the blocks that no slot has taken.
   void EndLoan(BulkRun& run);

@@ -15,7 +15,7 @@ namespace {
 
 using Backing = MemoryPool::Backing;
 constexpr size_t kLargeBudget = 8192 * kMiB;
-constexpr size_t kChunkBytes = 32 * kKiB;
+constexpr size_t kChunkBytes = 128 * kKiB;
 
 double SecondsNow() { return Seconds(std::chrono::steady_clock::now().time_since_epoch()); }
 
@@ -58,9 +58,11 @@ class Timings {
 };
 
 // Until reserves have shrunk and freed pages are gone.
-void Rest(const MemoryPool& pool) {
+void Rest() {
   std::this_thread::sleep_for(700ms);
-  while (pool.Returning() > 0) std::this_thread::sleep_for(1ms);
+  for (size_t before = SIZE_MAX; ResidentBytes() < before; std::this_thread::sleep_for(10ms)) {
+    before = ResidentBytes();
+  }
 }
 
 void LoadAndFind(benchmark::State& state) {
@@ -75,7 +77,7 @@ void LoadAndFind(benchmark::State& state) {
     for (uint64_t number = 0; number < kCount; ++number) writes.Time([&] { data.Write(number); });
   }
   Settle(data.store);
-  Rest(pool);
+  Rest();
   state.counters["overhead_bytes"] =
       Ratio(ResidentBytes() - before, kCount) - NumberedRecords::kKeyValueBytes;
   writes.Report(state, "write");
@@ -124,6 +126,7 @@ void Move(benchmark::State& state) {
   source.Load(10'000'000);
   Settle(source.store);
   Timings exports;
+  Timings gathers;
   Timings surveys;
   Timings merges;
   Timings slices;
@@ -135,7 +138,9 @@ void Move(benchmark::State& state) {
     for (size_t i = 0; i < source.slots.size(); i += 3) {
       LogCursor cursor = state.range(1) != 0 ? source.slots[i]->StartOfSweepByHash() : LogCursor{};
       for (bool done = false; !done; chunk.clear()) {
-        exports.Time([&] { done = source.slots[i]->Export(cursor, kChunkBytes, {}, chunk); });
+        GatherList list;
+        exports.Time([&] { done = source.slots[i]->Export(cursor, kChunkBytes, {}, list); });
+        gathers.Time([&] { list.AppendTo(chunk); });
         while (!target_pool.Warm(0)) std::this_thread::sleep_for(50us);
         surveys.Time([&] { run.Survey(chunk, target.store.secret()); });
         bool lent = false;
@@ -154,19 +159,20 @@ void Move(benchmark::State& state) {
   state.counters["copy_GB/s"] = gigabytes / (SecondsNow() - copy_start);
   state.counters["faults"] = static_cast<double>(FaultsOfThisThread() - faults_before);
   state.counters["export_M/s"] = Ratio(records, 1e6) / exports.TotalSeconds();
+  state.counters["gather_M/s"] = Ratio(records, 1e6) / gathers.TotalSeconds();
   state.counters["survey_and_copy_M/s"] = Ratio(records, 1e6) / surveys.TotalSeconds();
   state.counters["merge_M/s"] = Ratio(records, 1e6) / merges.TotalSeconds();
   merges.Report(state, "merge");
 
-  Rest(target_pool);
+  Rest();
   const size_t resident = ResidentBytes();
   const double free_start = SecondsNow();
   for (size_t i = 0; i < source.slots.size(); i += 3) {
     source.store.Discard(std::move(source.slots[i]));
   }
   while (source.store.HasWork()) slices.Time([&] { source.store.Work(); });
-  while (source_pool.Returning() > 0) std::this_thread::sleep_for(1ms);
   state.counters["free_GB/s"] = gigabytes / (SecondsNow() - free_start);
+  Rest();
   state.counters["freed_bytes_per_record"] = Ratio(resident - ResidentBytes(), records);
   slices.Report(state, "free_slice");
 }

@@ -103,7 +103,7 @@ TEST(StoreTest, ResidentMemoryFollowsTheData) {
   const auto falls_to = [&](size_t bytes_per_record) {
     Settle(data.store);
     const size_t limit = data.store.RecordCount() * bytes_per_record + kReserveBytes;
-    return Eventually([&] { return ResidentBytes() < before + limit && pool.Returning() == 0; });
+    return Eventually([&] { return ResidentBytes() < before + limit; });
   };
   data.Load(kCount);
   EXPECT_TRUE(falls_to(220 + 48));
@@ -117,6 +117,28 @@ TEST(StoreTest, ResidentMemoryFollowsTheData) {
     if (number % 4 != 0 && data.SlotOf(number)) data.SlotOf(number)->Erase(data.KeyOf(number));
   }
   EXPECT_TRUE(falls_to(220 + 100));
+}
+
+TEST(StoreTest, FreedPagesAreKeptUntilAnotherShardNeedsTheBudget) {
+  if (!kResidentSizeIsOurs) GTEST_SKIP();
+  const size_t before = ResidentBytes();
+  MemoryPool pool(128 * kMiB, Backing::kMapped, {.keeps_freed_for = 1h});
+  NumberedRecords giver(pool, 1);
+  giver.Load(200'000);
+  const size_t held = pool.Used();
+  // The pager has seen the peak once it has enlarged the reserve above it.
+  ASSERT_TRUE(Eventually([&] { return pool.Warm(8 * kMiB) && ResidentBytes() > before + held; }));
+  giver.store.Discard(std::move(giver.slots[0]));
+  Settle(giver.store);
+  for (int look = 0; look < 100; ++look) {
+    pool.Warm(8 * kMiB);
+    std::this_thread::sleep_for(1ms);
+    ASSERT_GT(ResidentBytes(), before + held);
+  }
+
+  NumberedRecords taker(pool, 1);
+  for (uint64_t number = 0; pool.Room() > 8 * kMiB; ++number) taker.Write(number);
+  EXPECT_TRUE(Eventually([&] { return ResidentBytes() < before + pool.Budget() + 8 * kMiB; }));
 }
 
 TEST(StoreTest, TheRestOfTheProcessCountsAgainstTheBudget) {

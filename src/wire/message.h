@@ -60,6 +60,11 @@ class Outbox {
  public:
   virtual ~Outbox() = default;
   virtual void Send(NodeId to, const Message& message) = 0;
+  // An outbox that has another thread for the gathering overrides this, and pins the records.
+  virtual void SendChunk(NodeId to, ListedChunk&& listed) {
+    std::string buffer;
+    Send(to, listed.Gather(buffer));
+  }
 };
 
 }  // namespace gimbal

@@ -3,6 +3,7 @@
 // What a filling member and its donors say to each other.
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -126,6 +127,15 @@ struct SizeReply {
   TabletRef tablet;
   uint64_t bytes = 0;
   GIMBAL_FIELDS(tablet, bytes)
+};
+
+// Not a message: a chunk whose records are still in the donor's store, with a list for each part.
+struct ListedChunk {
+  SlotChunk chunk;
+  std::vector<GatherList> records;
+
+  // Copies the records to `buffer`, and returns the chunk with views of them.
+  SlotChunk Gather(std::string& buffer) const;
 };
 
 // Between two servers' bulk connections: some messages from one shard to another, each encoded

@@ -76,7 +76,7 @@ struct Report {
   uint64_t memory_used = 0;
   // Of this shard: every copy held, donors' too.
   uint64_t records = 0;
-  // As of `map_version`, memory that it may free has not all gone back yet.
+  // As of `map_version`, memory that it may free has not all gone back to its pool yet.
   bool freeing = false;
   DiskStatus disk;
   // It has been told to stop, and asks to be taken out of its tablets first.

@@ -1,17 +1,9 @@
 #include "node/server/bulk_port.h"
 
-#include <cstring>
 #include <utility>
-
-#include "wire/codec.h"
 
 namespace gimbal {
 namespace {
-
-// Large enough to pay for waking the relay's thread, and small enough to stay in a cache; or, for a
-// shard to send in one slice.
-constexpr size_t kParcelBytesForThread = size_t{120} * 1024;
-constexpr size_t kParcelBytesForSlice = size_t{48} * 1024;
 
 // Even an idle relay has connections to time out.
 constexpr Duration kStepInterval = 1s;
@@ -26,29 +18,32 @@ BulkPort::BulkPort(EventLoop& loop, BulkRelay& relay, uint16_t shard)
   loop.Watch(relay.fd(), relay_watcher_, {.read = true}, Priority::kBackground);
 }
 
-void BulkPort::Send(NodeId to, const Endpoint& port, const Message& message) {
-  if (filling_ != nullptr && filling_->peer != to) Dispatch();
-  if (filling_ == nullptr) {
-    filling_ = dock_.outbound.Borrow();
-    if (filling_ == nullptr) return;
-    filling_->peer = to;
-    filling_->peer_port = port;
-    filling_->messages.clear();
-  }
-  std::string& out = filling_->messages;
-  const size_t size_at = out.size();
-  Encode(uint32_t{}, out);
-  EncodeMessage(message, out);
-  const auto size = static_cast<uint32_t>(out.size() - size_at - sizeof(uint32_t));
-  std::memcpy(&out[size_at], &size, sizeof size);
-
-  // A donor finishes one pull before the next, so more follows any chunk but the last.
-  const auto* chunk = std::get_if<SlotChunk>(&message);
-  const size_t full = relay_.has_own_thread() ? kParcelBytesForThread : kParcelBytesForSlice;
-  if (chunk == nullptr || chunk->last || out.size() >= full) Dispatch();
+Parcel* BulkPort::Address(NodeId to, const Endpoint& port) {
+  Parcel* parcel = dock_.outbound.Borrow();
+  if (parcel == nullptr) return nullptr;
+  parcel->peer = to;
+  parcel->peer_port = port;
+  parcel->pin.reset();
+  return parcel;
 }
 
-void BulkPort::Dispatch() { dock_.outbound.Send(std::exchange(filling_, nullptr)); }
+void BulkPort::Send(NodeId to, const Endpoint& port, const Message& message) {
+  Parcel* parcel = Address(to, port);
+  if (parcel == nullptr) return;
+  parcel->Pack(message);
+  dock_.outbound.Send(parcel);
+}
+
+void BulkPort::SendChunk(NodeId to, const Endpoint& port, ListedChunk&& listed, Store& store) {
+  if (!relay_.has_own_thread() || !store.CanShare()) {
+    return Send(to, port, listed.Gather(gathered_));
+  }
+  Parcel* parcel = Address(to, port);
+  if (parcel == nullptr) return;
+  parcel->pin = store.PinRecords(listed.records);
+  parcel->chunk = std::move(listed);
+  dock_.outbound.Send(parcel);
+}
 
 bool BulkPort::HasWork(const Clock& clock) {
   return HasDelivery() || (!relay_.has_own_thread() && clock.Now() >= relay_watcher_.step_due);

@@ -1,19 +1,20 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "io/peer/mesh.h"
 #include "node/server/bulk_relay.h"
 
 namespace gimbal {
 
-// A shard's end of the BulkRelay. It gathers small chunks into parcels worth a system call, and
-// hands over those that arrive.
+// A shard's end of the BulkRelay.
 class BulkPort final {
  public:
   BulkPort(EventLoop& loop, BulkRelay& relay, uint16_t shard);
 
   void Send(NodeId to, const Endpoint& port, const Message& message);
+  void SendChunk(NodeId to, const Endpoint& port, ListedChunk&& listed, Store& store);
 
   bool HasWork(const Clock& clock);
   // One slice: takes a delivery a step further, or else does some of the relay's I/O.
@@ -25,14 +26,15 @@ class BulkPort final {
     Instant step_due = Instant::max();
   };
 
-  void Dispatch();
+  // Null if too many are under way.
+  Parcel* Address(NodeId to, const Endpoint& port);
   bool HasDelivery();
   void TakeDelivery(Mesh::Node& node, Store& store);
 
   BulkRelay& relay_;
   RelayWatcher relay_watcher_;
   BulkRelay::Dock& dock_;
-  Parcel* filling_ = nullptr;
+  std::string gathered_;
   Delivery* arrived_ = nullptr;
 };
 

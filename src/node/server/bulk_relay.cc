@@ -3,6 +3,10 @@
 #include <pthread.h>
 #include <sched.h>
 
+#include <cstring>
+
+#include "wire/codec.h"
+
 namespace gimbal {
 namespace {
 
@@ -11,9 +15,17 @@ constexpr Duration kIdleWait = 1s;
 
 }  // namespace
 
+void Parcel::Pack(const Message& message) {
+  messages.assign(sizeof(uint32_t), '\0');
+  EncodeMessage(message, messages);
+  const auto size = static_cast<uint32_t>(messages.size() - sizeof(uint32_t));
+  std::memcpy(messages.data(), &size, sizeof size);
+}
+
 BulkRelay::BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity security,
                      Resolver& resolver, bool own_thread)
-    : resolver_(resolver),
+    : has_own_thread_(own_thread),
+      resolver_(resolver),
       docks_(server.shards),
       mesh_(loop_, {server.id}, std::move(listener), *this, std::move(security), Lane::kBulk) {
   for (Dock& dock : docks_) {
@@ -23,8 +35,10 @@ BulkRelay::BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity sec
   if (own_thread) thread_ = std::thread(&BulkRelay::Run, this);
 }
 
-BulkRelay::~BulkRelay() {
-  if (!has_own_thread()) return;
+BulkRelay::~BulkRelay() { StopThread(); }
+
+void BulkRelay::StopThread() {
+  if (!thread_.joinable()) return;
   loop_.Post([this] { stopping_ = true; });
   thread_.join();
 }
@@ -58,6 +72,11 @@ bool BulkRelay::SendParcels() {
   for (size_t shard = 0; shard < docks_.size(); ++shard) {
     Parcel* parcel = docks_[shard].outbound.Receive();
     if (parcel == nullptr) continue;
+    if (parcel->pin) {
+      const Message chunk = parcel->chunk.Gather(gathered_);
+      parcel->pin->Release();
+      parcel->Pack(chunk);
+    }
     sending_ = parcel;
     mesh_.Send({parcel->peer.server},
                Relayed{static_cast<uint16_t>(shard), parcel->peer.shard, parcel->messages});

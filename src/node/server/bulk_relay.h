@@ -13,10 +13,16 @@
 
 namespace gimbal {
 
-// Bulk messages from one shard to one peer, each encoded as a string.
+// A bulk message from one shard to one peer.
 struct Parcel {
+  // Makes `message` the parcel's contents, as the list of one string that Relayed carries.
+  void Pack(const Message& message);
+
   NodeId peer;
   Endpoint peer_port;
+  // With a pin, the relay gathers and packs the chunk.
+  std::optional<Pin> pin;
+  ListedChunk chunk;
   std::string messages;
 };
 
@@ -40,9 +46,12 @@ class BulkRelay final : private Mesh::Node {
             bool own_thread);
   ~BulkRelay() override;
 
+  // Its thread then no longer touches any shard's memory.
+  void StopThread();
+
   Dock& DockOf(uint16_t shard) { return docks_[shard]; }
 
-  bool has_own_thread() const { return thread_.joinable(); }
+  bool has_own_thread() const { return has_own_thread_; }
   // Readable when Step() has something to do.
   int fd() const { return loop_.fd(); }
   // Does a little, unless another thread is doing so. Returns whether there may be more.
@@ -58,11 +67,13 @@ class BulkRelay final : private Mesh::Node {
   void OnMessage(NodeId from, const Message& message) override;
   std::optional<Address> Locate(NodeId peer) override;
 
+  const bool has_own_thread_;
   Resolver& resolver_;
   std::deque<Dock> docks_;
   EventLoop loop_;
   Mesh mesh_;
   const Parcel* sending_ = nullptr;
+  std::string gathered_;
   bool stopping_ = false;
   std::mutex stepping_;
   std::thread thread_;

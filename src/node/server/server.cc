@@ -17,6 +17,9 @@ namespace {
 // For a scrape and a probe at once, beside a few connections that say nothing.
 constexpr size_t kHttpThreads = 4;
 
+// Large enough to pay for waking the relay's thread, and small enough to stay in its cache.
+constexpr size_t kRelayedChunkBytes = size_t{128} * 1024;
+
 // A server that was killed may keep its ports until it has given all its memory back.
 void AwaitPredecessor(const ServerOptions& options) {
   const auto deadline = std::chrono::steady_clock::now() + 5s;
@@ -46,6 +49,12 @@ absl::Status CheckCpus(const ServerOptions& options) {
 SpareCore FindSpareCore(const ServerOptions& options) {
   if (CountCores() <= options.threads) return SpareCore::kNone;
   return options.cpus.empty() ? SpareCore::kShared : SpareCore::kReserved;
+}
+
+// Without a spare core the pager may not run when the budget needs pages back, so it keeps none.
+PagerOptions PagingWith(SpareCore spare) {
+  return {.has_own_cpu = spare == SpareCore::kReserved,
+          .keeps_freed_for = spare == SpareCore::kNone ? 0s : 10s};
 }
 
 // Threads inherit this, and the shards then move to their own CPUs.
@@ -115,6 +124,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
     // Shards that polled on every core would leave none for the threads that fault memory in.
     const bool must_sleep = options.busy_poll == BusyPoll::kAuto && spare == SpareCore::kNone;
     setup->shard.busy_poll = must_sleep ? BusyPoll::kOff : options.busy_poll;
+    if (spare != SpareCore::kNone) setup->shard.chunk_bytes = kRelayedChunkBytes;
     setups.push_back(*std::move(setup));
   }
   auto http = HttpServer::Listen(options.identity, info.HttpPort(), kHttpThreads);
@@ -164,7 +174,7 @@ void Server::StartShards(std::vector<ShardThread::Setup> setups, const std::vect
 }
 
 Server::Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security, SpareCore spare)
-    : pool_(info.memory_budget, MemoryPool::Backing::kMapped, spare == SpareCore::kReserved),
+    : pool_(info.memory_budget, MemoryPool::Backing::kMapped, PagingWith(spare)),
       relay_(info, std::move(bulk_listener), std::move(security), resolver_,
              spare != SpareCore::kNone) {}
 
@@ -198,6 +208,7 @@ bool Server::HasLeft() const { return std::ranges::all_of(shards_, &ShardThread:
 
 Server::~Server() {
   http_.reset();
+  relay_.StopThread();
   for (const auto& shard : shards_) shard->Stop();
 }
 

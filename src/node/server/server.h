@@ -60,7 +60,6 @@ class Server {
 
   Credentials credentials_;
   DataDir data_dir_;
-  // It outlives the relay, which may still be filling the blocks of a shard that has gone.
   MemoryPool pool_;
   Resolver resolver_{[](const std::string& why) { spdlog::warn("{}", why); }};
   BulkRelay relay_;

@@ -153,6 +153,12 @@ void ShardThread::Send(NodeId to, const Message& message) {
   }
 }
 
+void ShardThread::SendChunk(NodeId to, ListedChunk&& listed) {
+  if (const ServerInfo* server = shard_.map().FindServer(to.server)) {
+    bulk_.SendChunk(to, {server->host, server->BulkPort()}, std::move(listed), shard_.store());
+  }
+}
+
 void ShardThread::FollowMap() {
   const ClusterMap& map = shard_.map();
   map_version_ = map.version();

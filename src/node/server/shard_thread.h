@@ -59,6 +59,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
   void FollowMap();
 
   void Send(NodeId to, const Message& message) override;
+  void SendChunk(NodeId to, ListedChunk&& listed) override;
   void OnMessage(NodeId from, const Message& message) override;
   std::optional<Address> Locate(NodeId peer) override;
 

@@ -91,6 +91,32 @@ bool IndexTable::IsSparse() const { return size_ + kSmallStep < capacity_ / 2; }
 
 bool IndexTable::IsRoomy() const { return capacity_ > CapacityFor(size_, 0); }
 
+size_t IndexTable::Append(std::span<const BulkRun::Entry> entries, uint32_t segment) {
+  // A store through `data` might change any member, as far as the compiler knows, so use copies.
+  IndexEntry* const data = Data();
+  const size_t capacity = capacity_;
+  const int depth = depth_;
+  const bool sampled = sampled_;
+  const uint64_t first_hash = entries.front().hash;
+  size_t next = after_latest_;
+  size_t count = 0;
+  for (const auto [hash, offset] : entries.first(std::min(entries.size(), SizeMax() - size_))) {
+    const size_t home = sampled ? SampledHomeOf(hash) : ScaledHome(hash, depth, capacity);
+    const size_t at = std::max(home, next);
+    const bool is_ours = (hash ^ first_hash) >> (32 - depth) == 0;
+    if (!is_ours || at == 0 || at >= capacity || at > home + kStepsMax || !data[at].IsEmpty())
+      break;
+    // Without a branch between them, which could not be predicted.
+    if (static_cast<int>(at != home) + static_cast<int>(data[at - 1].Hash() >= hash) == 2) break;
+    std::construct_at(data + at, hash, Location{segment, offset});
+    next = at + 1;
+    ++count;
+  }
+  size_ += static_cast<uint32_t>(count);
+  after_latest_ = static_cast<uint32_t>(next);
+  return count;
+}
+
 IndexEntry* IndexTable::MakeGapBefore(IndexEntry* at, size_t& shifted) {
   IndexEntry* end = Data() + capacity_;
   IndexEntry* gap = at;

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "base/prefetch.h"
+#include "store/log/bulk_run.h"
 #include "store/log/location.h"
 #include "store/memory/account.h"
 
@@ -66,9 +67,7 @@ class IndexTable {
   void Free(Account& account) { account.Free(block_); }
 
   int Depth() const { return depth_; }
-  bool IsFull() const {
-    return size_ >= (capacity_ <= kSmallEntries ? capacity_ : capacity_ - capacity_ / 8);
-  }
+  bool IsFull() const { return size_ >= SizeMax(); }
   bool IsSparse() const;
   // Larger than if it were built now.
   bool IsRoomy() const;
@@ -100,23 +99,17 @@ class IndexTable {
            shifted + std::abs(from.data() - (Data() + HomeOf(hash))) <= kStepsMax;
   }
 
-  // Inserts with no search, if it is plain that no entry has this hash and where it belongs: at its
-  // home, or just after the latest insertion. That is nearly always so when they come in order.
-  bool TryToAppend(uint32_t hash, Location location) {
-    const size_t home = HomeOf(hash);
-    const size_t at = std::max<size_t>(home, after_latest_);
-    if (at == 0 || at >= capacity_ || at > home + kStepsMax || !Data()[at].IsEmpty()) return false;
-    // Without a branch between them, which could not be predicted.
-    if (static_cast<int>(at != home) + static_cast<int>(Data()[at - 1].Hash() >= hash) == 2) {
-      return false;
-    }
-    Put(Data() + at, hash, location);
-    return true;
-  }
+  // Inserts the first entries of a segment with no search, and returns how many. The first must
+  // belong in this table. It stops unless it is plain that no entry has the next one's hash, and
+  // where that goes: at its home, or just after the latest insertion.
+  size_t Append(std::span<const BulkRun::Entry> entries, uint32_t segment);
 
   void Erase(IndexEntry* entry);
 
  private:
+  size_t SizeMax() const {
+    return capacity_ <= kSmallEntries ? capacity_ : capacity_ - capacity_ / 8;
+  }
   IndexEntry* Data() const { return reinterpret_cast<IndexEntry*>(block_.Data()); }
   void Put(IndexEntry* at, uint32_t hash, Location location) {
     after_latest_ = static_cast<uint32_t>(at + 1 - Data());
@@ -127,7 +120,10 @@ class IndexTable {
   size_t HomeOf(uint32_t hash) const {
     if (sampled_) [[unlikely]]
       return SampledHomeOf(hash);
-    return uint64_t{hash << depth_} * capacity_ >> 32;
+    return ScaledHome(hash, depth_, capacity_);
+  }
+  static size_t ScaledHome(uint32_t hash, int depth, size_t capacity) {
+    return uint64_t{hash << depth} * capacity >> 32;
   }
   size_t SampledHomeOf(uint32_t hash) const;
   Entries Samples() const;

@@ -50,8 +50,9 @@ TEST_F(CrowdedHashes, MakeNoLongRunInAnyOrder) {
     const uint32_t falling = 4'000'000 - i;
     const auto scattered = static_cast<uint32_t>(random() % 1'000'000);
     hashes.push_back(i < 10'000 ? scattered : i < 20'000 ? falling : rising);
-    i < 30'000 ? index_.FindOrInsert(hashes.back(), {}, none)
-               : index_.FindOrAppend(hashes.back(), {}, none);
+    const BulkRun::Entry entry{hashes.back(), 0};
+    const bool appended = i >= 30'000 && index_.Append({&entry, 1}, 0).empty();
+    if (!appended) index_.FindOrInsert(hashes.back(), {}, none);
     if (i % 100 == 0) {
       ASSERT_LT(LongestRun(), 3 * IndexTable::kStepsMax) << i;
     }

@@ -27,6 +27,17 @@ void SlotIndex::Expect(size_t entries) {
   expected_ = entries;
 }
 
+std::span<const BulkRun::Entry> SlotIndex::Append(std::span<const BulkRun::Entry> entries,
+                                                  uint32_t segment) {
+  while (!entries.empty()) {
+    const size_t count = TableWithRoomFor(entries.front().hash).Append(entries, segment);
+    if (count == 0) break;
+    size_ += count;
+    entries = entries.subspan(count);
+  }
+  return entries;
+}
+
 void SlotIndex::Erase(IndexEntry* entry) {
   IndexTable& table = tables_[TableOf(entry->Hash())];
   table.Erase(entry);
@@ -57,20 +68,14 @@ void SlotIndex::Trim() {
 
 std::optional<uint32_t> SlotIndex::Scan(uint32_t from, size_t count,
                                         absl::FunctionRef<void(const IndexEntry&)> visit) const {
-  constexpr uint64_t kHashes = uint64_t{1} << 32;
   size_t visited = 0;
   uint32_t last_hash = from;
-  for (uint64_t next = from; next < kHashes && size_ > 0;) {
-    const IndexTable& table = tables_[TableOf(static_cast<uint32_t>(next))];
-    for (const IndexEntry& entry : table.From(static_cast<uint32_t>(next))) {
-      if (entry.IsEmpty()) continue;
-      if (visited++ >= count && entry.Hash() != last_hash) return entry.Hash();
-      last_hash = entry.Hash();
-      visit(entry);
-    }
-    next = (next | ((kHashes >> table.Depth()) - 1)) + 1;
-  }
-  return std::nullopt;
+  return VisitFrom(from, [&](const IndexEntry& entry) {
+    if (visited++ >= count && entry.Hash() != last_hash) return false;
+    last_hash = entry.Hash();
+    visit(entry);
+    return true;
+  });
 }
 
 bool SlotIndex::FreeSome() {

@@ -2,10 +2,13 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
+#include <array>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "store/index/index_table.h"
 #include "store/memory/account.h"
@@ -41,15 +44,9 @@ class SlotIndex {
     return nullptr;
   }
 
-  // The same, and quicker if successive hashes mostly rise.
-  template <typename Matches>
-  IndexEntry* FindOrAppend(uint32_t hash, Location location, Matches matches) {
-    if (!TableWithRoomFor(hash).TryToAppend(hash, location)) {
-      return FindOrInsert(hash, location, matches);
-    }
-    ++size_;
-    return nullptr;
-  }
+  // Inserts the first entries of a segment, for as long as each is plainly new and goes just after
+  // the one before. That is nearly always so if their hashes rise. Returns the rest.
+  std::span<const BulkRun::Entry> Append(std::span<const BulkRun::Entry> entries, uint32_t segment);
 
   // First the table's descriptor, and later its entries.
   void PrefetchTable(uint32_t hash) const {
@@ -77,6 +74,33 @@ class SlotIndex {
   std::optional<uint32_t> Scan(uint32_t from, size_t count,
                                absl::FunctionRef<void(const IndexEntry&)> visit) const;
 
+  // Shows `take` the entries in that order, until it returns false. Returns the hash of the entry
+  // that it refused, if any.
+  template <typename Take>
+  std::optional<uint32_t> VisitFrom(uint32_t from, Take take) const {
+    constexpr uint64_t kHashes = uint64_t{1} << 32;
+    for (uint64_t next = from; next < kHashes && size_ > 0;) {
+      const IndexTable& table = tables_[TableOf(static_cast<uint32_t>(next))];
+      for (IndexTable::Entries rest = table.From(static_cast<uint32_t>(next)); !rest.empty();) {
+        // No branch could predict which entries are empty, so they are first sifted without one.
+        std::array<const IndexEntry*, kEntriesSifted> used;  // NOLINT: written before it is read.
+        const IndexTable::Entries some = rest.first(std::min(rest.size(), used.size()));
+        rest = rest.subspan(some.size());
+        PrefetchLines(rest.data(), sizeof(IndexEntry) * kEntriesSifted / kCacheLineBytes);
+        size_t count = 0;
+        for (const IndexEntry& entry : some) {
+          used[count] = &entry;
+          count += static_cast<size_t>(!entry.IsEmpty());
+        }
+        for (size_t i = 0; i < count; ++i) {
+          if (!take(*used[i])) return used[i]->Hash();
+        }
+      }
+      next = (next | ((kHashes >> table.Depth()) - 1)) + 1;
+    }
+    return std::nullopt;
+  }
+
   // Frees one table, after which the index is good for nothing else. False if none is left.
   bool FreeSome();
 
@@ -84,6 +108,7 @@ class SlotIndex {
   // On average. The next table to split holds twice this, and takes some 10 us to rebuild.
   static constexpr size_t kTableEntriesMax = 768;
   static constexpr size_t kTableEntriesMin = kTableEntriesMax / 4;
+  static constexpr size_t kEntriesSifted = 128;
 
   template <typename Matches>
   static IndexEntry* FindIn(IndexTable::Entries from, uint32_t hash, Matches matches) {

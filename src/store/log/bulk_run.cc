@@ -50,6 +50,7 @@ BulkRun::Piece BulkRun::CutPiece(std::string_view run) {
     piece.key_value_bytes += record.key.bytes.size() + record.value.size();
   }
   piece.bytes = run.substr(0, size);
+  piece.sorted = std::ranges::is_sorted(EntriesOf(piece), {}, &Entry::hash);
   return piece;
 }
 

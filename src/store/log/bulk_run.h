@@ -35,6 +35,8 @@ class BulkRun {
     // Of users' keys, without tombstones.
     uint32_t user_records = 0;
     uint32_t key_value_bytes = 0;
+    // Its entries are in the order of their hashes.
+    bool sorted = false;
 
     // If not, its records had better join the head of the log.
     bool IsWorthASegment() const;

@@ -87,6 +87,16 @@ class SlotLog {
     return record.IsTombstone() && segments_[at.segment].position + at.offset < tombstones_from_;
   }
 
+  // The same, but it reads the record only if its segment has such tombstones.
+  bool IsVoid(Location at) const {
+    const Segment& segment = segments_[at.segment];
+    return segment.tombstone_bytes > 0 && segment.position < tombstones_from_ &&
+           IsVoid(Read(at), at);
+  }
+  size_t MeanRecordBytes(uint32_t segment) const {
+    return segments_[segment].size / segments_[segment].records;
+  }
+
   // Visits the records of a segment that are not marked dead, as (record, location).
   template <typename Visit>
   void ForEachAlive(uint32_t segment, Visit visit) const {

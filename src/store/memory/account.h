@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 
 #include "store/memory/arena.h"
 
@@ -61,14 +62,18 @@ class Account {
   void Free(Block& block) {
     if (!block) return;
     Subtract(&Footprint::held_bytes, block.Footprint());
-    arena_.Free(block);
+    IsPinned() ? arena_.DeferFree(block) : arena_.Free(block);
   }
+
+  void PinWith(const Pin& pin) { last_pin_ = pin.number_; }
+  bool IsPinned() const { return last_pin_ != 0 && arena_.IsHeld(last_pin_); }
 
  private:
   Footprint own_;
   Footprint* total_;
   Arena& arena_;
   const MemoryPool& pool_;
+  uint64_t last_pin_ = 0;
 };
 
 }  // namespace gimbal

@@ -51,7 +51,16 @@ void Arena::Shrink(Block& block, size_t bytes) { Trim(block.header_, UnitsFor(by
 
 void Arena::Free(Block& block) { MakeHole(std::exchange(block.header_, nullptr)); }
 
-bool Arena::CanCompact() const { return skipped_ ? !region_.Releasing() : HoleBytes() > 0; }
+void Arena::DeferFree(Block& block) { deferred_.push_back({pins_made_, std::move(block)}); }
+
+void Arena::FreeDeferred() {
+  Free(deferred_.front().block);
+  deferred_.pop_front();
+}
+
+bool Arena::CanCompact() const {
+  return (skipped_ ? !region_.Releasing() : HoleBytes() > 0) && !IsHeld(pins_made_);
+}
 
 size_t Arena::Compact() {
   if (skipped_) {

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 
 #include "store/memory/block.h"
 #include "store/memory/hole_lists.h"
 #include "store/memory/memory_pool.h"
+#include "store/memory/pin.h"
 
 namespace gimbal {
 
@@ -25,6 +28,14 @@ class Arena {
   void Shrink(Block& block, size_t bytes);
   void Free(Block& block);
 
+  // Pins are numbered from 1. Nothing is compacted while any is held.
+  Pin MakePin() { return {pins_released_, ++pins_made_}; }
+  bool IsHeld(uint64_t pin) const { return pin > pins_released_.load(std::memory_order_acquire); }
+  // Keeps the block until the pins made so far are released, and FreeDeferred() comes to it.
+  void DeferFree(Block& block);
+  bool CanFreeDeferred() const { return !deferred_.empty() && !IsHeld(deferred_.front().pin); }
+  void FreeDeferred();
+
   // Holes included.
   size_t Bytes() const { return static_cast<size_t>(end_ - first_) * sizeof(BlockHeader); }
   size_t HoleBytes() const { return holes_.Bytes() + (skipped_ ? skipped_.Footprint() : 0); }
@@ -36,6 +47,11 @@ class Arena {
   size_t Compact();
 
  private:
+  struct Deferred {
+    uint64_t pin = 0;
+    Block block;
+  };
+
   size_t Slide();
   BlockHeader* Grow(uint32_t units);
   BlockHeader* Append(uint32_t units);
@@ -53,6 +69,11 @@ class Arena {
   HoleLists holes_;
   // Covers pages that the pager was giving back when the arena had to grow past them.
   Block skipped_;
+
+  uint64_t pins_made_ = 0;
+  std::atomic<uint64_t> pins_released_ = 0;
+  // These still count as used, so the memory budget bounds them.
+  std::deque<Deferred> deferred_;
 };
 
 }  // namespace gimbal

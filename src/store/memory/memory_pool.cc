@@ -49,15 +49,15 @@ size_t CountPagerHelpers() {
 
 }  // namespace
 
-MemoryPool::MemoryPool(size_t budget_bytes, Backing backing, bool pager_has_own_cpu)
+MemoryPool::MemoryPool(size_t budget_bytes, Backing backing, PagerOptions pager)
     : budget_(budget_bytes),
       admitted_max_(budget_bytes - budget_bytes / kHeadroomShare),
       copied_max_(budget_bytes - budget_bytes / kCopiesHeadroomShare) {
   if (backing == Backing::kMapped) {
     const size_t helpers = budget_ >= kHugePagesBudgetMin ? CountPagerHelpers() : 0;
     pager_ = std::make_unique<Pager>(
-        regions_, helpers, pager_has_own_cpu,
-        [this] { return budget_ - std::min(budget_, Taken()); }, [this] { MeasureOverhead(); });
+        regions_, helpers, pager, [this] { return budget_ - std::min(budget_, Taken()); },
+        [this] { MeasureOverhead(); });
   }
 }
 
@@ -86,12 +86,6 @@ void MemoryPool::TrimHeapIfOverBudget() const {
   if (!pager_ || budget_ < kOverheadBudgetMin || mallctl == nullptr) return;
   if (ResidentBytes() <= budget_ + budget_ / kUntrimmedShareMax) return;
   mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
-}
-
-size_t MemoryPool::Returning() const {
-  size_t bytes = 0;
-  if (pager_) regions_.ForEach([&](const Region& region) { bytes += region.SurplusBytes(); });
-  return bytes;
 }
 
 bool MemoryPool::Warm(size_t bytes) const { return !pager_ || pager_->Warm(bytes); }

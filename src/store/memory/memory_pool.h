@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <memory>
 
+#include "store/paging/pager_options.h"
 #include "store/paging/region_list.h"
 
 namespace gimbal {
@@ -19,7 +20,7 @@ class MemoryPool {
   // back.
   enum class Backing { kMapped, kHeap };
 
-  MemoryPool(size_t budget_bytes, Backing backing, bool pager_has_own_cpu = true);
+  MemoryPool(size_t budget_bytes, Backing backing, PagerOptions pager = {});
   ~MemoryPool();
 
   size_t Budget() const { return budget_; }
@@ -66,9 +67,6 @@ class MemoryPool {
   // The allocator keeps freed pages for a second. If the process is well over its budget, this
   // gives them back at once, which can take milliseconds. Otherwise it costs one system call.
   void TrimHeapIfOverBudget() const;
-
-  // Freed, and on its way back to the kernel.
-  size_t Returning() const;
 
   // Whether this much bulk data can be stored without a page fault. Asking enlarges the
   // reserve for a while, so ask only with bulk work in hand, and if the answer is no, again soon.

@@ -14,6 +14,8 @@ namespace {
 constexpr auto kSlowStep = 1500us;
 // A machine's memory is often a mix of pages that its host has supplied and others.
 constexpr int kQuickStepsToTrust = 128;
+constexpr int kSlowSmallStepsMax = 8;
+constexpr int kStepsBeforeRetryingSmall = 512;
 
 // Not the wall's, since the pager is preempted all the time.
 Duration TimeOfThisThread() {
@@ -26,12 +28,19 @@ Duration TimeOfThisThread() {
 
 PageSize::PageSize() : always_small_(prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) != 0) {}
 
-bool PageSize::Fault(bool shards_would_wait, absl::FunctionRef<bool()> step) {
-  SetSmall(shards_would_wait && quick_steps_wanted_ > 0);
+bool PageSize::Fault(Need need, absl::FunctionRef<bool()> step) {
+  const bool small_may_help =
+      need == Need::kShortFaults || (need == Need::kSpeed && huge_steps_due_ == 0);
+  SetSmall(small_may_help && quick_steps_wanted_ > 0);
   const Duration before = TimeOfThisThread();
   if (!step()) return false;
-  if (small_) return true;
   const bool slow = TimeOfThisThread() - before > kSlowStep;
+  if (small_) {
+    slow_small_steps_ = std::clamp(slow_small_steps_ + (slow ? 1 : -1), 0, kSlowSmallStepsMax);
+    if (slow_small_steps_ == kSlowSmallStepsMax) huge_steps_due_ = kStepsBeforeRetryingSmall;
+    return true;
+  }
+  huge_steps_due_ = std::max(huge_steps_due_ - 1, 0);
   quick_steps_wanted_ = slow ? kQuickStepsToTrust : std::max(quick_steps_wanted_ - 1, 0);
   return true;
 }

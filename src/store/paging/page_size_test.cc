@@ -8,6 +8,8 @@
 namespace gimbal {
 namespace {
 
+using Need = PageSize::Need;
+
 bool PagesAreSmall() { return prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) != 0; }
 
 bool QuickStep() { return true; }
@@ -27,33 +29,45 @@ class PageSizeTest : public testing::Test {
 
 TEST_F(PageSizeTest, IsSmallAfterASlowFaultOnlyWhileShardsWouldWait) {
   PageSize size;
-  size.Fault(true, SlowStep);
+  size.Fault(Need::kShortFaults, SlowStep);
   EXPECT_FALSE(PagesAreSmall());
-  for (int step = 0; step < 1000; ++step) size.Fault(true, QuickStep);
+  for (int step = 0; step < 1000; ++step) size.Fault(Need::kShortFaults, QuickStep);
   EXPECT_TRUE(PagesAreSmall()) << "quick small faults say nothing of huge ones";
-  size.Fault(false, QuickStep);
+  size.Fault(Need::kNothing, QuickStep);
   EXPECT_FALSE(PagesAreSmall());
-  size.Fault(true, QuickStep);
+  size.Fault(Need::kShortFaults, QuickStep);
   EXPECT_TRUE(PagesAreSmall()) << "one quick fault is not enough";
 }
 
 TEST_F(PageSizeTest, TrustsHugePagesAgainAfterManyQuickFaultsButNotAfterIdleSteps) {
   PageSize size;
-  size.Fault(false, SlowStep);
-  for (int step = 0; step < 1000; ++step) EXPECT_FALSE(size.Fault(false, [] { return false; }));
-  size.Fault(true, QuickStep);
+  size.Fault(Need::kNothing, SlowStep);
+  for (int step = 0; step < 1000; ++step)
+    EXPECT_FALSE(size.Fault(Need::kNothing, [] { return false; }));
+  size.Fault(Need::kShortFaults, QuickStep);
   EXPECT_TRUE(PagesAreSmall());
-  for (int step = 0; step < 1000; ++step) size.Fault(false, QuickStep);
-  size.Fault(true, QuickStep);
+  for (int step = 0; step < 1000; ++step) size.Fault(Need::kNothing, QuickStep);
+  size.Fault(Need::kShortFaults, QuickStep);
   EXPECT_FALSE(PagesAreSmall());
+}
+
+TEST_F(PageSizeTest, IsSmallForSpeedOnlyWhileSmallPagesAreQuicker) {
+  PageSize size;
+  size.Fault(Need::kSpeed, SlowStep);
+  size.Fault(Need::kSpeed, QuickStep);
+  EXPECT_TRUE(PagesAreSmall());
+  for (int step = 0; step < 10; ++step) size.Fault(Need::kSpeed, SlowStep);
+  EXPECT_FALSE(PagesAreSmall());
+  size.Fault(Need::kShortFaults, SlowStep);
+  EXPECT_TRUE(PagesAreSmall()) << "a shard still waits less for a small page";
 }
 
 TEST_F(PageSizeTest, LeavesHugePagesOffIfTheProcessWasStartedSo) {
   prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   PageSize size;
-  size.Fault(true, SlowStep);
-  size.Fault(true, QuickStep);
-  size.Fault(false, QuickStep);
+  size.Fault(Need::kShortFaults, SlowStep);
+  size.Fault(Need::kShortFaults, QuickStep);
+  size.Fault(Need::kNothing, QuickStep);
   EXPECT_TRUE(PagesAreSmall());
 }
 

@@ -28,15 +28,17 @@ constexpr auto kBulkLinger = 500ms;
 // On a machine with no idle core, waiting for this thread would stop a move for good.
 constexpr auto kColdMax = 100ms;
 
-// Each release interrupts every core that runs a shard, to flush its TLB.
-constexpr auto kReleasePause = 400us;
+// Each release interrupts every core that runs a shard, to flush its TLB. So they are far apart,
+// unless the budget needs the pages.
+constexpr Duration kReleasePause = 20ms;
+constexpr Duration kUrgentReleasePause = 400us;
 
 }  // namespace
 
-Pager::Pager(const RegionList& regions, size_t helpers, bool has_own_cpu,
+Pager::Pager(const RegionList& regions, size_t helpers, PagerOptions options,
              std::function<size_t()> unused_bytes, std::function<void()> on_tick)
     : regions_(regions),
-      has_own_cpu_(has_own_cpu),
+      options_(options),
       unused_bytes_(std::move(unused_bytes)),
       on_tick_(std::move(on_tick)),
       crew_(helpers) {
@@ -53,7 +55,8 @@ Pager::~Pager() {
 
 void Pager::OnTopMoved(const Region& region) {
   const size_t low_water = std::max(region.Reserve(), kRestingBytesMin) / 4 * 3;
-  if (region.BytesAhead() < low_water || region.SurplusBytes() > 0) Wake();
+  const bool releases_at_once = options_.keeps_freed_for == Duration{};
+  if (region.BytesAhead() < low_water || (releases_at_once && region.SurplusBytes() > 0)) Wake();
 }
 
 bool Pager::Warm(size_t bytes) {
@@ -76,22 +79,42 @@ void Pager::Run() {
   BecomeIdleThread("pager");
   while (!stopping_) {
     woken_ = false;
-    cold_since_ = Time{};
-    const bool demand = SizeReserves();
-    const bool shards_would_wait = !has_own_cpu_ && std::chrono::steady_clock::now() < bulk_until_;
-    bool released = false;
+    const Time now = std::chrono::steady_clock::now();
+    if (cold_since_.exchange(Time{}) != Time{}) behind_until_ = now + kBulkLinger;
+    const bool demand = SizeReserves(now);
+    const bool keeps = KeepFreedPages(now);
     bool faulted = false;
+    bool has_surplus = false;
     regions_.ForEach([&](Region& region) {
-      released = released || region.ReleaseStep();
-      faulted |= page_size_.Fault(shards_would_wait, [&] { return region.FaultStep(crew_); });
+      if (now >= next_release_ && region.ReleaseStep()) {
+        next_release_ =
+            std::chrono::steady_clock::now() + (keeps ? kReleasePause : kUrgentReleasePause);
+      }
+      has_surplus |= region.SurplusBytes() > 0;
+      faulted |= page_size_.Fault(NeedOfBulkData(now), [&] { return region.FaultStep(crew_); });
     });
-    if (faulted) continue;
-    if (released) {
-      std::this_thread::sleep_for(kReleasePause);
-    } else {
-      Sleep(demand ? kTick : kRestingTick);
-    }
+    if (!faulted) Sleep(has_surplus ? next_release_ - now : demand ? kTick : kRestingTick);
   }
+}
+
+PageSize::Need Pager::NeedOfBulkData(Time now) const {
+  if (now < bulk_until_ && !options_.has_own_cpu) return PageSize::Need::kShortFaults;
+  return now < behind_until_ ? PageSize::Need::kSpeed : PageSize::Need::kNothing;
+}
+
+bool Pager::KeepFreedPages(Time now) {
+  const bool period_ends = now >= next_period_;
+  if (period_ends) next_period_ = now + options_.keeps_freed_for;
+  size_t ahead = 0;
+  regions_.ForEach([&](const Region& region) { ahead += region.BytesAhead(); });
+  const bool keeps = options_.keeps_freed_for > Duration{} && ahead <= unused_bytes_() / 4 * 3;
+  regions_.ForEach([&](Region& region) {
+    Demand& demand = demands_[&region];
+    if (period_ends) demand.earlier_peak = std::exchange(demand.peak, demand.top);
+    demand.peak = std::max(demand.peak, demand.top);
+    region.SetKept(keeps ? std::max(demand.peak, demand.earlier_peak) : 0);
+  });
+  return keeps;
 }
 
 void Pager::Sleep(Duration limit) {
@@ -99,8 +122,7 @@ void Pager::Sleep(Duration limit) {
   sem_clockwait(&wakeup_, CLOCK_MONOTONIC, &deadline);
 }
 
-bool Pager::SizeReserves() {
-  const Time now = std::chrono::steady_clock::now();
+bool Pager::SizeReserves(Time now) {
   const bool tick = now >= next_tick_;
   if (tick) {
     next_tick_ = now + kTick;

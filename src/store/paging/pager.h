@@ -12,6 +12,7 @@
 #include "base/time.h"
 #include "store/paging/crew.h"
 #include "store/paging/page_size.h"
+#include "store/paging/pager_options.h"
 #include "store/paging/region_list.h"
 
 namespace gimbal {
@@ -23,7 +24,7 @@ class Pager {
  public:
   // `unused_bytes` tells how much of the budget is left for reserves. `on_tick` is called on the
   // pager's thread: every few milliseconds while memory grows, and otherwise every second.
-  Pager(const RegionList& regions, size_t helpers, bool has_own_cpu,
+  Pager(const RegionList& regions, size_t helpers, PagerOptions options,
         std::function<size_t()> unused_bytes, std::function<void()> on_tick);
   ~Pager();
 
@@ -38,17 +39,23 @@ class Pager {
   struct Demand {
     size_t top = 0;
     size_t growth = 0;  // A sum that decays with each tick.
+    // The highest tops in this period of keeping, and in the one before.
+    size_t peak = 0;
+    size_t earlier_peak = 0;
   };
 
   void Wake();
   void Run();
   void Sleep(Duration limit);
   // Returns whether any reserve is still raised by recent demand.
-  bool SizeReserves();
+  bool SizeReserves(Time now);
   size_t ReserveMax() const;
+  // Returns whether the budget has room for the pages that were freed lately.
+  bool KeepFreedPages(Time now);
+  PageSize::Need NeedOfBulkData(Time now) const;
 
   const RegionList& regions_;
-  const bool has_own_cpu_;
+  const PagerOptions options_;
   std::function<size_t()> unused_bytes_;
   std::function<void()> on_tick_;
   sem_t wakeup_{};
@@ -63,6 +70,9 @@ class Pager {
   PageSize page_size_;
   Time next_tick_;
   Time bulk_until_;
+  Time behind_until_;
+  Time next_period_;
+  Time next_release_;
 
   std::thread thread_;
 };

@@ -109,7 +109,9 @@ size_t Region::RoundUpToStep(size_t offset) const {
 }
 
 // Twice the reserve, so that a top that wavers does not fault and release the same pages.
-size_t Region::SurplusFrom() const { return RoundUpToStep(Top() + 2 * Reserve()); }
+size_t Region::SurplusFrom() const {
+  return RoundUpToStep(std::max<size_t>(kept_, Top() + 2 * Reserve()));
+}
 
 void Region::RaiseEdge(size_t edge) {
   size_t old_edge = edge_;

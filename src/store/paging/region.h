@@ -43,6 +43,8 @@ class Region {
   // For the pager. Both return whether there was a step to take.
 
   void SetReserve(size_t bytes) { reserve_ = bytes; }
+  // Pages below this offset are no surplus, however far the top has fallen.
+  void SetKept(size_t offset) { kept_ = offset; }
   bool FaultStep(Crew& crew);
   bool ReleaseStep();
 
@@ -64,6 +66,7 @@ class Region {
   std::atomic<size_t> top_ = 0;
   std::atomic<size_t> edge_ = 0;
   std::atomic<size_t> reserve_ = 0;
+  std::atomic<size_t> kept_ = 0;
   std::atomic<Pages> releasing_ = Pages{};
 };
 

@@ -5,9 +5,12 @@
 // A header is 64 bits of version and flags, then 40 bits of sizes. An expiry time may follow, and
 // then come the key and the value.
 
+#include <array>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <string>
 #include <string_view>
 
 #include "store/record/record.h"
@@ -58,8 +61,27 @@ class EncodedRecord {
   }
 
   // The dead mark exists only inside segments: a record that bears it is malformed anywhere else.
-  static void MarkDead(char* bytes) { bytes[kDeadShift / 8] |= 1 << kDeadShift % 8; }
+  // It is the only change to a pinned record, so its byte is shared between threads.
+  static void MarkDead(char* bytes) {
+    std::atomic_ref(bytes[kDeadByte])
+        .store(static_cast<char>(bytes[kDeadByte] | kDeadBit), std::memory_order_relaxed);
+  }
   bool IsDead() const { return (head_ >> kDeadShift) != 0; }
+
+  // Appends a stored record if it is among `versions`, without the dead mark that it may get at any
+  // moment.
+  static void AppendAsAlive(const char* bytes, VersionRange versions, std::string& out) {
+    const char flags =
+        std::atomic_ref(const_cast<char&>(bytes[kDeadByte])).load(std::memory_order_relaxed);
+    std::array<char, kHeaderBytes> header{};
+    std::memcpy(header.data(), bytes, kDeadByte);
+    header[kDeadByte] = static_cast<char>(flags & ~kDeadBit);
+    std::memcpy(&header[kDeadByte + 1], bytes + kDeadByte + 1, kHeaderBytes - kDeadByte - 1);
+    const EncodedRecord record(header.data());
+    if (!versions.Contains(record.GetVersion())) return;
+    out.append(header.data(), kHeaderBytes);
+    out.append(bytes + kHeaderBytes, record.Size() - kHeaderBytes);
+  }
 
   size_t Size() const { return KeyOffset(Expires()) + KeySize() + ValueSize(); }
 
@@ -67,7 +89,7 @@ class EncodedRecord {
     const char* key = bytes_ + KeyOffset(Expires());
     return {.key = {{key, KeySize()}, static_cast<KeySpace>(head_ >> kSpaceShift & 1)},
             .value = {key + KeySize(), ValueSize()},
-            .version = Version{head_ & ((uint64_t{1} << kTypeShift) - 1)},
+            .version = GetVersion(),
             .type = Type(),
             .expires_at = ExpiresAt()};
   }
@@ -77,11 +99,14 @@ class EncodedRecord {
   static constexpr int kSpaceShift = 55;
   static constexpr int kExpiresShift = 56;
   static constexpr int kDeadShift = 57;
+  static constexpr size_t kDeadByte = kDeadShift / 8;
+  static constexpr int kDeadBit = 1 << kDeadShift % 8;
   static constexpr int kSizesShift = 24;
   static constexpr int kKeySizeBits = 17;
 
   static size_t KeyOffset(bool expires) { return kHeaderBytes + (expires ? sizeof(WallMs) : 0); }
 
+  Version GetVersion() const { return Version{head_ & ((uint64_t{1} << kTypeShift) - 1)}; }
   bool Expires() const { return (head_ >> kExpiresShift & 1) != 0; }
   WallMs ExpiresAt() const {
     WallMs expires_at = 0;

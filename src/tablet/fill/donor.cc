@@ -1,6 +1,7 @@
 #include "tablet/fill/donor.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -20,16 +21,13 @@ constexpr size_t kKeyReplyBytesMax = 256 * 1024;
 // A sweep for changes reads far more than it sends, so a chunk takes only a few.
 constexpr size_t kChangeSweepsPerChunkMax = 8;
 
-// The pieces lie one after another in `bytes`, and end at `ends`.
-template <typename Piece>
-void PointInto(std::string_view bytes, const std::vector<size_t>& ends, std::vector<Piece>& pieces,
-               std::string_view Piece::*field) {
-  size_t begin = 0;
-  for (size_t i = 0; i < pieces.size(); ++i) {
-    pieces[i].*field = bytes.substr(begin, ends[i] - begin);
-    begin = ends[i];
-  }
-}
+// A chunk is merged in one slice, so this bounds its records. Those of a part that is too small to
+// be a segment count several times, since they are copied one by one.
+constexpr size_t kRecordsPerChunkMax = 1024;
+constexpr size_t kCostOfCopyingARecord = 4;
+
+// When the shard has to gather the records itself.
+constexpr size_t kGatheredChunkBytesMax = 32 * 1024;
 
 }  // namespace
 
@@ -86,7 +84,9 @@ void Donor::OnKeyPull(NodeId from, const KeyPull& pull) {
     }
     ends.push_back(scratch_.size());
   }
-  PointInto(scratch_, ends, answers, &KeyAnswer::record);
+  for (size_t i = 0, begin = 0; i < ends.size(); begin = ends[i++]) {
+    answers[i].record = std::string_view(scratch_).substr(begin, ends[i] - begin);
+  }
   context_.outbox.Send(from, message);
 }
 
@@ -98,7 +98,7 @@ void Donor::OnSlotPull(NodeId from, const SlotPull& pull) {
   if (sweeps_.size() < kSweepsMax) sweeps_.push_back({from, pull});
 }
 
-SlotPart Donor::NextPart(SlotAsk& ask, size_t bytes) {
+SlotPart Donor::NextPart(SlotAsk& ask, size_t bytes, GatherList& records) {
   const PullCursor from = ask.cursor;
   const Copy* copy = BestCopy(ask.slot, ask.since);
   if (copy == nullptr) {
@@ -120,8 +120,7 @@ SlotPart Donor::NextPart(SlotAsk& ask, size_t bytes) {
   }
   // The filler has later writes from the log. Sent again, they could keep a capped sweep from ever
   // reaching the end.
-  const bool ended =
-      copy->records->Export(ask.cursor.position, bytes, {after, ask.since}, scratch_);
+  const bool ended = copy->records->Export(ask.cursor.position, bytes, {after, ask.since}, records);
   // Its `since` at the end counts: what it merged during the sweep lay ahead of the cursor.
   return {
       .status = ended ? SlotPart::Status::kEnd : SlotPart::Status::kMore,
@@ -145,16 +144,24 @@ void Donor::Work() {
   Sweep& sweep = sweeps_.front();
   if (!MaySend(sweep)) return;
   SlotPull& pull = sweep.pull;
-  const size_t bytes = std::min<size_t>(chunk_bytes_, pull.bytes);
+  size_t bytes = std::min<size_t>(chunk_bytes_, pull.bytes);
+  if (!context_.store.CanShare()) bytes = std::min(bytes, kGatheredChunkBytesMax);
 
-  Message message{SlotChunk{.id = pull.id, .index = sweep.chunks_sent++}};
-  auto& chunk = std::get<SlotChunk>(message);
-  std::vector<size_t> ends;
+  // Looking for a copy can apply entries to any slot, which would spoil the lists made before it.
+  for (const SlotAsk& ask : std::span(pull.asks).subspan(sweep.next_ask)) {
+    BestCopy(ask.slot, ask.since);
+  }
+  ListedChunk listed{{.id = pull.id, .index = sweep.chunks_sent++}};
+  SlotChunk& chunk = listed.chunk;
+  size_t bytes_listed = 0;
+  size_t cost = 0;
   size_t change_sweeps = 0;
-  scratch_.clear();
-  while (sweep.next_ask < pull.asks.size() && scratch_.size() < bytes) {
-    chunk.parts.push_back(NextPart(pull.asks[sweep.next_ask], bytes - scratch_.size()));
-    ends.push_back(scratch_.size());
+  while (sweep.next_ask < pull.asks.size() && bytes_listed < bytes && cost < kRecordsPerChunkMax) {
+    GatherList& records = listed.records.emplace_back();
+    chunk.parts.push_back(NextPart(pull.asks[sweep.next_ask], bytes - bytes_listed, records));
+    bytes_listed += records.Bytes();
+    cost += records.RecordCount() *
+            (records.Bytes() < SlotLog::kTinySegmentBytes ? kCostOfCopyingARecord : 1);
     if (chunk.parts.back().status == SlotPart::Status::kMore) break;
     ++sweep.next_ask;
     // An empty log costs nothing to search.
@@ -162,13 +169,13 @@ void Donor::Work() {
     if (end.after != Version{} && end.position != LogCursor{}) ++change_sweeps;
     if (change_sweeps == kChangeSweepsPerChunkMax) break;
   }
-  PointInto(scratch_, ends, chunk.parts, &SlotPart::records);
   // Dead records count too, or a slot full of them could keep a pull going for long.
-  pull.bytes -= std::min<size_t>(std::max(bytes, scratch_.size()), pull.bytes);
+  pull.bytes -= std::min<size_t>(std::max(bytes, bytes_listed), pull.bytes);
   chunk.last = pull.bytes == 0 || sweep.next_ask == pull.asks.size();
-  flow_.Spend(std::ssize(scratch_));
-  context_.outbox.Send(sweep.filler, message);
+  flow_.Spend(static_cast<int64_t>(bytes_listed));
+  const NodeId filler = sweep.filler;
   if (chunk.last) sweeps_.pop_front();
+  context_.outbox.SendChunk(filler, std::move(listed));
 }
 
 }  // namespace gimbal

@@ -41,8 +41,7 @@ class Donor {
   Copy* BestCopy(Slot slot, Version since);
   bool Reaches(SlotState& state, Copy& copy, Version since);
   Version FurthestBefore(Slot slot, Version since) const;
-  // Appends the part's records to `scratch_`.
-  SlotPart NextPart(SlotAsk& ask, size_t bytes);
+  SlotPart NextPart(SlotAsk& ask, size_t bytes, GatherList& records);
 
   Context& context_;
   SlotTable& slots_;
