@@ -45,3 +45,11 @@ the same cost: it starts before its 160 connections are up, and with a warm-up o
 frames and handshakes 10.7 M, etcd's answers 8.6 M, messages into a shard or a coordinator 209,000, admin calls 26,000. The last two
 build a whole shard or coordinator for each run, and were still finding new paths at the end. The fuzzer of messages lets a failed
 `CHECK` pass, since peers are trusted not to lie. HTTP and TLS themselves are parsed by libraries, which were not fuzzed here.
+
+## What the HTTP library sees
+
+One request without a token, with a `Range` header of 4,000 ranges, ended any process whose threads had stacks of 2 MiB: the library
+matches that header with a recursive regular expression before it calls any handler. Larger stacks or dropping that one header would
+have mended only this case. The library also parses multipart bodies that way, and inflates a compressed body to any size. So we read
+the head ourselves and pass on only the headers that our routes use, with a request line of at most 1 KiB. The library's queue of
+accepted connections had no bound either. Ours holds 256 and serves the newest first, so that a probe does not wait behind silent ones.

@@ -219,6 +219,30 @@ TEST_F(LongMessageTest, APingOvertakesAnEntryThatIsPartlySent) {
   EXPECT_EQ(b_->entries, 1);
 }
 
+// The peer reads nothing until the ping is sent, so the kernel has taken all that it will.
+TEST_F(LongMessageTest, APingWaitsBehindLittleInTheKernel) {
+  const NodeId slow{ServerId{7}};
+  Socket socket = *Socket::Connect(b_->address);
+  const int receive_bytes = 64 * 1024;
+  setsockopt(socket.fd(), SOL_SOCKET, SO_RCVBUF, &receive_bytes, sizeof receive_bytes);
+  const std::string greeting = Greeting({.from = slow, .to = b_->id});
+  RunUntil([&] { return socket.Send(greeting) == greeting.size(); });
+  RunUntil([&] { return b_->last_sender == slow; });
+  b_->mesh.Send(slow, InstallOf(8));
+  b_->mesh.Flush();
+  b_->mesh.Send(slow, Ping{});
+
+  std::string ping;
+  AppendFrame(Ping{}, ping);
+  std::string received;
+  std::vector<char> buffer(receive_bytes);
+  RunUntil([&] {
+    received.append(buffer.data(), socket.Receive(buffer).value());
+    return received.find(ping) != std::string::npos;
+  });
+  EXPECT_LT(received.find(ping), 512 * 1024);
+}
+
 TEST_F(LongMessageTest, TheLogsOfAMergeMayExceedAFrame) {
   const Install install = InstallOf(65);
   a_.mesh.Send(b_->id, install);

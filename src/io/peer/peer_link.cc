@@ -20,6 +20,9 @@ constexpr size_t kHandshakeReadBytesMax = 4096;
 // Of what has skipped the queue. Bulk windows are far smaller, so only a stuck peer can fill it.
 constexpr size_t kBacklogBytesMax = 2 * kFramePayloadBytesMax;
 
+// A busy turn's ordinary messages, which are spared the queue and its copy.
+constexpr size_t kUnqueuedBytesMax = size_t{128} * 1024;
+
 constexpr uint32_t kFirstFormatWithPieces = 3;
 
 // Links are few and busy: keep buffers that a window of chunks fits in.
@@ -88,8 +91,8 @@ void PeerLink::Introduce(NodeId peer, Lane lane) {
 bool PeerLink::MaySkipQueue(const Message& message) const {
   if (!handshake_.MaySend()) return false;
   if (Overtakes(message)) return true;
-  return queue_.empty() && (lane_ == Lane::kBulk ||
-                            stream_.Unsent() + EncodedBytes(message) <= SendQueue::kPieceBytes);
+  return queue_.empty() &&
+         (lane_ == Lane::kBulk || stream_.Unsent() + EncodedBytes(message) <= kUnqueuedBytesMax);
 }
 
 void PeerLink::Send(const Message& message) {

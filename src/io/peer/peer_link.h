@@ -18,7 +18,7 @@ struct PeerSecurity {
 // One connection to a peer, on one lane. Once closed it does nothing, and waits to be destroyed.
 //
 // Messages leave in order, except that pings, pongs and acks overtake those that are queued. On the
-// urgent lane, the stream and the kernel each hold only a piece or two that is not sent yet, so a
+// urgent lane, the stream and the kernel each hold only a few pieces that are not sent yet, so a
 // ping waits for no more than that, however slow the link and however long the entries.
 class PeerLink final : private Watcher {
  public:

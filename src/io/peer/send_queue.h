@@ -19,8 +19,8 @@ namespace gimbal {
 // answered first, which on a slow link would otherwise fill the queue with copies.
 class SendQueue {
  public:
-  // A piece takes 5 ms at 200 Mbit/s, and is large enough to pay for its system call.
-  static constexpr size_t kPieceBytes = size_t{128} * 1024;
+  // A piece takes under 3 ms at 100 Mbit/s, and is large enough to pay for its system call.
+  static constexpr size_t kPieceBytes = size_t{32} * 1024;
   // The windows of several tablets. One more message of any size is let in.
   static constexpr size_t kBytesMax = size_t{64} * 1024 * 1024;
 
