@@ -57,6 +57,7 @@ class Connection : public Socket,
   void RunRequests();
   std::string& Output() override { return output_; }
   void Wake() override { loop_.WantFlush(); }
+  void Reoffer() override { RunRequests(); }
   bool Flush() override;
   void OnServerCrash() override;
   void BreakSoon();

@@ -40,6 +40,7 @@ void ShardLoop::OnMessage(NodeId from, const Message& message) { shard_->OnMessa
 // The process's clock stands still during a turn, so the scheduler is told that the input took the
 // time before it. A simulated shard wakes at no cost, and so has no reason to poll.
 Instant ShardLoop::EndTurn() {
+  shard_->RunQueuedRequests();
   const std::optional<Duration> took = input_time();
   shard_->FinishTurn(took ? std::optional(process().Now() - *took) : std::nullopt, [this] {
     if (!std::exchange(flush_wanted_, false)) return;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "command/arguments.h"
 #include "command/multi/multi.h"
 #include "command/node/map_replies.h"
@@ -94,6 +96,30 @@ Route Check(Args args, Rights rights, Reply& reply) {
   return {.command = command, .slot = *slot, .writes = writes};
 }
 
+// Calls `run` with a metered reply. If the meter stops it, calls `undo` and discards what it
+// replied.
+template <typename Run, typename Undo>
+MeteredRun RunMetered(WorkMeter& meter, WorkBudget budget, const Reply& reply, Run run, Undo undo) {
+  meter = WorkMeter(budget);
+  Reply own = reply.Continued(nullptr);
+  try {
+    run(reply.Continued(&meter));
+    return {meter.used()};
+  } catch (const WorkMeter::Exhausted& exhausted) {
+    undo();
+    own.Discard();
+    if (budget.time < kRequestWorkMax) return {std::min(meter.used(), budget.time), true};
+    if (!exhausted.reply_too_large) {
+      own.Error(kTooMuchWork);
+    } else if (budget.reply_bytes < kReplyBytesMax) {
+      own.Error("OOM the reply would exceed the memory that is left for it: split the request up");
+    } else {
+      own.Error("ERR the reply would exceed 16 MiB");
+    }
+    return {meter.used()};
+  }
+}
+
 }  // namespace
 
 std::string_view NameOf(const Command& command) { return command.name; }
@@ -172,14 +198,41 @@ Route Commands::ResolveForTransaction(const Route& route, Args& args, ClientStat
   return {};
 }
 
-void Commands::RunOnSlot(const Route& route, Args args, Transaction& transaction, Reply& reply) {
-  if (route.procedure != nullptr) return route.procedure->RunStep(*route.slot, transaction);
-  route.command->on_slot(args, transaction, reply);
+MeteredRun Commands::RunOnSlot(const Route& route, Args args, Transaction& transaction,
+                               Reply& reply, WorkBudget budget) {
+  WorkMeter& meter = transaction.meter();
+  return RunMetered(
+      meter, budget, reply,
+      [&](Reply metered) {
+        meter.ChargeArguments(args.size());
+        if (route.procedure != nullptr) return route.procedure->RunStep(*route.slot, transaction);
+        route.command->on_slot(args, transaction, metered);
+      },
+      [&] { transaction.DiscardWrites(); });
 }
 
-void Commands::RunOnNode(const Command& command, Args args, ClientState& client, std::string& out) {
-  NodeCall call{args, node_, users_, client, *map_replies_, slow_log_, Reply(out, client.protocol)};
-  command.on_node(call);
+MeteredRun Commands::RunOnNode(const Command& command, Args args, ClientState& client,
+                               std::string& out, WorkBudget budget) {
+  WorkMeter meter;
+  return RunMetered(
+      meter, budget, Reply(out, client.protocol),
+      [&](Reply metered) {
+        NodeCall call{args, node_, users_, client, *map_replies_, slow_log_, meter, metered};
+        command.on_node(call);
+      },
+      [] {});
+}
+
+std::vector<Slot> Commands::NextRound(ClientState& client, const Procedure::RoundOutcome& last,
+                                      std::string& out) {
+  WorkMeter meter;
+  std::vector<Slot> slots;
+  const Reply reply(out, client.protocol);
+  RunMetered(
+      meter, {}, reply, [&](Reply metered) { slots = client.procedure->NextRound(last, metered); },
+      [] {});
+  if (!reply.Written().empty()) client.procedure.reset();
+  return slots;
 }
 
 }  // namespace gimbal

@@ -15,6 +15,7 @@
 #include "command/reply.h"
 #include "command/request_parser.h"
 #include "command/users.h"
+#include "store/slot_store.h"
 #include "tablet/transaction.h"
 #include "wire/cluster_map.h"
 
@@ -75,8 +76,8 @@ class NodeView {
   virtual const ServerInfo& Server() const = 0;
   virtual const ClusterMap& Map() const = 0;
   virtual NodeFacts Facts() const = 0;
-  // SlotStore::Digest() of this shard's complete copy as a member, if it has one.
-  virtual std::optional<uint64_t> DigestOf(Slot slot) const = 0;
+  // A few records' part of the digest of this shard's complete copy as a member, if it has one.
+  virtual std::optional<DigestPart> DigestOf(Slot slot, uint32_t hash_from) const = 0;
   // A scan misses the slots that move during it, so the balancer is told to wait.
   virtual void OnScan() = 0;
 };
@@ -104,6 +105,16 @@ struct Route {
 // request that does not name its keys, such as EXEC, and where there are too many to compare.
 bool MayShareAKey(const Route& one, Args one_args, const Route& other, Args other_args);
 
+inline constexpr std::string_view kTooMuchWork = "ERR the request would take too long: split it up";
+
+struct MeteredRun {
+  // An estimate.
+  Duration work{};
+  // It needs more than the budget that it was given, which was less than kRequestWorkMax. It has
+  // written no reply and changed nothing, and can be run again.
+  bool stopped = false;
+};
+
 // Runs requests for one shard, and keeps what they share, such as the cached map replies.
 // It must outlive the ClientStates that it is given.
 class Commands {
@@ -123,11 +134,21 @@ class Commands {
   // next call.
   Route Resolve(Args& args, ClientState& client, Reply& reply);
 
-  // For a route with a slot. Writes exactly one reply.
-  static void RunOnSlot(const Route& route, Args args, Transaction& transaction, Reply& reply);
+  // Every command is run by one of the next three, under a WorkMeter. One that needs more than
+  // kRequestWorkMax changes nothing, and its reply is an error.
 
-  // For a route without. Appends exactly one reply to `out`, or leaves a procedure.
-  void RunOnNode(const Command& command, Args args, ClientState& client, std::string& out);
+  // For a route with a slot. Writes exactly one reply, unless it is stopped.
+  static MeteredRun RunOnSlot(const Route& route, Args args, Transaction& transaction, Reply& reply,
+                              WorkBudget budget = {});
+
+  // For a route without. Appends exactly one reply to `out`, or leaves a procedure, unless it is
+  // stopped.
+  MeteredRun RunOnNode(const Command& command, Args args, ClientState& client, std::string& out,
+                       WorkBudget budget = {});
+
+  // Procedure::NextRound() for the client's procedure, which is reset once it has replied.
+  static std::vector<Slot> NextRound(ClientState& client, const Procedure::RoundOutcome& last,
+                                     std::string& out);
 
   SlowLog& slow_log() { return slow_log_; }
 

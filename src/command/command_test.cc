@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "command/data/hash_value.h"
 #include "command/fake_node.h"
 #include "command/glob.h"
 #include "command/table.h"
@@ -57,7 +58,35 @@ TEST(Limits, HoldToTheByte) {
   EXPECT_THAT(node.Run(Request{"hset", "h", "f", value}), StartsWith("-ERR hash is too large"));
   Request mget(100, key);
   mget[0] = "mget";
-  EXPECT_EQ(node.Run(mget), "-ERR the reply would exceed 64 MiB\r\n");
+  EXPECT_EQ(node.Run(mget), "-ERR the reply would exceed 16 MiB\r\n");
+}
+
+TEST(Limits, BoundTheRepliesOfCommandsWithoutKeys) {
+  Request docs(kArgsMax, "cluster");
+  docs[0] = "command";
+  docs[1] = "docs";
+  EXPECT_THAT(FakeNode().Run(docs), StartsWith("-ERR the re"));
+}
+
+TEST(Limits, LeaveTimeForTheLargestOrdinaryRequests) {
+  FakeNode node;
+  std::vector<std::string> words{"mset"};
+  while (words.size() + 2 <= kArgsMax) {
+    words.insert(words.end(), {fmt::format("{{t}}{:017}", words.size()), std::string(200, 'v')});
+  }
+  EXPECT_EQ(node.Run(Request(words.begin(), words.end())), "+OK\r\n");
+  words[0] = "mget";
+  for (size_t i = 2; i < words.size(); i += 2) words[i] = words[i - 1];
+  EXPECT_THAT(node.Run(Request(words.begin(), words.end())), StartsWith("*65534"));
+
+  std::string hash;
+  for (uint32_t i = 0; hash.size() + 5 <= kValueBytesMax; ++i) {
+    HashValue::AppendField({{reinterpret_cast<const char*>(&i), 3}, ""}, hash);
+  }
+  std::string record;
+  AppendRecord({{"h"}, hash, Version{1}, ValueType::kHash}, record);
+  node.Run(Request{"slotload", "h", "replace", record.substr(0, 100), record.substr(100)});
+  EXPECT_THAT(node("hscan h 0"), StartsWith("*2\r\n$1\r\n0\r\n*419430"));
 }
 
 TEST(Strings, BlindWritesReadNothing) {
@@ -102,13 +131,14 @@ TEST(Hashes, ManyFieldsBehaveLikeFew) {
 
 TEST(Glob, MatchesAsRedisDoes) {
   using namespace std::string_view_literals;
+  WorkMeter meter;
   for (const auto pattern : {"*"sv, "a*c"sv, "a?[a-c]*"sv, "a[^x]\\b*"sv, "**\0*c"sv, "*[c-a"sv}) {
-    EXPECT_TRUE(GlobMatcher().Matches(pattern, "a\0bbc"sv)) << pattern;
+    EXPECT_TRUE(GlobMatches(pattern, "a\0bbc"sv, meter)) << pattern;
   }
   for (const auto pattern : {""sv, "a*b"sv, "a\\*"sv, "[^a]*"sv, "*c?"sv, "[]*"sv}) {
-    EXPECT_FALSE(GlobMatcher().Matches(pattern, "a\0bbc"sv)) << pattern;
+    EXPECT_FALSE(GlobMatches(pattern, "a\0bbc"sv, meter)) << pattern;
   }
-  EXPECT_FALSE(GlobMatcher().Matches("a*a*a*a*a*a*a*a*a*a*a*a*b", std::string(1000, 'a')));
+  EXPECT_FALSE(GlobMatches("a*a*a*a*a*a*a*a*a*a*a*a*b", std::string(1000, 'a'), meter));
 }
 
 TEST(Glob, NoRequestMatchesForLong) {
@@ -122,7 +152,7 @@ TEST(Glob, NoRequestMatchesForLong) {
                         .tablets = {{.slots = kAllSlots, .members = {{node.server.id, 0}}}}}));
   const std::string cursor = std::to_string((uint64_t{SlotOfKey(name)} << 32) + 1);
 
-  const std::string refusal = fmt::format("-{}\r\n", kPatternTooCostly);
+  const std::string refusal = fmt::format("-{}\r\n", kTooMuchWork);
   EXPECT_EQ(node.Run(Request{"hscan", name, "0", "match", costly}), refusal);
   EXPECT_EQ(node.Run(Request{"scan", cursor, "match", costly}), refusal);
   EXPECT_THAT(node.Run(Request{"scan", cursor, "match", "*aaaa}"}), HasSubstr(name));

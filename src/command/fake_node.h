@@ -43,12 +43,11 @@ class FakeNode : public NodeView, private Transaction {
     } else if (route.command != nullptr) {
       commands_.RunOnNode(*route.command, args, client, out);
     }
-    while (Procedure* procedure = client.procedure.get()) {
-      const std::vector<Slot> slots = procedure->NextRound({}, reply);
-      for (const Slot slot : slots) {
-        RunOnSlot({.slot = slot, .writes = true, .procedure = procedure}, {}, reply);
+    for (Procedure::RoundOutcome round; client.procedure;) {
+      for (const Slot slot : Commands::NextRound(client, std::exchange(round, {}), out)) {
+        Reply error(round.error, client.protocol);
+        RunOnSlot({.slot = slot, .writes = true, .procedure = client.procedure.get()}, {}, error);
       }
-      if (slots.empty()) client.procedure.reset();
     }
     return out;
   }
@@ -80,11 +79,11 @@ class FakeNode : public NodeView, private Transaction {
   const ClusterMap& Map() const override { return map; }
   NodeFacts Facts() const override { return {.keys = records_.size()}; }
   void OnScan() override {}
-  std::optional<uint64_t> DigestOf(Slot slot) const override {
-    return slot % 2 == 0 ? std::optional<uint64_t>(slot) : std::nullopt;
+  std::optional<DigestPart> DigestOf(Slot slot, uint32_t /*hash_from*/) const override {
+    return slot % 2 == 0 ? std::optional(DigestPart{slot}) : std::nullopt;
   }
 
-  std::optional<Record> GetSince(const Key& key, Version /*since*/) override {
+  std::optional<Record> DoGet(const Key& key, Version /*since*/) override {
     ++reads;
     const auto found = records_.find({key.space, std::string(key.bytes)});
     if (found == records_.end() || found->second.record.ExpiredAt(now)) return std::nullopt;
@@ -92,7 +91,7 @@ class FakeNode : public NodeView, private Transaction {
   }
 
   uint64_t StampOf(const Key& key) override {
-    const std::optional<Record> record = Get(key);
+    const std::optional<Record> record = Peek(key);
     return record ? static_cast<uint64_t>(record->version) : ~deletions_.Of(key);
   }
 
@@ -116,16 +115,16 @@ class FakeNode : public NodeView, private Transaction {
   KeyCount CountKeysToEndOfTablet() override { return {records_.size(), kAllSlots.last}; }
   uint32_t ScanPositionOf(const Key& key) const override { return IndexHashOf({}, key); }
 
-  void Put(const Key& key, ValueType type, std::string_view value, WallMs expires_at) override {
+  void DoPut(const Key& key, ValueType type, std::string_view value, WallMs expires_at) override {
     CHECK(key.bytes.size() <= kKeyBytesMax && value.size() <= kValueBytesMax);
-    Delete(key);
+    DoDelete(key);
     auto& [name, stored] = *records_.try_emplace({key.space, std::string(key.bytes)}).first;
     stored.value = value;
     written_bytes_ += value.size();
     stored.record = {{name.second, key.space}, stored.value, WriteVersion(), type, expires_at};
   }
 
-  void Delete(const Key& key) override {
+  void DoDelete(const Key& key) override {
     deletions_.Add(key);
     const Records::key_type name(key.space, key.bytes);
     undo_.emplace_back(name, records_.extract(name));

@@ -9,6 +9,8 @@
 namespace gimbal {
 namespace {
 
+constexpr Duration kWorkPerStep = 3ns;
+
 uint8_t TakeByte(std::string_view& pattern) {
   const char c = pattern.front();
   pattern.remove_prefix(1);
@@ -46,21 +48,19 @@ bool TakeElement(std::string_view& pattern, uint8_t byte) {
 
 }  // namespace
 
-bool GlobMatcher::Matches(std::string_view pattern, std::string_view text) {
-  if (gave_up()) return false;
-  steps_max_ += kStepsPerTextByte * std::ssize(text);
+bool GlobMatches(std::string_view pattern, std::string_view text, WorkMeter& meter) {
   // Only the latest star ever needs to take more: what follows it, and where it stopped.
   std::optional<std::pair<std::string_view, std::string_view>> star;
-  while (!text.empty() && !gave_up()) {
+  while (!text.empty()) {
     if (pattern.starts_with('*')) {
       pattern.remove_prefix(1);
-      ++steps_;
+      meter.Charge(kWorkPerStep);
       star = {pattern, text};
       continue;
     }
     const int64_t before = std::ssize(pattern);
     const bool fits = !pattern.empty() && TakeElement(pattern, static_cast<uint8_t>(text.front()));
-    steps_ += before - std::ssize(pattern);
+    meter.Charge(std::max<int64_t>(1, before - std::ssize(pattern)) * kWorkPerStep);
     if (fits) {
       text.remove_prefix(1);
     } else if (star) {
@@ -70,7 +70,8 @@ bool GlobMatcher::Matches(std::string_view pattern, std::string_view text) {
       return false;
     }
   }
-  return pattern.find_first_not_of('*') == std::string_view::npos;
+  for (; pattern.starts_with('*'); pattern.remove_prefix(1)) meter.Charge(kWorkPerStep);
+  return pattern.empty();
 }
 
 }  // namespace gimbal

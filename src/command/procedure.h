@@ -25,7 +25,8 @@ class Procedure {
 
   virtual ~Procedure() = default;
 
-  // The slots of the next round, each at most once; or none, having written the reply.
+  // The slots of the next round, each at most once; or none, having written the reply. With neither
+  // it is called again, after other connections have had their turn if that is due.
   virtual std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) = 0;
 
   // May be run again before its round ends, and then only the last run counts.

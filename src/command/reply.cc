@@ -11,12 +11,16 @@ void Reply::Header(char type, int64_t number) {
   char* end = std::to_chars(line + 1, line + sizeof(line) - 2, number).ptr;
   *end++ = '\r';
   *end++ = '\n';
-  out_.append(line, end - line);
+  Raw({line, end});
 }
 
-void Reply::Simple(std::string_view text) { out_.append("+").append(text).append("\r\n"); }
+void Reply::Simple(std::string_view text) {
+  Charge(text.size());
+  out_.append("+").append(text).append("\r\n");
+}
 
 void Reply::Error(std::string_view text) {
+  Charge(text.size());
   const auto start = static_cast<ptrdiff_t>(out_.size());
   out_.append("-").append(text);
   // Errors quote what the client sent, which must not end the line early.
@@ -29,7 +33,7 @@ void Reply::Integer(int64_t value) { Header(':', value); }
 
 void Reply::Bulk(std::string_view bytes) {
   Header('$', std::ssize(bytes));
-  out_.append(bytes);
+  Raw(bytes);
   out_.push_back('\r');
   out_.push_back('\n');
 }
@@ -38,6 +42,7 @@ void Reply::Text(std::string_view text) {
   if (!Resp3()) return Bulk(text);
   constexpr std::string_view kFormat = "txt:";
   Header('=', std::ssize(kFormat) + std::ssize(text));
+  Charge(text.size());
   out_.append(kFormat).append(text).append("\r\n");
 }
 
@@ -52,17 +57,6 @@ void Reply::Set(size_t elements) { Header(Resp3() ? '~' : '*', static_cast<int64
 void Reply::Map(size_t pairs) {
   if (!Resp3()) return Array(2 * pairs);
   Header('%', static_cast<int64_t>(pairs));
-}
-
-void Reply::ReplaceWithError(std::string_view text) {
-  out_.resize(start_);
-  Error(text);
-}
-
-bool Reply::RefuseIfTooLarge() {
-  if (Written().size() <= kReplyBytesMax) return false;
-  ReplaceWithError("ERR the reply would exceed 64 MiB");
-  return true;
 }
 
 }  // namespace gimbal

@@ -5,17 +5,17 @@
 #include <string>
 #include <string_view>
 
+#include "tablet/work_meter.h"
+
 namespace gimbal {
 
 enum class Protocol : uint8_t { kResp2 = 2, kResp3 = 3 };
 
-// A short request can name a large value many times; commands that allow it stop here.
-inline constexpr size_t kReplyBytesMax = 64 * 1024 * 1024;
-
-// Appends RESP to a string.
+// Appends RESP to a string. With a meter, each part is charged before it is appended.
 class Reply {
  public:
-  Reply(std::string& out, Protocol protocol) : out_(out), start_(out.size()), protocol_(protocol) {}
+  Reply(std::string& out, Protocol protocol, WorkMeter* meter = nullptr)
+      : out_(out), start_(out.size()), protocol_(protocol), meter_(meter) {}
 
   void Ok() { Raw("+OK\r\n"); }
 
@@ -33,24 +33,29 @@ class Reply {
   void Set(size_t elements);
   void Map(size_t pairs);
   // Already encoded.
-  void Raw(std::string_view resp) { out_.append(resp); }
+  void Raw(std::string_view resp) {
+    Charge(resp.size());
+    out_.append(resp);
+  }
 
   Protocol protocol() const { return protocol_; }
   // All that this Reply has appended.
   std::string_view Written() const { return std::string_view(out_).substr(start_); }
-  void ReplaceWithError(std::string_view text);
-  // If what is written exceeds kReplyBytesMax, replaces it with an error and returns true.
-  bool RefuseIfTooLarge();
-  // Continues the same output, for an element that may have to be refused on its own.
-  Reply Nested() const { return Reply(out_, protocol_); }
+  void Discard() { out_.resize(start_); }
+  // A reply that begins at the present end of the same output.
+  Reply Continued(WorkMeter* meter) const { return {out_, protocol_, meter}; }
 
  private:
+  void Charge(size_t bytes) {
+    if (meter_ != nullptr) meter_->ChargeReply(bytes);
+  }
   void Header(char type, int64_t number);
   bool Resp3() const { return protocol_ == Protocol::kResp3; }
 
   std::string& out_;
   size_t start_;
   Protocol protocol_;
+  WorkMeter* meter_;
 };
 
 }  // namespace gimbal

@@ -186,7 +186,7 @@ constexpr Command kTransactions[] = {
               "exec", 1, {}, h::Exec,
               "Runs the queued commands atomically, with one version for all their writes.",
               "All keys, watched ones too, must be in one slot. Sends and writes at most 8 MiB. "
-              "One whose work is estimated at over 50 ms, such as a dozen passes over a hash of "
+              "One whose work is estimated at over 30 ms, such as seven passes over a hash of "
               "90,000 fields, gets an error and has no effect. MOVED and OOM come here, not as "
               "commands are queued; after WATCH, nil comes instead of MOVED.")),
     After(InMulti::kRunsAtOnce,
@@ -245,11 +245,12 @@ constexpr Command kCluster[] = {
          "members only and the owner first. `reached` is a version that the log has come to, or 0 "
          "while the tablet changes hands.",
          kOwn),
-    Needing(Rights::kReadWrite, Node("gimbal|digest first last", 4, h::GimbalDigest,
-                                     "Returns a digest of each slot's records, or nil without a "
-                                     "complete copy. Reads them all "
-                                     "at once, so other requests wait.",
-                                     kOwn)),
+    Needing(Rights::kReadWrite,
+            Node("gimbal|digest first last", 4, h::GimbalDigest,
+                 "Returns a digest of each slot's records, or nil without a "
+                 "complete copy. It reads a few at a time, so it may take long, and is exact only "
+                 "for a slot that is not written meanwhile.",
+                 kOwn)),
 };
 
 constexpr Command kServer[] = {
@@ -264,7 +265,7 @@ constexpr Command kServer[] = {
          "Lists the keys in the slots that this node owns. Waits for a slot that is filling, and "
          "misses nothing in it.",
          "COUNT stops at 1,000 and a pattern at 1 KiB; one that needs more than 10 million steps "
-         "of backtracking is refused. As in Redis, a scan of every node can miss "
+         "of backtracking in a slot is refused. As in Redis, a scan of every node can miss "
          "a slot that changes owner during it; the balancer's routine steps wait. A replica "
          "owns none, and after READONLY refuses."),
     Needing(Rights::kReadWrite,

@@ -19,12 +19,14 @@ struct NodeCall {
   ClientState& client;
   MapReplies& map_replies;
   SlowLog& slow_log;
+  WorkMeter& meter;
   Reply reply;
 
   bool AtBackup() const { return client.role == Role::kBackup; }
 };
 
-// Each writes exactly one reply, and changes nothing if that is an error.
+// Each writes exactly one reply, and changes nothing if that is an error. The meter may stop either
+// kind and run it again, so a NodeHandler that changes anything must have a short reply.
 using SlotHandler = void(Args args, Transaction& transaction, Reply& reply);
 using NodeHandler = void(NodeCall& call);
 

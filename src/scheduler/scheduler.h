@@ -31,6 +31,10 @@ enum class BusyPoll : uint8_t {
 // - A shard that has requests polls, since waking a thread is most of a short request's time.
 class Scheduler {
  public:
+  // How long a turn reads new input, and how long one connection runs before it yields. That is
+  // enough to gather a batch, and does not keep the writes in it or the shard's peers waiting long.
+  static constexpr Duration kTurnBudget = 200us;
+
   // A kind of background work, which comes in slices of some tens of microseconds.
   struct Task {
     // Tasks that all have work divide the background's time in proportion to this.

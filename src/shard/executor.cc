@@ -15,12 +15,22 @@ constexpr int kRetryHintMs = 50;
 
 Executor::Result Hold(Slot slot) { return {{Wait::For::kChange, slot}}; }
 
+Executor::Result HoldForRoom(Slot slot) {
+  return {.wait = {Wait::For::kChange, slot}, .lacks_room = true};
+}
+
 Wait ForCommit(Slot slot, Version version) {
   return {Wait::For::kCommit, slot, static_cast<uint64_t>(version)};
 }
 
 bool HasNotRun(const Wait& wait) {
   return wait.what == Wait::For::kChange || wait.what == Wait::For::kKey;
+}
+
+// A write that cannot be ordered is not run, since its work would be thrown away. A cheap one need
+// not wait for a claim, because it may fit in the allowance.
+bool WouldWaitForRoom(const Owner& owner, const Executor::Attempt& attempt) {
+  return !owner.CanOrder() || (attempt.budget.time == kRequestWorkMax && owner.AwaitsClaim());
 }
 
 // No member of some epoch that may have served is left to say what it committed.
@@ -45,35 +55,33 @@ Executor::Result Executor::ReplyOverloaded(Reply& reply) {
   return {};
 }
 
-Executor::Result Executor::Run(const Call& call, Args args, bool follows_pending,
+Executor::Result Executor::Run(const Call& call, Args args, const Attempt& attempt,
                                std::string& out) {
+  work_ = {};
   const Replica* replica = tablets_.slots()[*call.route.slot].replica;
   const size_t begin = out.size();
   Reply reply(out, call.protocol);
   const bool serves =
       replica != nullptr && (replica->IsOwner() || (call.backups_may_read && !call.route.writes));
-  const Result result =
-      serves ? RunAtMember(call, args, follows_pending, out) : Redirect(call, reply);
-  if (result.wait.what == Wait::For::kNothing || result.ordered) return result;
+  const Result result = serves ? RunAtMember(call, args, attempt, out) : Redirect(call, reply);
+  if (result.IsAnswered() || result.ordered) return result;
 
-  if (HasNotRun(result.wait) || waitlist_.IsFull()) out.resize(begin);
-  return waitlist_.IsFull() ? ReplyOverloaded(reply) : result;
+  if (HasNotRun(result.wait) || !attempt.may_wait) out.resize(begin);
+  return attempt.may_wait ? result : ReplyOverloaded(reply);
 }
 
-SlotRange Executor::TabletAround(Slot slot) const {
-  const Tablet* tablet = context_.map.FindTablet(slot);
-  return tablet != nullptr ? tablet->slots : kAllSlots;
-}
-
-void Executor::Execute(const Call& call, Args args, View view, std::string& out) {
+bool Executor::Execute(const Call& call, Args args, View view, WorkBudget budget,
+                       std::string& out) {
   const Slot slot = *call.route.slot;
   const SlotState& state = tablets_.slots()[slot];
   Reply reply(out, call.protocol);
   transaction_.Begin(*state.replica, slot, *state.copy, view);
-  Commands::RunOnSlot(call.route, args, transaction_, reply);
+  const MeteredRun run = Commands::RunOnSlot(call.route, args, transaction_, reply, budget);
+  work_ += run.work;
+  return !run.stopped;
 }
 
-Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows_pending,
+Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attempt& attempt,
                                        std::string& out) {
   const Slot slot = *call.route.slot;
   SlotState& state = tablets_.slots()[slot];
@@ -85,22 +93,28 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
     if (fill.IsLost(slot)) return ReplyLost(slot, fill.lost_at, reply);
   }
 
+  if (call.route.writes && call.route.procedure == nullptr &&
+      WouldWaitForRoom(static_cast<Owner&>(replica), attempt)) {
+    return HoldForRoom(slot);
+  }
+
   const bool may_skip_pending = replica.IsOwner()
                                     ? replica.HasStarted() || state.copy->sole_owner ||
                                           Planted("read.skips_inherited_entries")
                                     : Planted("read.backup_skips_pending_entries");
-  const bool latest = call.route.writes || follows_pending || !may_skip_pending;
-  Execute(call, args, latest ? View::kLatest : View::kCommitted, out);
+  const bool latest = call.route.writes || attempt.follows_pending || !may_skip_pending;
+  if (!Execute(call, args, latest ? View::kLatest : View::kCommitted, attempt.budget, out))
+    return {.costly = true};
   if (!latest && transaction_.wrote()) {
     // It met an expired key, and a write must build on the whole log.
     out.resize(begin);
-    Execute(call, args, View::kLatest, out);
+    if (!Execute(call, args, View::kLatest, attempt.budget, out)) return {.costly = true};
   }
   if (transaction_.missed_slot()) return Hold(slot);
   if (!transaction_.missed().empty()) {
     out.resize(begin);
     ++replica.traffic().misses;
-    return PullMissedKeys(call.route, reply);
+    return PullMissedKeys(call.route, attempt, reply);
   }
   // A sweep makes one shard after another look hot, and the balancer must not chase it.
   if (call.route.procedure == nullptr) Count(call, state);
@@ -117,9 +131,9 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, bool follows
     return {};
   }
   auto& owner = static_cast<Owner&>(replica);
-  const Admission::Verdict verdict = Admit(owner);
+  const Admission::Verdict verdict = Admit(owner, attempt);
   if (verdict == Admission::Verdict::kNow) return Order(owner, slot);
-  if (verdict == Admission::Verdict::kLater) return Hold(slot);
+  if (verdict == Admission::Verdict::kLater) return HoldForRoom(slot);
   out.resize(begin);
   reply.Error("OOM command not allowed: a server that holds this key is at its memory limit");
   return {};
@@ -133,14 +147,15 @@ void Executor::Count(const Call& call, SlotState& state) const {
   traffic.exposed += transaction_.looked_up() && !call.skips_filling;
 }
 
-Admission::Verdict Executor::Admit(Owner& owner) {
-  if (!owner.CanOrder() || waitlist_.IsFull()) return Admission::Verdict::kLater;
+Admission::Verdict Executor::Admit(Owner& owner, const Attempt& attempt) {
+  if (!owner.CanOrder() || !attempt.may_wait) return Admission::Verdict::kLater;
   tablets_.replicas().Touch(owner);
   return owner.Admit(transaction_.MemoryDemand());
 }
 
-Executor::Result Executor::PullMissedKeys(const Route& route, Reply& reply) {
-  if (waitlist_.IsFull() || tablets_.key_puller().IsFull()) return ReplyOverloaded(reply);
+Executor::Result Executor::PullMissedKeys(const Route& route, const Attempt& attempt,
+                                          Reply& reply) {
+  if (!attempt.may_wait || tablets_.key_puller().IsFull()) return ReplyOverloaded(reply);
   const Slot slot = *route.slot;
   const auto& missed = transaction_.missed();
   // Several keys may come in different turns, and a write may yet have to wait for room.

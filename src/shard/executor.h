@@ -5,7 +5,6 @@
 
 #include "shard/map_follower.h"
 #include "shard/request.h"
-#include "shard/waitlist.h"
 #include "tablet/slots/slot_transaction.h"
 #include "tablet/tablets.h"
 
@@ -17,38 +16,50 @@ void ReplyTryAgain(Reply& reply, std::string_view why);
 // reply must wait for. The rules for linearizable reads and writes are all applied here.
 class Executor {
  public:
-  Executor(Context& context, Tablets& tablets, MapFollower& map_follower, const Waitlist& waitlist)
+  Executor(Context& context, Tablets& tablets, MapFollower& map_follower)
       : context_(context),
         tablets_(tablets),
         map_follower_(map_follower),
-        waitlist_(waitlist),
         transaction_(context.clock, tablets.slots()) {}
+
+  // What may differ between two runs of one request.
+  struct Attempt {
+    WorkBudget budget;
+    // An earlier request of the connection awaits a commit, and this one must not see an older
+    // state than that did.
+    bool follows_pending = false;
+    // If not, it is refused instead.
+    bool may_wait = true;
+  };
 
   struct Result {
     Wait wait;
     bool ordered = false;
+    // It needs more than the attempt's budget, and has done nothing.
+    bool costly = false;
+    // It is held until the log has room.
+    bool lacks_room = false;
+
+    bool IsAnswered() const { return wait.what == Wait::For::kNothing && !costly; }
   };
 
   // Appends the reply to `out`, unless the request is to be held and run again.
-  // `follows_pending`: an earlier request of the connection awaits a commit, and this one must not
-  // see an older state than that did.
-  Result Run(const Call& call, Args args, bool follows_pending, std::string& out);
+  Result Run(const Call& call, Args args, const Attempt& attempt, std::string& out);
 
-  // An estimate, for every run so far.
-  Duration work() const { return transaction_.work(); }
+  // An estimate for the last Run().
+  Duration work() const { return work_; }
 
   static Result ReplyOverloaded(Reply& reply);
 
-  // The slots that share this one's fate.
-  SlotRange TabletAround(Slot slot) const;
-
  private:
-  Result RunAtMember(const Call& call, Args args, bool follows_pending, std::string& out);
-  void Execute(const Call& call, Args args, SlotTransaction::View view, std::string& out);
+  Result RunAtMember(const Call& call, Args args, const Attempt& attempt, std::string& out);
+  // Returns false if the command was stopped at its budget.
+  bool Execute(const Call& call, Args args, SlotTransaction::View view, WorkBudget budget,
+               std::string& out);
   // Counts the request that has just run, for the reports.
   void Count(const Call& call, SlotState& state) const;
-  Admission::Verdict Admit(Owner& owner);
-  Result PullMissedKeys(const Route& route, Reply& reply);
+  Admission::Verdict Admit(Owner& owner, const Attempt& attempt);
+  Result PullMissedKeys(const Route& route, const Attempt& attempt, Reply& reply);
   Result Order(Owner& owner, Slot slot);
   Result FinishRead(Replica& replica, Slot slot);
   Result ReplyLost(Slot slot, Instant noticed_at, Reply& reply);
@@ -58,8 +69,8 @@ class Executor {
   Context& context_;
   Tablets& tablets_;
   MapFollower& map_follower_;
-  const Waitlist& waitlist_;
   SlotTransaction transaction_;
+  Duration work_{};
 };
 
 }  // namespace gimbal

@@ -18,6 +18,10 @@ class HeldArgs {
 
   // It must be empty.
   void Assign(Args args) {
+    size_t total = 0;
+    for (const std::string_view arg : args) total += arg.size();
+    bytes_.reserve(total);
+    views_.reserve(args.size());
     for (const std::string_view arg : args) bytes_.insert(bytes_.end(), arg.begin(), arg.end());
     const char* next = bytes_.data();
     for (const std::string_view arg : args) {

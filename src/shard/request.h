@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <string>
 #include <utility>
@@ -9,8 +10,6 @@
 #include "shard/held_args.h"
 
 namespace gimbal {
-
-class Session;
 
 // What stands between a request and its reply.
 struct Wait {
@@ -44,11 +43,29 @@ struct Call {
   bool skips_filling = false;
 };
 
+struct Request;
+
+// Is told by the waitlist when a request of its own has no more to wait for.
+class Waiter {
+ public:
+  enum class End : uint8_t {
+    // What held it may have gone, so it should be run again.
+    kWoken,
+    // After any of these it must leave the waitlist.
+    kCommitted,
+    kAbandoned,
+    kTimedOut,
+  };
+
+  virtual ~Waiter() = default;
+  virtual void OnWaitEnded(Request& request, End end) = 0;
+};
+
 // A request whose reply could not be sent at once.
 struct Request {
   enum class State : uint8_t { kHeld, kAwaitingCommit, kAnswered };
 
-  Session* session = nullptr;
+  Waiter* waiter = nullptr;
   // In order of arrival at the shard.
   uint64_t serial = 0;
   // When it reached this machine.
@@ -68,6 +85,10 @@ struct Request {
   bool ordered = false;
   // It could not run when it arrived.
   bool was_held = false;
+  // It needs more than a turn's budget, and so runs only from the run queue's costly lane.
+  bool costly = false;
+  // It has waited in that lane, or for room in the log.
+  bool delayed_by_load = false;
   // While held.
   HeldArgs args;
   std::string reply;

@@ -3,10 +3,8 @@
 #include <fmt/format.h>
 
 #include <utility>
-#include <vector>
 
 #include "base/marks.h"
-#include "wire/timing.h"
 
 namespace gimbal {
 namespace {
@@ -18,13 +16,24 @@ constexpr size_t kQueuedRequestsMax = 512;
 // No more requests are read while this much is unsent. One reply of any size is let past.
 constexpr size_t kBufferedBytesMax = size_t{1} * 1024 * 1024;
 // Requests that were already read and held may go further, but not without end.
-constexpr size_t kBufferedBytesHardMax = size_t{32} * 1024 * 1024;
+constexpr size_t kBufferedBytesHardMax = kReplyBytesMax;
+
+constexpr size_t kSmallRequestBytes = 4096;
 
 // Most replies fit, and would otherwise grow to their size in two steps.
 constexpr size_t kUsualReplyBytes = 319;
 
-// Leaves a last round the time to commit.
-constexpr Duration kProcedureTimeMax = kHoldMax - 100ms;
+// For a procedure's last round to commit.
+constexpr Duration kLastRoundTime = 100ms;
+
+constexpr Duration kCommitTimeUnderLoad = kHoldMax / 3;
+constexpr std::string_view kOverloaded = "too many requests are ahead of this one";
+
+std::string_view WhyTimedOut(const Request& request) {
+  if (request.wait.what == Wait::For::kKey) return "the key has not arrived yet";
+  if (request.wait.what == Wait::For::kNothing && request.costly) return kOverloaded;
+  return "the tablet's members are not all reachable";
+}
 
 }  // namespace
 
@@ -37,24 +46,29 @@ Session::Session(SessionServices& services, ClientLink& link, Role role)
 }
 
 Session::~Session() {
-  for (Request& request : queue_) {
+  for (Request& request : replies_.places()) {
     if (request.state != State::kAnswered) services_.waitlist.Leave(request);
   }
-  services_.waitlist.AddBytes(-static_cast<ptrdiff_t>(queued_bytes_));
-  if (woken_ || postponed_) services_.waitlist.Forget(*this);
+  services_.waitlist.AddBytes(-static_cast<ptrdiff_t>(counted_bytes_));
+  services_.run_queue.Remove(*this);
   --services_.sessions;
 }
 
 bool Session::Ready() const {
   return !client_.quit && !client_.procedure && !yielded_ &&
-         queued_requests_ < kQueuedRequestsMax &&
-         queued_bytes_ + link_.Output().size() < kBufferedBytesMax;
+         replies_.replies() < kQueuedRequestsMax &&
+         replies_.bytes() + link_.Output().size() < kBufferedBytesMax;
 }
 
 size_t Session::Receive(std::string_view input) {
   const size_t offered = input.size();
   size_t unforeseen = offered;
+  if (Ready() && !services_.run_queue.BeginSlice()) Yield(Lane::kReady);
   while (!input.empty() && Ready()) {
+    if (services_.run_queue.SliceIsSpent()) {
+      Yield(Lane::kPipelines);
+      break;
+    }
     if (input.size() <= unforeseen) {
       unforeseen = input.size() - services_.lookahead.Note(input);
       services_.lookahead.Fetch();
@@ -62,156 +76,115 @@ size_t Session::Receive(std::string_view input) {
     const auto status = parser_.Parse(input);
     if (status == RequestParser::Status::kNeedMore) break;
     if (status == RequestParser::Status::kError) {
-      Reply(NextReply(), client_.protocol).Error(parser_.error());
-      CountNextReply();
+      Reply(replies_.Tail(link_.Output()), client_.protocol).Error(parser_.error());
+      NoteAnsweredAtOnce();
       client_.quit = true;
-      return offered;
-    }
-    if (!parser_.args().empty()) Dispatch(parser_.args());
-    // Only after a request, so that every connection gets on.
-    services_.turn_timer.NoteRequest(services_.clock);
-    if (services_.turn_timer.IsUp() && !input.empty()) {
-      yielded_ = true;
-      Wake();
+      input = {};
+    } else {
+      Dispatch(parser_.args());
     }
   }
+  input_waits_ = !input.empty() && !Ready();
+  Settle();
   return offered - input.size();
 }
 
+void Session::Yield(Lane lane) {
+  yielded_ = true;
+  services_.run_queue.Enqueue(*this, lane);
+}
+
+void Session::Settle() {
+  // A client that does not read its replies is not kept waiting by the shard.
+  deadlines_.SetBlocked(input_waits_ && !Ready() && (yielded_ || !Idle()), services_.clock);
+  const size_t before = std::exchange(counted_bytes_, replies_.bytes());
+  services_.waitlist.AddBytes(static_cast<ptrdiff_t>(counted_bytes_ - before));
+}
+
 void Session::Dispatch(Args args) {
+  if (args.empty()) return services_.run_queue.Charge({});
   ++services_.requests;
-  std::string& out = NextReply();
-  const size_t begin = out.size();
+  std::string& out = replies_.Tail(link_.Output());
   Reply reply(out, client_.protocol);
   const Call call{services_.commands.Resolve(args, client_, reply), client_.protocol,
                   client_.read_only, client_.skips_filling};
-  if (call.route.command == nullptr) return CountNextReply();
-  if (!call.route.slot) {
-    services_.commands.RunOnNode(*call.route.command, args, client_, out);
-    if (!client_.procedure) return CountNextReply();
-    procedure_arrived_ = lateness_.Arrival(services_.clock.Now());
-    return AdvanceProcedure();
+  if (call.route.command == nullptr) {
+    services_.run_queue.Charge({});
+  } else if (!Start(call, args, out)) {
+    return;
   }
-  if (held_ > 0 && MustFollowHeld(call, args, nullptr)) {
-    Mark("request.followed_a_held_one");
-    if (!services_.waitlist.IsFull()) return QueueWaiting(call, args, {}, {});
-    Executor::ReplyOverloaded(reply);
-    return CountNextReply();
-  }
-  const auto result = RunFirst(call, args, awaiting_commit_ > 0, out);
-  if (result.wait.what == Wait::For::kNothing) return CountNextReply();
-  std::string withheld = out.substr(begin);
-  out.resize(begin);
-  QueueWaiting(call, args, result, std::move(withheld));
+  if (!client_.procedure) return NoteAnsweredAtOnce();
+  procedure_deadline_ = deadlines_.ForNewRequest(services_.clock.Now());
+  AdvanceProcedure();
 }
 
-Executor::Result Session::RunFirst(const Call& call, Args args, bool follows_pending,
-                                   std::string& out) {
-  if (!stuck_.Contains(*call.route.slot, services_.clock) &&
-      !lateness_.IsTooLate(services_.clock)) {
-    return RunOnSlot(call, args, follows_pending, out);
-  }
-  Mark("request.refused_behind_a_time_out");
+bool Session::Start(const Call& call, Args args, std::string& out) {
   Reply reply(out, call.protocol);
-  ReplyTryAgain(reply, "earlier requests on this connection have timed out");
-  return {};
-}
-
-Executor::Result Session::RunOnSlot(const Call& call, Args args, bool follows_pending,
-                                    std::string& out) {
-  const Duration before = services_.executor.work();
-  const auto result = services_.executor.Run(call, args, follows_pending, out);
-  services_.turn_timer.NoteWork(services_.executor.work() - before);
-  return result;
-}
-
-void Session::AdvanceProcedure() {
-  if (!client_.procedure) return;
-  if (queue_.empty()) lateness_.EndWait(services_.clock.Now());
-  while (client_.procedure && queue_.empty()) {
-    Reply reply(link_.Output(), client_.protocol);
-    round_.late = round_.waited && services_.clock.Now() >= procedure_arrived_ + kProcedureTimeMax;
-    const std::vector<Slot> slots = client_.procedure->NextRound(std::exchange(round_, {}), reply);
-    if (slots.empty()) client_.procedure.reset();
-    for (const Slot slot : slots) RunStep(slot);
+  const bool is_step = call.route.procedure != nullptr;
+  const bool may_wait = MayWait(args);
+  Executor::Result result;
+  if (call.route.slot && deadlines_.HavePassed(services_.clock)) {
+    Mark("request.refused_behind_a_time_out");
+    services_.run_queue.Charge({});
+    ReplyTryAgain(reply, "earlier requests on this connection have timed out");
+    return true;
   }
-  if (client_.procedure) lateness_.BeginWait(services_.clock.Now());
-}
+  if (is_step && services_.run_queue.SliceIsSpent()) {
+    Yield(Lane::kPipelines);
+  } else if (held_ > 0 && MustFollowHeld(call, args, nullptr)) {
+    Mark("request.followed_a_held_one");
+    services_.run_queue.Charge({});
+    if (!may_wait) {
+      Executor::ReplyOverloaded(reply);
+      return true;
+    }
+  } else {
+    result = Run(call, args, may_wait, out);
+    if (result.IsAnswered()) return true;
+  }
 
-void Session::RunStep(Slot slot) {
-  const Call call{{.slot = slot, .writes = true, .procedure = client_.procedure.get()}};
-  std::string error;
-  const auto result = RunFirst(call, {}, false, error);
-  if (!error.empty()) round_.error = std::move(error);
-  if (result.wait.what == Wait::For::kNothing) return;
-  round_.waited = true;
-  QueueWaiting(call, {}, result, {});
-}
-
-void Session::CountNextReply() {
-  ++services_.meters.answered_this_turn;
-  if (queue_.empty()) return;
-  ++queued_requests_;
-  ++queue_.back().later_count;
-  queue_.back().later_bytes += later_replies_.CountNew();
-  Recount(queue_.back());
-}
-
-void Session::QueueWaiting(const Call& call, Args args, const Executor::Result& result,
-                           std::string reply) {
-  Request& request = queue_.emplace_back();
-  request.session = this;
+  Request& request = replies_.Reserve();
+  request.waiter = this;
   request.call = call;
-  request.reply = std::move(reply);
+  request.reply = reply.Written();
+  reply.Discard();
   request.was_held = result.wait.what != Wait::For::kCommit;
   if (request.was_held) request.args.Assign(args);
   ++held_;
-  ++queued_requests_;
   const Instant now = services_.clock.Now();
   request.arrived = services_.meters.input_arrived.value_or(now);
-  services_.waitlist.Enter(
-      request, call.route.procedure != nullptr ? procedure_arrived_ : lateness_.Arrival(now));
+  services_.waitlist.Enter(request, is_step ? procedure_deadline_ : deadlines_.ForNewRequest(now));
   Advance(request, result);
+  return false;
 }
 
-void Session::Advance(Request& request, const Executor::Result& result) {
-  request.ordered = result.ordered;
-  services_.waitlist.Await(request, result.wait);
-  if (result.wait.what == Wait::For::kCommit) SetState(request, State::kAwaitingCommit);
-  Recount(request);
-}
-
-void Session::SetState(Request& request, State state) {
-  --(request.state == State::kHeld ? held_ : awaiting_commit_);
-  request.state = state;
-  request.args.Clear();
-  if (state == State::kAwaitingCommit) {
-    ++awaiting_commit_;
-  } else {
-    services_.waitlist.Leave(request);
-    NoteAnswered(request);
+Executor::Result Session::Run(const Call& call, Args args, bool may_wait, std::string& out) {
+  const WorkBudget budget = services_.run_queue.RequestBudget();
+  if (call.route.slot) {
+    const auto result =
+        services_.executor.Run(call, args, {budget, awaiting_commit_ > 0, may_wait}, out);
+    services_.run_queue.Charge(services_.executor.work());
+    return result;
   }
+  Reply reply(out, call.protocol);
+  const MeteredRun run =
+      services_.commands.RunOnNode(*call.route.command, args, client_, out, budget);
+  services_.run_queue.Charge(run.work);
+  if (run.stopped && !may_wait) return Executor::ReplyOverloaded(reply);
+  return {.costly = run.stopped};
 }
 
-void Session::NoteAnswered(const Request& request) {
-  const Duration waited = services_.clock.Now() - request.arrived;
-  const Route& route = request.call.route;
-  if (route.command == nullptr) return;
-  services_.meters.NoteWaited(waited, request.was_held);
-  if (waited < SlowLog::kThreshold) return;
-  services_.commands.slow_log().Add(
-      {services_.clock.WallNow(), waited, NameOf(*route.command), *route.slot, client_.name});
-}
-
-void Session::Recount(Request& request) {
-  const size_t bytes = request.args.MemoryBytes() + request.reply.size() + request.later_bytes;
-  const auto change = static_cast<ptrdiff_t>(bytes - std::exchange(request.bytes, bytes));
-  queued_bytes_ += change;
-  services_.waitlist.AddBytes(change);
+// Other connections cannot fill the waitlist so far that one small request at a time is refused.
+bool Session::MayWait(Args args) const {
+  if (!services_.waitlist.IsFull()) return true;
+  if (!replies_.empty()) return false;
+  size_t bytes = 0;
+  for (const std::string_view arg : args) bytes += sizeof arg + arg.size();
+  return bytes <= kSmallRequestBytes;
 }
 
 bool Session::MustFollowHeld(const Call& call, Args args, const Request* self) const {
-  for (const Request& earlier : queue_) {
+  for (const Request& earlier : replies_.places()) {
     if (&earlier == self) break;
     if (earlier.state != State::kHeld || earlier.call.route.slot != call.route.slot) continue;
     if (earlier.call.route.writes || call.route.writes) return true;
@@ -223,9 +196,107 @@ bool Session::MustFollowHeld(const Call& call, Args args, const Request* self) c
   return false;
 }
 
-void Session::Release(Request& request) {
+void Session::RunSlice() {
+  const bool had_yielded = std::exchange(yielded_, false);
+  const bool had_procedure = client_.procedure != nullptr;
+  if (held_ > 0) RunHeldRequests();
+  // The transport must count large replies, also those that cannot be sent yet.
+  const bool grew = replies_.bytes() > counted_bytes_ + kSmallRequestBytes;
+  const bool flushed = replies_.Flush(link_.Output());
+  AdvanceProcedure();
+  Settle();
+  if (had_yielded && Ready()) link_.Reoffer();
+  if (had_yielded || had_procedure || flushed || grew) link_.Wake();
+}
+
+void Session::RunHeldRequests() {
+  RunQueue& run_queue = services_.run_queue;
+  bool any_still_held = false;
+  for (Request& request : replies_.places()) {
+    if (request.state != State::kHeld) continue;
+    if (request.wait.what == Wait::For::kNothing &&
+        !(any_still_held && MustFollowHeld(request.call, request.args.args(), &request))) {
+      if (request.costly && !run_queue.IsServingCostly()) return Yield(Lane::kCostly);
+      if (run_queue.SliceIsSpent()) return Yield(Lane::kPipelines);
+      RunAgain(request);
+    }
+    any_still_held |= request.state == State::kHeld;
+  }
+}
+
+void Session::RunAgain(Request& request) {
+  if (replies_.bytes() - request.bytes + link_.Output().size() > kBufferedBytesHardMax) {
+    return GiveUp(request, "too many replies are unread");
+  }
+  // Under overload every write is run near its deadline, and would end as UNCERTAIN.
+  if (request.delayed_by_load && request.call.route.writes &&
+      services_.clock.Now() > request.deadline - kCommitTimeUnderLoad) {
+    return GiveUp(request, kOverloaded);
+  }
+  request.reply.reserve(kUsualReplyBytes);
+  const auto result = Run(request.call, request.args.args(), /*may_wait=*/true, request.reply);
+  result.IsAnswered() ? Complete(request) : Advance(request, result);
+}
+
+void Session::AdvanceProcedure() {
+  while (client_.procedure && replies_.empty()) {
+    const Instant now = services_.clock.Now();
+    services_.run_queue.NoteTime(now);
+    if (services_.run_queue.SliceIsSpent()) return Yield(Lane::kPipelines);
+    services_.run_queue.Charge({});
+    round_.late = now >= procedure_deadline_ - kLastRoundTime;
+    for (const Slot slot :
+         Commands::NextRound(client_, std::exchange(round_, {}), link_.Output())) {
+      const Call step{{.slot = slot, .writes = true, .procedure = client_.procedure.get()}};
+      std::string error;
+      round_.waited |= !Start(step, {}, error);
+      if (!error.empty()) round_.error = std::move(error);
+    }
+  }
+}
+
+void Session::NoteAnsweredAtOnce() {
+  ++services_.meters.answered_this_turn;
+  replies_.NoteAppended();
+}
+
+void Session::Advance(Request& request, const Executor::Result& result) {
+  request.ordered = result.ordered;
+  request.costly |= result.costly;
+  request.delayed_by_load |= result.costly || result.lacks_room;
+  services_.waitlist.Await(request, result.wait);
+  if (result.wait.what == Wait::For::kCommit) SetState(request, State::kAwaitingCommit);
+  if (result.costly) {
+    // The stopped run may have grown it.
+    request.reply.shrink_to_fit();
+    Yield(Lane::kCostly);
+  }
+  replies_.Recount(request);
+}
+
+void Session::SetState(Request& request, State state) {
+  --(request.state == State::kHeld ? held_ : awaiting_commit_);
+  request.state = state;
+  request.args.Clear();
+  if (state == State::kAwaitingCommit) ++awaiting_commit_;
+}
+
+void Session::Complete(Request& request) {
   SetState(request, State::kAnswered);
-  Wake();
+  services_.waitlist.Leave(request);
+  const Route& route = request.call.route;
+  if (route.procedure != nullptr) {
+    // A step has no reply of its own. What it wrote is an error, for its procedure.
+    if (!request.reply.empty()) round_.error = std::exchange(request.reply, {});
+  } else {
+    const Duration waited = services_.clock.Now() - request.arrived;
+    services_.meters.NoteWaited(waited, request.was_held);
+    if (waited >= SlowLog::kThreshold && route.slot) {
+      services_.commands.slow_log().Add(
+          {services_.clock.WallNow(), waited, NameOf(*route.command), *route.slot, client_.name});
+    }
+  }
+  replies_.Recount(request);
 }
 
 void Session::GiveUp(Request& request, std::string_view why) {
@@ -236,70 +307,25 @@ void Session::GiveUp(Request& request, std::string_view why) {
   } else {
     ReplyTryAgain(reply, why);
   }
-  Release(request);
-  Recount(request);
+  Complete(request);
 }
 
-void Session::TimeOut(Request& request) {
-  const Instant now = services_.clock.Now();
-  if (!Ready() || stuck_.Any(now)) {
-    stuck_.Add(services_.executor.TabletAround(*request.call.route.slot), now);
+void Session::OnWaitEnded(Request& request, End end) {
+  RunQueue& run_queue = services_.run_queue;
+  if (end == End::kWoken) return run_queue.Enqueue(*this, Lane::kReady);
+  if (end == End::kTimedOut) {
+    deadlines_.NoteTimeOut();
+    // The session may have been queued only for this request, behind many costly ones.
+    if (request.costly) run_queue.Remove(*this);
+    GiveUp(request, WhyTimedOut(request));
+    run_queue.Enqueue(*this, Lane::kReady);
+  } else {
+    end == End::kCommitted ? Complete(request) : GiveUp(request, "the tablet changed hands");
   }
-  GiveUp(request, request.wait.what == Wait::For::kKey
-                      ? "the key has not arrived yet"
-                      : "the tablet's members are not all reachable");
-}
-
-void Session::Wake() {
-  if (!std::exchange(woken_, true)) services_.waitlist.Schedule(*this);
-}
-
-void Session::Resume() {
-  if (held_ > 0 && !postponed_) RunHeldRequests();
-  woken_ = false;
-  if (std::exchange(yielded_, false)) link_.Wake();
-  if (queue_.empty() || queue_.front().state != State::kAnswered) return;
-  while (!queue_.empty() && queue_.front().state == State::kAnswered) {
-    Request& request = queue_.front();
-    if (request.call.route.procedure == nullptr) {
-      link_.Output() += request.reply;
-    } else if (!request.reply.empty()) {
-      round_.error = request.reply;
-    }
-    later_replies_.MoveFront(std::exchange(request.later_bytes, 0), link_.Output());
-    request.reply.clear();
-    Recount(request);
-    queued_requests_ -= 1 + request.later_count;
-    queue_.pop_front();
-  }
-  AdvanceProcedure();
-  link_.Wake();
-}
-
-void Session::RunHeldRequests() {
-  bool any_still_held = false;
-  for (Request& request : queue_) {
-    if (request.state != State::kHeld) continue;
-    if (request.wait.what == Wait::For::kNothing &&
-        !(any_still_held && MustFollowHeld(request.call, request.args.args(), &request))) {
-      RunAgain(request);
-      services_.turn_timer.NoteRequest(services_.clock);
-      postponed_ = services_.turn_timer.IsUp();
-      if (postponed_) return services_.waitlist.Postpone(*this);
-    }
-    any_still_held |= request.state == State::kHeld;
-  }
-}
-
-void Session::RunAgain(Request& request) {
-  if (queued_bytes_ + link_.Output().size() > kBufferedBytesHardMax) {
-    return GiveUp(request, "too many replies are unread");
-  }
-  request.reply.reserve(kUsualReplyBytes);
-  const auto result =
-      RunOnSlot(request.call, request.args.args(), awaiting_commit_ > 0, request.reply);
-  if (result.wait.what == Wait::For::kNothing) SetState(request, State::kAnswered);
-  Advance(request, result);
+  const bool flushed = replies_.Flush(link_.Output());
+  if (client_.procedure && replies_.empty()) run_queue.Enqueue(*this, Lane::kReady);
+  Settle();
+  if (flushed) link_.Wake();
 }
 
 }  // namespace gimbal

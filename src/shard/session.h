@@ -1,19 +1,17 @@
 #pragma once
 
 #include <cstddef>
-#include <list>
 #include <string>
 #include <string_view>
 
 #include "command/command.h"
 #include "shard/executor.h"
-#include "shard/lateness.h"
-#include "shard/later_replies.h"
 #include "shard/lookahead.h"
 #include "shard/meters.h"
+#include "shard/reply_queue.h"
 #include "shard/request.h"
-#include "shard/stuck_slots.h"
-#include "shard/turn_timer.h"
+#include "shard/request_deadlines.h"
+#include "shard/run_queue.h"
 #include "shard/waitlist.h"
 
 namespace gimbal {
@@ -29,6 +27,9 @@ class ClientLink {
   // Output has grown, or Session::Ready() or Finished() may have changed, outside a call to
   // Session::Receive(). Must only take note, and never call back.
   virtual void Wake() = 0;
+
+  // Calls Session::Receive() now with the input that it left last time, if there is any.
+  virtual void Reoffer() = 0;
 };
 
 // What the sessions of one shard share.
@@ -37,9 +38,9 @@ struct SessionServices {
   Commands& commands;
   Executor& executor;
   Waitlist& waitlist;
+  RunQueue& run_queue;
   Meters& meters;
   Lookahead lookahead;
-  TurnTimer turn_timer;
   size_t sessions = 0;
   uint64_t sessions_opened = 0;
   uint64_t requests = 0;
@@ -50,12 +51,12 @@ struct SessionServices {
 // Replies go out in order, but a request that must wait does not stop later ones from running, so
 // a pipeline's misses are pulled together. Two requests run in the order sent if they may share a
 // key, or if they are for one slot and either of them writes.
-class Session {
+class Session final : private Waiter, private RunQueue::Task {
  public:
   Session(SessionServices& services, ClientLink& link, Role role);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
-  ~Session();
+  ~Session() override;
 
   // Runs the whole requests at the front of `input`, while Ready(), and returns how many bytes they
   // took. The transport keeps the rest, and offers it again with what follows.
@@ -64,19 +65,19 @@ class Session {
   // A hint that this will soon be given to Receive().
   void Expect(std::string_view input) { services_.lookahead.Note(input); }
 
-  // False while too many replies are unanswered or unsent, or for the rest of a turn that has taken
-  // too long: stop reading the socket.
+  // False while too many replies are unanswered or unsent, or while it waits for its next slice.
+  // Once it has left some input for that reason, stop reading the socket.
   bool Ready() const;
 
   bool Authenticated() const { return client_.rights != Rights::kNone; }
 
   // Every request received has its reply in the output.
-  bool Idle() const { return queue_.empty(); }
+  bool Idle() const { return replies_.empty() && !client_.procedure; }
 
   // More replies are due within a round trip to the backups or to a donor.
   bool ExpectsRepliesSoon() const {
-    return !queue_.empty() && (held_ == 0 || queue_.front().wait.what == Wait::For::kKey) &&
-           Ready();
+    return !replies_.empty() &&
+           (held_ == 0 || replies_.places().front().wait.what == Wait::For::kKey) && Ready();
   }
 
   // Close the connection once the output is sent.
@@ -84,64 +85,57 @@ class Session {
 
   // All that it has allocated, but for the link's output.
   size_t MemoryBytes() const {
-    return parser_.MemoryBytes() + client_.MemoryBytes() + queue_.size() * sizeof(Request) +
-           queued_bytes_ + later_replies_.SpareBytes();
+    return parser_.MemoryBytes() + client_.MemoryBytes() + replies_.MemoryBytes();
   }
   void ReleaseSpareMemory() { parser_.ReleaseMemory(); }
   bool HasOpenTransaction() const { return client_.multi.bytes > 0; }
 
  private:
-  friend class Waitlist;
+  using Lane = RunQueue::Lane;
 
-  // Its entry has committed.
-  void Release(Request& request);
-  // With UNCERTAIN if it may have been applied, and otherwise with TRYAGAIN.
-  void GiveUp(Request& request, std::string_view why);
-  void TimeOut(Request& request);
-  // Asks for a Resume() at the end of the turn.
-  void Wake();
-  void Resume();
+  void OnWaitEnded(Request& request, End end) override;
+  void RunSlice() override;
+  // Reads no more input until the run queue gives it a slice.
+  void Yield(Lane lane);
+  // Brings the deadline rule and the waitlist's count up to date.
+  void Settle();
 
   void Dispatch(Args args);
-  Executor::Result RunFirst(const Call& call, Args args, bool follows_pending, std::string& out);
-  Executor::Result RunOnSlot(const Call& call, Args args, bool follows_pending, std::string& out);
-  // Runs the rounds of the client's procedure, if it has one, for as long as nothing is waiting.
-  void AdvanceProcedure();
-  void RunStep(Slot slot);
-  // Where the reply of a request that has just arrived should be written.
-  std::string& NextReply() { return queue_.empty() ? link_.Output() : later_replies_.Back(); }
-  void CountNextReply();
-  void QueueWaiting(const Call& call, Args args, const Executor::Result& result, std::string reply);
+  // Runs a new request. If it must wait, it is given a place in the queue and false is returned.
+  bool Start(const Call& call, Args args, std::string& out);
+  Executor::Result Run(const Call& call, Args args, bool may_wait, std::string& out);
+  bool MayWait(Args args) const;
+  bool MustFollowHeld(const Call& call, Args args, const Request* self) const;
   void RunHeldRequests();
   void RunAgain(Request& request);
-  bool MustFollowHeld(const Call& call, Args args, const Request* self) const;
+  // Runs the rounds of the client's procedure, if it has one, for as long as nothing is waiting.
+  void AdvanceProcedure();
+  void NoteAnsweredAtOnce();
+
   void Advance(Request& request, const Executor::Result& result);
   void SetState(Request& request, Request::State state);
-  void NoteAnswered(const Request& request);
-  void Recount(Request& request);
+  void Complete(Request& request);
+  // With UNCERTAIN if it may have been applied, and otherwise with TRYAGAIN.
+  void GiveUp(Request& request, std::string_view why);
 
   SessionServices& services_;
   ClientLink& link_;
   RequestParser parser_;
   ClientState client_;
-  // The requests that had to wait, from the oldest that is not in the output yet.
-  std::list<Request> queue_;
-  LaterReplies later_replies_;
-  // Its steps all count their time from then, so that it is answered as soon as any request is.
-  Instant procedure_arrived_;
+  ReplyQueue replies_;
+  RequestDeadlines deadlines_;
+  // A procedure's steps share one deadline, so that it is answered as soon as any request is.
+  Instant procedure_deadline_;
   Procedure::RoundOutcome round_;
-  StuckSlots stuck_;
-  Lateness lateness_;
+  // How many of the queue's places are in each state.
   size_t held_ = 0;
   size_t awaiting_commit_ = 0;
-  // With those that were answered at once.
-  size_t queued_requests_ = 0;
-  size_t queued_bytes_ = 0;
-  bool woken_ = false;
-  // The rest of its input must wait for the next turn.
+  // The queue's bytes, as the waitlist has them.
+  size_t counted_bytes_ = 0;
+  // If set, it is in the run queue.
   bool yielded_ = false;
-  // So must the rest of its held requests.
-  bool postponed_ = false;
+  // The last Receive() left input that it was not ready for.
+  bool input_waits_ = false;
 };
 
 }  // namespace gimbal

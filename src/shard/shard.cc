@@ -22,6 +22,8 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       store_(pool),
       context_{{options.server.id, options.index}, clock, outbox, pool, store_, map(), *this},
       client_memory_(pool, options.server.shards),
+      waitlist_(client_memory_),
+      run_queue_(clock, client_memory_),
       tablets_(context_, options.server.shards, options.chunk_bytes),
       disk_(disk == nullptr
                 ? nullptr
@@ -31,8 +33,14 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
                 options.coordinators),
       expirer_(context_, tablets_),
       commands_(*this, options.users),
-      executor_(context_, tablets_, map_follower_, waitlist_),
-      services_{clock, commands_, executor_, waitlist_, meters_, Lookahead(tablets_.slots())} {
+      executor_(context_, tablets_, map_follower_),
+      services_{clock,
+                commands_,
+                executor_,
+                waitlist_,
+                run_queue_,
+                meters_,
+                Lookahead(tablets_.slots())} {
   AddBackgroundTasks();
 }
 
@@ -129,7 +137,14 @@ void Shard::Stop() {
   if (disk_ != nullptr) disk_->Close();
 }
 
+bool Shard::RunQueuedRequests() {
+  if (run_queue_.HasAny()) found_queued_at_ = context_.clock.Now();
+  run_queue_.BeginTurn();
+  return found_queued_at_.has_value();
+}
+
 void Shard::FinishTurn(std::optional<Instant> input_found_at, absl::FunctionRef<void()> send) {
+  if (found_queued_at_) input_found_at = std::exchange(found_queued_at_, std::nullopt);
   scheduler_.BeginTurn(input_found_at);
   Advance();
   send();
@@ -151,14 +166,10 @@ void Shard::Advance() {
   tablets_.flow().Advance(now, services_.requests, meters_.recent, scheduler_.IsOverloaded());
   if (!stopped_) tablets_.Advance(now);
   waitlist_.Expire(now);
-  waitlist_.WakePostponed();
-  // Held requests have time of their own, or new ones could keep them waiting until they time out.
-  services_.turn_timer = {};
-  do {
-    waitlist_.ResumeSessions();
+  run_queue_.EndTurn([this] {
     if (!stopped_) tablets_.Flush();
-  } while (waitlist_.AnySessionWoken());
-  services_.turn_timer = {};
+  });
+  tablets_.key_puller().EndGlimpses(/*requests_are_queued=*/run_queue_.HasAny());
   if (disk_ != nullptr) disk_->Advance(now);
   map_follower_.Advance(now);
   reporter_.Advance(now);
@@ -168,7 +179,7 @@ void Shard::Advance() {
 
 // Requests time out on the tablets' ticks, which are frequent enough.
 Instant Shard::NextDeadline() const {
-  if (waitlist_.AnySessionPostponed()) return context_.clock.Now();
+  if (run_queue_.HasAny()) return context_.clock.Now();
   return std::min({stopped_ ? Instant::max() : tablets_.NextDeadline(), reporter_.NextDeadline(),
                    disk_ == nullptr ? Instant::max() : disk_->NextDeadline()});
 }
@@ -211,10 +222,12 @@ NodeFacts Shard::Facts() const {
   return facts;
 }
 
-std::optional<uint64_t> Shard::DigestOf(Slot slot) const {
+std::optional<DigestPart> Shard::DigestOf(Slot slot, uint32_t hash_from) const {
+  // Each may be a megabyte.
+  constexpr size_t kRecordsPerPart = 8;
   const SlotState& state = tablets_.slots()[slot];
   if (state.replica == nullptr || !state.copy->IsComplete()) return std::nullopt;
-  return state.copy->records->Digest();
+  return state.copy->records->DigestOfPart(hash_from, kRecordsPerPart);
 }
 
 }  // namespace gimbal

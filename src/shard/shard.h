@@ -18,6 +18,7 @@
 #include "shard/expirer.h"
 #include "shard/map_follower.h"
 #include "shard/reporter.h"
+#include "shard/run_queue.h"
 #include "shard/session.h"
 #include "shard/vitals.h"
 #include "shard/waitlist.h"
@@ -39,9 +40,10 @@ struct ShardOptions {
   BusyPoll busy_poll = BusyPoll::kOff;
 };
 
-// Everything that one thread of a server does, without the I/O. A turn of its loop is any number of
-// OnMessage() and Session::Receive() calls, and then FinishTurn(). Unless the scheduler stays
-// awake, the thread may then sleep until there is input, or until NextDeadline().
+// Everything that one thread of a server does, without the I/O. A turn of its loop is
+// RunQueuedRequests(), any number of OnMessage() and Session::Receive() calls, and FinishTurn().
+// Unless the scheduler stays awake, the thread may then sleep until there is input, or until
+// NextDeadline().
 class Shard : private TabletEvents, private NodeView {
  public:
   // With a disk, this loads it.
@@ -52,6 +54,9 @@ class Shard : private TabletEvents, private NodeView {
   std::unique_ptr<Session> Connect(ClientLink& link, Role role = Role::kPrimary);
   void OnMessage(NodeId from, const Message& message);
 
+  // Runs some of the requests that did not fit in earlier turns, which can take as long as
+  // kRequestWorkMax. Returns whether there were any.
+  bool RunQueuedRequests();
   // Runs timers and the requests that can go on, and then whatever background work the scheduler
   // chooses. After each it calls `send`, which should send what is in the outbox and the sessions'
   // replies. `input_found_at` is as for Scheduler::BeginTurn().
@@ -106,7 +111,7 @@ class Shard : private TabletEvents, private NodeView {
   const ServerInfo& Server() const override { return options_.server; }
   const ClusterMap& Map() const override { return map(); }
   NodeFacts Facts() const override;
-  std::optional<uint64_t> DigestOf(Slot slot) const override;
+  std::optional<DigestPart> DigestOf(Slot slot, uint32_t hash_from) const override;
   void OnScan() override { reporter_.OnScan(); }
 
   ShardOptions options_;
@@ -116,6 +121,7 @@ class Shard : private TabletEvents, private NodeView {
   Context context_;
   ClientMemory client_memory_;
   Waitlist waitlist_;
+  RunQueue run_queue_;
   Tablets tablets_;
   std::unique_ptr<ShardDisk> disk_;
   Meters meters_;
@@ -131,6 +137,8 @@ class Shard : private TabletEvents, private NodeView {
   bool has_seen_full_replication_ = false;
   // In this turn a peer has sent something that a client is waiting for.
   bool served_a_peer_ = false;
+  // When this turn began, if it had queued requests.
+  std::optional<Instant> found_queued_at_;
   bool stopped_ = false;
 };
 

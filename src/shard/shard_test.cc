@@ -38,10 +38,12 @@ class FillingShardTest : public testing::Test, Clock, Outbox, ClientLink {
     session_->Receive("READONLY\r\n");
     output_.clear();
     session_->Receive(requests);
+    shard_.RunQueuedRequests();
     shard_.FinishTurn(Now(), [] {});
   }
 
   void Turn() {
+    shard_.RunQueuedRequests();
     for (const auto& [peer, answer] : std::exchange(answers_, {})) shard_.OnMessage(peer, answer);
     shard_.FinishTurn(Now(), [] {});
   }
@@ -66,6 +68,7 @@ class FillingShardTest : public testing::Test, Clock, Outbox, ClientLink {
   WallMs WallNow() const override { return 1; }
   std::string& Output() override { return output_; }
   void Wake() override {}
+  void Reoffer() override {}
   void Send(NodeId to, const Message& message) override {
     if (const auto* pull = std::get_if<KeyPull>(&message)) {
       answers_.emplace_back(

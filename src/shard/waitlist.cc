@@ -1,11 +1,8 @@
 #include "shard/waitlist.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "base/marks.h"
-#include "shard/session.h"
-#include "wire/timing.h"
 
 namespace gimbal {
 namespace {
@@ -18,14 +15,17 @@ constexpr size_t kBytesMax = size_t{64} * 1024 * 1024;
 // While requests are timing out, those of this long do so together.
 constexpr Duration kSearchInterval = 2ms;
 
+// The request may not outlive this call.
+void End(Request& request, Waiter::End end) { request.waiter->OnWaitEnded(request, end); }
+
 }  // namespace
 
-void Waitlist::Enter(Request& request, Instant arrived) {
+void Waitlist::Enter(Request& request, Instant deadline) {
   request.serial = ++arrivals_;
-  request.deadline = arrived + kHoldMax;
+  request.deadline = deadline;
   request.index = waiting_.size();
-  waiting_.push_back({request.deadline, &request});
-  next_search_ = std::min(next_search_, request.deadline);
+  waiting_.push_back({deadline, &request});
+  next_search_ = std::min(next_search_, deadline);
 }
 
 void Waitlist::Leave(Request& request) {
@@ -41,16 +41,19 @@ void Waitlist::Await(Request& request, const Wait& wait) {
   if (wait.what != Wait::For::kNothing) TableFor(wait).Add(request);
 }
 
-bool Waitlist::IsFull() const { return waiting_.size() >= kRequestsMax || bytes_ >= kBytesMax; }
+bool Waitlist::IsFull() const {
+  return waiting_.size() >= kRequestsMax || bytes_ >= kBytesMax ||
+         (bytes_ >= kRequestBytesMax && bytes_ >= memory_.BurstBytesMax());
+}
 
 void Waitlist::Wake(Request& request) {
   Await(request, {});
-  request.session->Wake();
+  End(request, Waiter::End::kWoken);
 }
 
 void Waitlist::OnCommitted(Slot slot, Version version) {
   const Wait wait{Wait::For::kCommit, slot, static_cast<uint64_t>(version)};
-  while (Request* request = by_commit_.First(wait)) request->session->Release(*request);
+  while (Request* request = by_commit_.First(wait)) End(*request, Waiter::End::kCommitted);
 }
 
 void Waitlist::OnKeyPulled(Slot slot, uint64_t key_hash) {
@@ -73,12 +76,12 @@ std::vector<Slot> Waitlist::OnOutcome(const Outcome& outcome) {
     if (epoch < EpochOf(outcome.commit) || epoch >= outcome.tablet.epoch) continue;
     if (version <= outcome.commit || std::ranges::binary_search(inherited, version)) {
       Mark("request.answered_after_handover");
-      request->session->Release(*request);
+      End(*request, Waiter::End::kCommitted);
     } else if (Planted("outcome.assumes_commit")) {
-      request->session->Release(*request);
+      End(*request, Waiter::End::kCommitted);
     } else {
       Mark("request.entry_was_abandoned");
-      request->session->GiveUp(*request, "the tablet changed hands");
+      End(*request, Waiter::End::kAbandoned);
     }
   }
   return older;
@@ -99,27 +102,8 @@ void Waitlist::Expire(Instant now) {
   std::ranges::sort(overdue, {}, &Request::serial);
   for (Request* request : overdue) {
     Mark("request.timed_out");
-    request->session->TimeOut(*request);
+    End(*request, Waiter::End::kTimedOut);
   }
-}
-
-void Waitlist::ResumeSessions() {
-  // Resuming one can schedule more.
-  for (size_t i = 0; i < woken_.size(); ++i) woken_[i]->Resume();  // NOLINT(modernize-loop-convert)
-  woken_.clear();
-}
-
-void Waitlist::Forget(Session& session) {
-  std::erase(woken_, &session);
-  std::erase(postponed_, &session);
-}
-
-void Waitlist::WakePostponed() {
-  for (Session* session : postponed_) {
-    session->postponed_ = false;
-    session->Wake();
-  }
-  postponed_.clear();
 }
 
 }  // namespace gimbal

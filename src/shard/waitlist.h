@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "shard/client_memory.h"
 #include "shard/request.h"
 #include "shard/wait_table.h"
 #include "wire/log_messages.h"
@@ -14,8 +15,10 @@ namespace gimbal {
 // refused, because several stock clients pass TRYAGAIN straight to the application.
 class Waitlist {
  public:
-  // Until it is answered or its connection closes. It times out kHoldMax after it `arrived`.
-  void Enter(Request& request, Instant arrived);
+  explicit Waitlist(const ClientMemory& memory) : memory_(memory) {}
+
+  // Until it is answered or its connection closes.
+  void Enter(Request& request, Instant deadline);
   void Leave(Request& request);
   void Await(Request& request, const Wait& wait);
 
@@ -31,23 +34,13 @@ class Waitlist {
   std::vector<Slot> OnOutcome(const Outcome& outcome);
   void Expire(Instant now);
 
-  // Lets the sessions whose requests were woken go on.
-  void ResumeSessions();
-  bool AnySessionWoken() const { return !woken_.empty(); }
-  void Schedule(Session& session) { woken_.push_back(&session); }
-  void Forget(Session& session);
-
-  // For a session whose held requests do not all fit in this turn.
-  void Postpone(Session& session) { postponed_.push_back(&session); }
-  bool AnySessionPostponed() const { return !postponed_.empty(); }
-  void WakePostponed();
-
  private:
   WaitTable& TableFor(const Wait& wait) {
     return wait.what == Wait::For::kCommit ? by_commit_ : by_hindrance_;
   }
   void Wake(Request& request);
 
+  const ClientMemory& memory_;
   WaitTable by_commit_;
   // Of those that have not run.
   WaitTable by_hindrance_;
@@ -60,8 +53,6 @@ class Waitlist {
   Instant next_search_ = Instant::max();
   uint64_t arrivals_ = 0;
   size_t bytes_ = 0;
-  std::vector<Session*> woken_;
-  std::vector<Session*> postponed_;
 };
 
 }  // namespace gimbal

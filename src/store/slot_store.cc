@@ -133,14 +133,14 @@ void SlotStore::VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> 
   log_.VisitExpired(now, visit);
 }
 
-uint64_t SlotStore::Digest() const {
+DigestPart SlotStore::DigestOfPart(uint32_t hash_from, size_t count) const {
   uint64_t digest = 0;
-  index_.Scan(0, std::numeric_limits<size_t>::max(), [&](const IndexEntry& entry) {
+  const std::optional<uint32_t> next = index_.Scan(hash_from, count, [&](const IndexEntry& entry) {
     const Location at = entry.Where();
     const Record record = log_.Read(at);
     if (IsUsers(record)) digest += DigestOf({log_.BytesAt(at), EncodedSize(record)});
   });
-  return digest;
+  return {digest, next};
 }
 
 IndexEntry* SlotStore::Lookup(const Key& key, uint32_t hash) const {

@@ -17,6 +17,12 @@
 
 namespace gimbal {
 
+struct DigestPart {
+  uint64_t sum = 0;
+  // The hash at which the next part begins, if there is one.
+  std::optional<uint32_t> next;
+};
+
 class Store;
 
 // A place in a sweep of one SlotStore. Zero is the beginning of its log.
@@ -116,7 +122,9 @@ class SlotStore {
   size_t NeededBytes() const { return MemoryBytes() - account_.Own().GarbageBytes(); }
 
   // Of users' live records, versions included, whatever their order. Reads them all.
-  uint64_t Digest() const;
+  uint64_t Digest() const { return DigestOfPart(0, SIZE_MAX).sum; }
+  // Of the records that Scan() would visit. The parts add up to the whole.
+  DigestPart DigestOfPart(uint32_t hash_from, size_t count) const;
 
  private:
   friend class Store;

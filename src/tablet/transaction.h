@@ -11,6 +11,7 @@
 #include "base/slot.h"
 #include "base/time.h"
 #include "store/record/record.h"
+#include "tablet/work_meter.h"
 
 namespace gimbal {
 
@@ -18,6 +19,8 @@ namespace gimbal {
 // that commits. Commands need not know about moves: if one reads a key that has not arrived, its
 // writes and its reply are thrown away, and it is run again when the key is here. So a command
 // must have no other effects, and should read only what it needs: a plain SET reads nothing.
+//
+// Every lookup and write is charged to meter(), and throws if the command is past its budget.
 class Transaction {
  public:
   virtual ~Transaction() = default;
@@ -27,7 +30,17 @@ class Transaction {
   std::optional<Record> Get(const Key& key) { return GetSince(key, Version{}); }
   // For a key that cannot have been written until after `since`. It needs no pull if the copy goes
   // back that far.
-  virtual std::optional<Record> GetSince(const Key& key, Version since) = 0;
+  std::optional<Record> GetSince(const Key& key, Version since) {
+    std::optional<Record> record = Peek(key, since);
+    if (record) meter_.ChargeRead(record->value.size());
+    return record;
+  }
+  // The same, but the value is not charged for. The caller ignores it, or charges for what it
+  // reads.
+  std::optional<Record> Peek(const Key& key, Version since = {}) {
+    meter_.ChargeLookup(key.bytes.size());
+    return DoGet(key, since);
+  }
 
   // Equal at two moments only if the key was not written in between, even if it is absent at both.
   // For an absent key it may differ although it was not.
@@ -48,8 +61,14 @@ class Transaction {
   virtual KeyCount CountKeysToEndOfTablet() = 0;
 
   // Both copy their arguments. Sizes must be within the limits in store/record/record.h.
-  virtual void Put(const Key& key, ValueType type, std::string_view value, WallMs expires_at) = 0;
-  virtual void Delete(const Key& key) = 0;
+  void Put(const Key& key, ValueType type, std::string_view value, WallMs expires_at) {
+    meter_.ChargeWrite(key.bytes.size(), value.size());
+    DoPut(key, type, value, expires_at);
+  }
+  void Delete(const Key& key) {
+    meter_.ChargeWrite(key.bytes.size(), 0);
+    DoDelete(key);
+  }
 
   virtual size_t WrittenBytes() const = 0;
   // Ends the views that Get() gave.
@@ -59,15 +78,15 @@ class Transaction {
   virtual Version WriteVersion() const = 0;
   virtual WallMs Now() const = 0;
 
-  // For work that grows with what is stored, so that the request's length does not bound it. These
-  // are estimates, not the clock's readings: whether a transaction is refused must not depend on
-  // how busy the machine is.
-  void NoteWork(Duration estimate) { work_ += estimate; }
-  // Of every run so far.
-  Duration work() const { return work_; }
+  // It has no budget until a command is run.
+  WorkMeter& meter() { return meter_; }
 
  private:
-  Duration work_{};
+  virtual std::optional<Record> DoGet(const Key& key, Version since) = 0;
+  virtual void DoPut(const Key& key, ValueType type, std::string_view value, WallMs expires_at) = 0;
+  virtual void DoDelete(const Key& key) = 0;
+
+  WorkMeter meter_;
 };
 
 }  // namespace gimbal

@@ -47,10 +47,11 @@ void DecrBy(Args args, Transaction& transaction, Reply& reply) {
 void IncrByFloat(Args args, Transaction& transaction, Reply& reply) {
   const Found found = Find(args[1], ValueType::kString, transaction, reply);
   if (found.refused) return;
-  const std::optional<long double> old = ParseFloat(found.ValueOr("0"));
-  const std::optional<long double> increment = ParseFloat(args[2]);
+  const std::optional<long double> old = ParseFloat(found.ValueOr("0"), transaction.meter());
+  const std::optional<long double> increment = ParseFloat(args[2], transaction.meter());
   if (!old || !increment) return reply.Error(kNotAFloat);
-  const std::optional<std::string> sum = AddFloatsOrRefuse(*old, *increment, reply);
+  const std::optional<std::string> sum =
+      AddFloatsOrRefuse(*old, *increment, transaction.meter(), reply);
   if (!sum) return;
   transaction.Put({args[1]}, ValueType::kString, *sum, found.ExpiresAt());
   reply.Bulk(*sum);

@@ -59,7 +59,7 @@ void SetDeadline(std::string_view command, TimeUnit unit, Args args, Transaction
 }
 
 void ReplyDeadline(TimeUnit unit, Args args, Transaction& transaction, Reply& reply) {
-  const std::optional<Record> record = transaction.Get({args[1]});
+  const std::optional<Record> record = transaction.Peek({args[1]});
   if (!record) return reply.Integer(-2);
   if (record->expires_at == 0) return reply.Integer(-1);
   const int64_t ms =

@@ -12,10 +12,10 @@ namespace gimbal {
 
 inline constexpr std::string_view kNotAFloat = "ERR value is not a valid float";
 
-std::optional<long double> ParseFloat(std::string_view text);
+std::optional<long double> ParseFloat(std::string_view text, WorkMeter& meter);
 
 // The sum's digits, or nothing and an error.
 std::optional<std::string> AddFloatsOrRefuse(long double value, long double increment,
-                                             Reply& reply);
+                                             WorkMeter& meter, Reply& reply);
 
 }  // namespace gimbal

@@ -29,7 +29,7 @@ class OpenHash {
         reply_(reply),
         found_(Find(args[1], ValueType::kHash, transaction, reply)),
         value_(found_.refused ? "" : found_.ValueOr(""), args.size() - 2) {
-    transaction.NoteWork(std::ssize(value_.fields()) * kWorkPerField);
+    transaction.meter().Charge(std::ssize(value_.fields()) * kWorkPerField);
   }
 
   // The key holds another type, and the error has been written.
@@ -81,12 +81,12 @@ void ReplyField(std::optional<std::string_view> value, Reply& reply) {
 // Gives `answer` the field that the command names, unless the key holds another type.
 template <typename Answer>
 void WithField(Args args, Transaction& transaction, Reply& reply, Answer answer) {
-  const Found found = Find(args[1], ValueType::kHash, transaction, reply);
+  const Found found = Peek(args[1], ValueType::kHash, transaction, reply);
   if (found.refused) return;
   const std::string_view hash = found.ValueOr("");
   const std::optional<std::string_view> value = HashValue::FindIn(hash, args[2]);
-  transaction.NoteWork((value ? value->data() - hash.data() : std::ssize(hash)) *
-                       kWorkPerSearchedByte);
+  transaction.meter().Charge((value ? value->data() - hash.data() : std::ssize(hash)) *
+                             kWorkPerSearchedByte);
   answer(value);
 }
 
@@ -154,14 +154,16 @@ void HIncrBy(Args args, Transaction& transaction, Reply& reply) {
 }
 
 void HIncrByFloat(Args args, Transaction& transaction, Reply& reply) {
-  const std::optional<long double> increment = ParseFloat(args[3]);
+  const std::optional<long double> increment = ParseFloat(args[3], transaction.meter());
   if (!increment) return reply.Error(kNotAFloat);
   if (std::isinf(*increment)) return reply.Error("ERR value is NaN or Infinity");
   OpenHash hash(args, transaction, reply);
   if (hash.refused()) return;
-  const std::optional<long double> old = ParseFloat(hash->Find(args[2]).value_or("0"));
+  const std::optional<long double> old =
+      ParseFloat(hash->Find(args[2]).value_or("0"), transaction.meter());
   if (!old) return reply.Error("ERR hash value is not a float");
-  const std::optional<std::string> sum = AddFloatsOrRefuse(*old, *increment, reply);
+  const std::optional<std::string> sum =
+      AddFloatsOrRefuse(*old, *increment, transaction.meter(), reply);
   if (!sum) return;
   hash->Set(args[2], *sum);
   if (hash.Save()) reply.Bulk(*sum);
@@ -175,10 +177,7 @@ void HMGet(Args args, Transaction& transaction, Reply& reply) {
   OpenHash hash(args, transaction, reply);
   if (hash.refused()) return;
   reply.Array(args.size() - 2);
-  for (const std::string_view name : args.subspan(2)) {
-    ReplyField(hash->Find(name), reply);
-    if (reply.RefuseIfTooLarge()) return;
-  }
+  for (const std::string_view name : args.subspan(2)) ReplyField(hash->Find(name), reply);
 }
 
 void HGetAll(Args args, Transaction& transaction, Reply& reply) {
@@ -211,11 +210,9 @@ void HScan(Args args, Transaction& transaction, Reply& reply) {
   // As in Redis, the options of an absent key are not looked at.
   const std::string_view error = fields.empty() ? "" : ParseScanOptions(args.subspan(3), options);
   if (!error.empty() || options.type) return reply.Error(error.empty() ? kSyntaxError : error);
-  GlobMatcher glob;
-  const auto unwanted = std::ranges::remove_if(
-      fields, [&](const auto& field) { return !glob.Matches(options.pattern, field.name); });
-  transaction.NoteWork(glob.work());
-  if (glob.gave_up()) return reply.Error(kPatternTooCostly);
+  const auto unwanted = std::ranges::remove_if(fields, [&](const auto& field) {
+    return !GlobMatches(options.pattern, field.name, transaction.meter());
+  });
   fields.erase(unwanted.begin(), unwanted.end());
   reply.Array(2);
   reply.Bulk("0");

@@ -22,7 +22,7 @@ void MoveTo(std::string_view key, const Record& record, Transaction& transaction
 void Del(Args args, Transaction& transaction, Reply& reply) {
   int64_t deleted = 0;
   for (const std::string_view key : args.subspan(1)) {
-    if (!transaction.Get({key})) continue;
+    if (!transaction.Peek({key})) continue;
     transaction.Delete({key});
     ++deleted;
   }
@@ -31,7 +31,7 @@ void Del(Args args, Transaction& transaction, Reply& reply) {
 
 void Exists(Args args, Transaction& transaction, Reply& reply) {
   reply.Integer(std::ranges::count_if(
-      args.subspan(1), [&](std::string_view key) { return transaction.Get({key}).has_value(); }));
+      args.subspan(1), [&](std::string_view key) { return transaction.Peek({key}).has_value(); }));
 }
 
 void Rename(Args args, Transaction& transaction, Reply& reply) {
@@ -50,7 +50,7 @@ void RenameNx(Args args, Transaction& transaction, Reply& reply) {
 }
 
 void Type(Args args, Transaction& transaction, Reply& reply) {
-  const std::optional<Record> record = transaction.Get({args[1]});
+  const std::optional<Record> record = transaction.Peek({args[1]});
   reply.Simple(record ? TypeName(record->type) : "none");
 }
 

@@ -145,12 +145,11 @@ void MGet(Args args, Transaction& transaction, Reply& reply) {
   for (const std::string_view key : args.subspan(1)) {
     const std::optional<Record> record = transaction.Get({key});
     record && record->type == kString ? reply.Bulk(record->value) : reply.Nil();
-    if (reply.RefuseIfTooLarge()) return;
   }
 }
 
 void Strlen(Args args, Transaction& transaction, Reply& reply) {
-  const Found found = Find(args[1], kString, transaction, reply);
+  const Found found = Peek(args[1], kString, transaction, reply);
   if (!found.refused) reply.Integer(std::ssize(found.ValueOr("")));
 }
 
@@ -158,7 +157,7 @@ void GetRange(Args args, Transaction& transaction, Reply& reply) {
   const std::optional<int64_t> first = IntegerArgument(args[2], reply);
   const std::optional<int64_t> last = first ? IntegerArgument(args[3], reply) : std::nullopt;
   if (!last) return;
-  const Found found = Find(args[1], kString, transaction, reply);
+  const Found found = Peek(args[1], kString, transaction, reply);
   if (found.refused) return;
   const std::string_view value = found.ValueOr("");
   const auto place = [&](int64_t index) {
@@ -218,7 +217,7 @@ void MSet(Args args, Transaction& transaction, Reply& reply) {
 void MSetNx(Args args, Transaction& transaction, Reply& reply) {
   if (args.size() % 2 == 0) return ReplyWrongArity("msetnx", reply);
   for (size_t i = 1; i < args.size(); i += 2) {
-    if (transaction.Get({args[i]})) return reply.Integer(0);
+    if (transaction.Peek({args[i]})) return reply.Integer(0);
   }
   PutPairs(args, transaction);
   reply.Integer(1);

@@ -22,13 +22,22 @@ struct Found {
   WallMs ExpiresAt() const { return record ? record->expires_at : 0; }
 };
 
-inline Found Find(std::string_view key, ValueType type, Transaction& transaction, Reply& reply) {
-  Found found{.record = transaction.Get({key})};
+inline Found Expecting(ValueType type, const std::optional<Record>& record, Reply& reply) {
+  Found found{.record = record};
   found.refused = found.record && found.record->type != type;
   if (found.refused) {
     reply.Error("WRONGTYPE Operation against a key holding the wrong kind of value");
   }
   return found;
+}
+
+inline Found Find(std::string_view key, ValueType type, Transaction& transaction, Reply& reply) {
+  return Expecting(type, transaction.Get({key}), reply);
+}
+
+// As Transaction::Peek(), this does not charge for the value.
+inline Found Peek(std::string_view key, ValueType type, Transaction& transaction, Reply& reply) {
+  return Expecting(type, transaction.Peek({key}), reply);
 }
 
 std::string_view TypeName(ValueType type);

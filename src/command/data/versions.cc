@@ -70,7 +70,7 @@ void RunOnce(const WriteOptions& options, Transaction& transaction, Reply& reply
     since = transaction.WriteVersion();
   }
   if (const auto outcome = transaction.GetSince(key, since)) return reply.Raw(outcome->value);
-  const Reply outcome = reply.Nested();
+  const Reply outcome = reply.Continued(nullptr);
   write();
   if (Planted("once.conflict_is_not_logged") && outcome.Written().starts_with('-')) return;
   transaction.Put(key, ValueType::kString, outcome.Written(), transaction.Now() + kOnceKeptMs);

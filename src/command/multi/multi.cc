@@ -6,7 +6,6 @@
 #include "base/check.h"
 #include "base/marks.h"
 #include "command/arguments.h"
-#include "wire/timing.h"
 
 namespace gimbal {
 namespace {
@@ -16,8 +15,8 @@ constexpr size_t kCountArgument = 1;
 constexpr size_t kQueuedArgument = 2;
 constexpr size_t kWatchedArguments = 3;
 
-// A transaction cannot stop to let the shard answer its peers.
-constexpr Duration kWorkMax = kSuspicion / 4;
+// To parse it and find its command.
+constexpr Duration kWorkPerQueuedRequest = 50ns;
 
 void Queue(Args args, MultiState& multi, Reply& reply) {
   std::string encoded;
@@ -115,23 +114,19 @@ void Discard(NodeCall& call) {
 void Exec(Args args, Transaction& transaction, Reply& reply) {
   if (!IsUnchanged(args.subspan(kWatchedArguments), transaction)) return reply.NilArray();
   reply.Array(*ParseInteger<size_t>(args[kCountArgument]));
-  const Duration work_before = transaction.work();
   ForEachQueued(args[kQueuedArgument], [&](Args request) {
-    Reply element = reply.Nested();
+    transaction.meter().Charge(kWorkPerQueuedRequest);
+    transaction.meter().ChargeArguments(request.size());
     if (request[0].empty()) {
-      element.Raw(request[1]);
+      reply.Raw(request[1]);
     } else {
-      FindCommand(request[0])->on_slot(request, transaction, element);
+      FindCommand(request[0])->on_slot(request, transaction, reply);
     }
     // A short request can rewrite a large record, and all of it goes into one log entry.
-    if (transaction.WrittenBytes() > kRequestBytesMax) {
-      reply.ReplaceWithError("ERR a transaction may write at most 8 MiB");
-    } else if (transaction.work() - work_before > kWorkMax) {
-      reply.ReplaceWithError("ERR the transaction would take too long: split it up");
-    } else if (!reply.RefuseIfTooLarge()) {
-      return true;
-    }
+    if (transaction.WrittenBytes() <= kRequestBytesMax) return true;
     transaction.DiscardWrites();
+    reply.Discard();
+    reply.Error("ERR a transaction may write at most 8 MiB");
     return false;
   });
 }

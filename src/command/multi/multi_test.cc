@@ -50,9 +50,21 @@ TEST(Multi, DoesNothingIfItWouldTakeTooLong) {
   EXPECT_THAT(exec("hlen {k}hash", 5), EndsWith(":90000\r\n"));
   EXPECT_THAT(exec("hget {k}hash 0", 1000), EndsWith("$1\r\nv\r\n"));
   for (const std::string_view request : {"hlen {k}hash", "hget {k}hash absent"}) {
-    EXPECT_THAT(exec(request, 100), testing::StartsWith("-ERR the transaction would take too"));
+    EXPECT_THAT(exec(request, 100), testing::StartsWith("-ERR the request would take too"));
   }
   EXPECT_EQ(node("get k"), "$1\r\n2\r\n");
+}
+
+TEST(Multi, CountsWorkThatLeavesNoWriteAndNoReply) {
+  FakeNode node;
+  node.Run(std::vector<std::string_view>{"set", "k", std::string(kValueBytesMax, 'v')});
+  node("set {k}float 1e4900");
+  for (const std::string_view request : {"append k x", "incrbyfloat {k}float x"}) {
+    node("multi\nincr {k}n");
+    for (int i = 0; i < 1000; ++i) node(request);
+    EXPECT_EQ(node("exec"), "-" + std::string(kTooMuchWork) + "\r\n") << request;
+  }
+  EXPECT_EQ(node("exists {k}n"), ":0\r\n");
 }
 
 TEST(Multi, QueuesABoundedAmount) {

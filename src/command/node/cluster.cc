@@ -1,10 +1,45 @@
 #include <fmt/format.h>
 
+#include <memory>
+#include <optional>
+#include <vector>
+
 #include "command/arguments.h"
 #include "command/node/handlers.h"
 #include "command/node/map_replies.h"
 
 namespace gimbal::handlers {
+namespace {
+
+// Reads a few records in each round, so that other requests run in between.
+class DigestSlots final : public Procedure {
+ public:
+  DigestSlots(const NodeView& node, SlotRange slots) : node_(node), slots_(slots) {}
+
+  std::vector<Slot> NextRound(const RoundOutcome& /*last*/, Reply& reply) override {
+    const auto slot = static_cast<Slot>(slots_.first + digests_.size());
+    const std::optional<DigestPart> part = node_.DigestOf(slot, so_far_.next.value_or(0));
+    if (part) so_far_ = {so_far_.sum + part->sum, part->next};
+    if (part && part->next) return {};
+    digests_.push_back(part ? std::optional(so_far_.sum) : std::nullopt);
+    so_far_ = {};
+    if (slot < slots_.last) return {};
+    reply.Array(digests_.size());
+    for (const std::optional<uint64_t> digest : digests_) {
+      digest ? reply.Bulk(fmt::format("{:016x}", *digest)) : reply.Nil();
+    }
+    return {};
+  }
+  void RunStep(Slot /*slot*/, Transaction& /*transaction*/) override {}
+
+ private:
+  const NodeView& node_;
+  const SlotRange slots_;
+  std::vector<std::optional<uint64_t>> digests_;
+  DigestPart so_far_;
+};
+
+}  // namespace
 
 using Kind = MapReplies::Kind;
 
@@ -30,11 +65,7 @@ void GimbalDigest(NodeCall& call) {
   const SlotRange slots{ParseInteger<Slot>(call.args[2]).value_or(kSlotCount),
                         ParseInteger<Slot>(call.args[3]).value_or(kSlotCount)};
   if (!slots.Valid()) return call.reply.Error("ERR Invalid or out of range slot");
-  call.reply.Array(slots.Size());
-  for (size_t slot = slots.first; slot <= slots.last; ++slot) {
-    const std::optional<uint64_t> digest = call.node.DigestOf(static_cast<Slot>(slot));
-    digest ? call.reply.Bulk(fmt::format("{:016x}", *digest)) : call.reply.Nil();
-  }
+  call.client.procedure = std::make_unique<DigestSlots>(call.node, slots);
 }
 
 }  // namespace gimbal::handlers

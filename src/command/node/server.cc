@@ -94,11 +94,10 @@ void ConfigGet(NodeCall& call) {
   for (const std::string_view pattern : patterns) bytes += pattern.size();
   if (bytes > kPatternBytesMax) return call.reply.Error(kPatternTooLong);
 
-  GlobMatcher glob;  // The names are too short for it to give up.
   Settings settings = ConfigSettings(call);
   std::erase_if(settings, [&](const auto& setting) {
     return std::ranges::none_of(patterns, [&](std::string_view pattern) {
-      return glob.Matches(absl::AsciiStrToLower(std::string(pattern)), setting.first);
+      return GlobMatches(absl::AsciiStrToLower(std::string(pattern)), setting.first, call.meter);
     });
   });
   call.reply.Map(settings.size());

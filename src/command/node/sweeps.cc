@@ -27,8 +27,9 @@ size_t NextOwnedSlot(const NodeView& node, size_t from) {
   return kSlotCount;
 }
 
-// Other requests wait while one SCAN runs.
+// One SCAN replies after so many slots, or once it has so many bytes of keys.
 constexpr size_t kScanSlotsMax = 512;
+constexpr size_t kScanReplyBytes = size_t{1024} * 1024;
 
 void ReplyScan(uint64_t cursor, const std::vector<std::string>& keys, Reply& reply) {
   reply.Array(2);
@@ -45,20 +46,17 @@ class ScanKeys final : public Procedure {
       : node_(node), options_(std::move(options)), place_(cursor == 0 ? 0 : cursor - 1) {}
 
   std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) override {
-    if (last.error.starts_with("-CLUSTERDOWN")) {
+    if (last.error.starts_with("-CLUSTERDOWN") || last.error.starts_with("-ERR")) {
       reply.Raw(last.error);
-      return {};
-    }
-    if (glob_.gave_up()) {
-      reply.Error(kPatternTooCostly);
       return {};
     }
     if (steps_ > 0 && last.error.empty()) AcceptStep();
     const size_t slot = NextOwnedSlot(node_, place_ >> 32);
     place_ = std::max(place_, uint64_t{slot} << 32);
     // After a wait or a refusal, what has been found goes back, and the client asks again.
-    const bool go_on =
-        !last.waited && last.error.empty() && visited_ < options_.count && steps_++ < kScanSlotsMax;
+    const bool go_on = !last.waited && !last.late && last.error.empty() &&
+                       key_bytes_ < kScanReplyBytes && visited_ < options_.count &&
+                       steps_++ < kScanSlotsMax;
     if (go_on && slot < kSlotCount) return {static_cast<Slot>(slot)};
     ReplyScan(slot < kSlotCount ? place_ + 1 : 0, keys_, reply);
     return {};
@@ -69,7 +67,7 @@ class ScanKeys final : public Procedure {
     const std::optional<uint32_t> next = transaction.Scan(
         static_cast<uint32_t>(place_), options_.count - visited_, [&](const Record& record) {
           ++step_.visited;
-          if (Wants(record)) step_.keys.emplace_back(record.key.bytes);
+          if (Wants(record, transaction.meter())) step_.keys.emplace_back(record.key.bytes);
         });
     step_.next_place = (uint64_t{slot} << 32) + (next ? *next : uint64_t{1} << 32);
   }
@@ -81,12 +79,13 @@ class ScanKeys final : public Procedure {
     uint64_t next_place = 0;
   };
 
-  bool Wants(const Record& record) {
+  bool Wants(const Record& record, WorkMeter& meter) const {
     return (!options_.type || IsWord(*options_.type, TypeName(record.type))) &&
-           glob_.Matches(options_.pattern, record.key.bytes);
+           GlobMatches(options_.pattern, record.key.bytes, meter);
   }
 
   void AcceptStep() {
+    for (const std::string& key : step_.keys) key_bytes_ += key.size();
     std::ranges::move(step_.keys, std::back_inserter(keys_));
     visited_ += step_.visited;
     place_ = step_.next_place;
@@ -94,9 +93,9 @@ class ScanKeys final : public Procedure {
 
   const NodeView& node_;
   ScanOptions options_;
-  GlobMatcher glob_;
   uint64_t place_;
   std::vector<std::string> keys_;
+  size_t key_bytes_ = 0;
   size_t visited_ = 0;
   size_t steps_ = 0;
   Step step_;

@@ -14,10 +14,6 @@ namespace {
 
 constexpr size_t kScratchBytes = size_t{64} * 1024;
 
-// Long enough to gather a batch; short enough that the writes in it, and the peers that are
-// waiting for an answer, are not kept long.
-constexpr Duration kTurnMax = 200us;
-
 // The kernel's wait does not count suspension, which our clock does.
 constexpr Duration kWaitMax = 1s;
 
@@ -64,7 +60,7 @@ void EventLoop::Forget(int fd) {
   poller_.Remove(fd);
 }
 
-bool EventLoop::Poll(Instant deadline) {
+bool EventLoop::Poll(Instant deadline, Duration run_for) {
   if (Behind()) {
     ServeUrgentOutOfTurn();
   } else {
@@ -77,7 +73,7 @@ bool EventLoop::Poll(Instant deadline) {
     woke_since_1970_ = SystemClock::Since1970();
     for (const Poller::Event& event : events_) Dispatch(event, Priority::kUrgent);
   }
-  const Instant turn_end = Now() + kTurnMax;
+  const Instant turn_end = Now() + run_for;
   while (Behind()) {
     Dispatch(events_[next_event_++], Priority::kOrdinary);
     if (Behind() && Now() >= turn_end) break;

@@ -38,9 +38,9 @@ class EventLoop final : private Watcher {
   void Forget(int fd);
 
   // Waits until something is ready or the deadline comes (to within microseconds; Instant{} does
-  // not wait), and runs watchers for a bounded time. Those left over are first in the next call.
+  // not wait), and runs watchers for about `run_for`. Those left over are first in the next call.
   // Returns whether anything was ready, other than for background work.
-  bool Poll(Instant deadline);
+  bool Poll(Instant deadline, Duration run_for = 200us);
 
   // Some watchers are ready and have not run yet.
   bool Behind() const { return next_event_ < events_.size(); }

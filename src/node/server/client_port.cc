@@ -10,7 +10,7 @@
 namespace gimbal {
 namespace {
 
-// A deep pipeline gets a few hundred requests a turn, so that it cannot hold up other clients.
+// What a connection has read and not yet run stays in its buffer, so this keeps the buffer small.
 constexpr size_t kReadBytesMax = size_t{16} * 1024;
 
 // Input this short is a request or two. It waits for that of a few other connections in the same
@@ -114,7 +114,8 @@ class ClientPort::Connection final : private Watcher,
 
     const bool ready = !finished && session_->Ready();
     if (ready && (input_.stalled || stream_.BytesAhead() > 0)) port_.resumable_.push_back(this);
-    stream_.SetReading(ready ? !input_.ended : ShouldReadAhead());
+    // A session that is not ready is still offered one read, so that it knows that input waits.
+    stream_.SetReading(ready || !input_.stalled ? !input_.ended : ShouldReadAhead());
     woken_ = resumed_ = false;
     send_by_.reset();
     return true;
@@ -142,6 +143,10 @@ class ClientPort::Connection final : private Watcher,
     AskForFlush();
   }
 
+  void Reoffer() override {
+    if (input_.stalled) Resume();
+  }
+
   void AskForFlush() {
     if (!std::exchange(woken_, true)) port_.woken_.push_back(this);
   }
@@ -151,7 +156,7 @@ class ClientPort::Connection final : private Watcher,
     writable_ |= ready.write;
     // The poller will tell of this input again, after Flush() has made room for it.
     ready.read &= !IsOutOfMemory();
-    if (ready.read && !input_.stalled && session_->Ready()) {
+    if (ready.read && !input_.stalled) {
       Read([this](std::string_view input) { return ReceiveOrGather(input); });
     } else if (ready.read && ShouldReadAhead()) {
       input_.ends_ahead = !stream_.ReadAhead();

@@ -113,10 +113,12 @@ void ShardThread::CloseDisk() {
 }
 
 void ShardThread::Turn() {
-  const bool has_input = mesh_.HasOwn() || clients_.CanResume();
+  const bool had_queued = shard_.RunQueuedRequests();
+  const bool has_input = had_queued || mesh_.HasOwn() || clients_.CanResume();
   const bool has_output = mesh_.HasUnflushed() || clients_.HasGathered();
   const bool stays_awake = has_input || has_output || shard_.scheduler().StaysAwake();
-  const bool found_input = loop_.Poll(stays_awake ? Instant{} : shard_.NextDeadline());
+  const bool found_input =
+      loop_.Poll(stays_awake ? Instant{} : shard_.NextDeadline(), Scheduler::kTurnBudget);
   const bool idle = !found_input && !has_input;
   if (idle && stays_awake && !has_output && !shard_.scheduler().HasWork()) PauseBetweenPolls();
   mesh_.DeliverOwn();

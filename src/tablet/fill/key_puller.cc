@@ -99,10 +99,12 @@ Instant KeyPuller::NextDeadline() const {
   return last_sent_at_ + round_trip_ / batches_per_round_trip_;
 }
 
+void KeyPuller::EndGlimpses(bool requests_are_queued) {
+  const bool wanted = requests_are_queued || keep_glimpses_until_;
+  if (!wanted || slots_.glimpses().bytes() > glimpse_bytes_max_) slots_.glimpses().Clear();
+}
+
 void KeyPuller::Advance() {
-  if (!keep_glimpses_until_ || slots_.glimpses().bytes() > glimpse_bytes_max_) {
-    slots_.glimpses().Clear();
-  }
   if (queued_.empty()) return;
   const Instant now = context_.clock.Now();
   while (NextDeadline() <= now) SendBatch(now);

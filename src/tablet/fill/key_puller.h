@@ -35,7 +35,10 @@ class KeyPuller {
 
   void OnReply(NodeId from, const KeyReply& reply);
 
-  // Ends the glimpses, and sends a batch if one may go now.
+  // Called in every turn. Glimpses are kept longer, within a bound, while the requests that they
+  // were pulled for may not have run yet.
+  void EndGlimpses(bool requests_are_queued);
+  // Sends a batch if one may go now.
   void Advance();
   void Tick(Instant now);
   Instant NextDeadline() const;

@@ -38,6 +38,7 @@ class Admission {
 
   // What the members should keep set aside, beyond the entries that are ordered.
   const RoomClaim& claim() const { return claim_; }
+  bool AwaitsClaim() const { return awaited_; }
   bool HasAnswered(size_t member) const { return members_[member].granted.id == claim_.id; }
 
   void OnRoom(size_t member, const Room& room) { members_[member].room = room; }

@@ -37,7 +37,7 @@ Owner::Owner(Context& context, SlotTable& slots, Install install, Nodes earlier,
 }
 
 bool Owner::CanOrder() const {
-  return log().bytes() < kPendingBytesMax && SequenceOf(last()) < kSequenceMax;
+  return !draining_ && log().bytes() < kPendingBytesMax && SequenceOf(last()) < kSequenceMax;
 }
 
 Admission::Verdict Owner::Admit(Demand demand) {
@@ -109,7 +109,8 @@ void Owner::Commit() {
   const bool was_full = !CanOrder();
   CommitThrough(everywhere);
   if (starting) AnnounceStart();
-  if (was_full || starting) context_.events.OnChanged(ref().slots);
+  draining_ = was_full && log().bytes() > kPendingBytesMax / 2;
+  if ((was_full && !draining_) || starting) context_.events.OnChanged(ref().slots);
 }
 
 void Owner::AnnounceStart() {

@@ -18,8 +18,11 @@ class Owner final : public Replica {
   // `sealing_began`.
   Owner(Context& context, SlotTable& slots, Install install, Nodes earlier, Instant sealing_began);
 
-  // False while too much is uncommitted, or the epoch's sequence numbers are used up.
+  // False from when too much is uncommitted until half of that has committed, so that the writes
+  // which wait are not all woken by every commit. Also false once the epoch's versions are used up.
   bool CanOrder() const;
+  // Admit() would answer kLater for anything beyond the allowance.
+  bool AwaitsClaim() const { return admission_.AwaitsClaim(); }
   // Whether every member has memory for an entry. After kLater, OnChanged() says when to ask again.
   Admission::Verdict Admit(Demand demand);
   // The entry's version must be Next(last()).
@@ -60,6 +63,8 @@ class Owner final : public Replica {
 
   absl::InlinedVector<Follower, 3> followers_;
   Admission admission_;
+  // The log was full, and is not yet half empty.
+  bool draining_ = false;
   // Kept until the epoch starts, to be repeated.
   std::optional<Install> install_;
   Nodes earlier_;

@@ -11,7 +11,8 @@ namespace {
 // A scan may delete every key that it meets, and all in one entry.
 constexpr size_t kScanKeyBytesMax = size_t{256} * 1024;
 
-constexpr Duration kWorkPerScannedKey = 200ns;
+constexpr Duration kWorkPerScannedKey = 100ns;
+constexpr Duration kWorkPerPendingEntry = 5ns;
 
 // What a record takes besides its encoding: its place in the index, and a share of its segment.
 constexpr size_t kRecordOverheadBytes = 16;
@@ -89,7 +90,7 @@ std::optional<Record> SlotTransaction::FindStored(const Key& key, Version since)
   return stored;
 }
 
-std::optional<Record> SlotTransaction::GetSince(const Key& key, Version since) {
+std::optional<Record> SlotTransaction::DoGet(const Key& key, Version since) {
   looked_up_ = true;
   auto record = Find(key, since);
   if (record && record->IsTombstone()) record.reset();
@@ -102,7 +103,7 @@ std::optional<Record> SlotTransaction::GetSince(const Key& key, Version since) {
 }
 
 uint64_t SlotTransaction::StampOf(const Key& key) {
-  if (const std::optional<Record> record = Get(key)) return static_cast<uint64_t>(record->version);
+  if (const std::optional<Record> record = Peek(key)) return static_cast<uint64_t>(record->version);
   // Within one epoch, every deletion in the slot is made by this shard.
   constexpr uint64_t kAbsent = uint64_t{1} << 63;
   if (Planted("watch.outlives_the_epoch")) return kAbsent | deletions_.Of(key);
@@ -120,9 +121,9 @@ std::optional<uint32_t> SlotTransaction::Scan(uint32_t hash_from, size_t count,
       hash_from, count, [&](const Record& record) { keys.push_back(record.key); });
   if (const std::optional<uint32_t> cut = CutShort(*copy_->records, keys)) next = cut;
   if (view_ == View::kLatest) AddPendingKeys(hash_from, next ? *next : uint64_t{1} << 32, keys);
-  NoteWork(std::ssize(keys) * kWorkPerScannedKey);
+  meter().Charge(std::ssize(keys) * kWorkPerScannedKey);
   for (const Key& key : keys) {
-    if (const std::optional<Record> record = Get(key)) visit(*record);
+    if (const std::optional<Record> record = Peek(key)) visit(*record);
   }
   return next;
 }
@@ -136,12 +137,14 @@ Transaction::KeyCount SlotTransaction::CountKeysToEndOfTablet() {
   return count;
 }
 
-void SlotTransaction::AddPendingKeys(uint64_t from, uint64_t end, std::vector<Key>& keys) const {
+void SlotTransaction::AddPendingKeys(uint64_t from, uint64_t end, std::vector<Key>& keys) {
+  meter().Charge(std::ssize(replica_->log().entries()) * kWorkPerPendingEntry);
   for (const Entry& entry : replica_->log().entries()) {
     if (entry.slot != slot_) continue;
     std::string_view run = entry.records;
     while (const std::optional<Record> record = TakeRecord(run)) {
       const Key& key = record->key;
+      meter().Charge(kWorkPerScannedKey + std::ssize(key.bytes) * 1ns);
       const uint64_t hash = ScanPositionOf(key);
       if (key.space != KeySpace::kUser || hash < from || hash >= end) continue;
       // The store's scan passes over a tombstone.
@@ -154,13 +157,13 @@ void SlotTransaction::AddPendingKeys(uint64_t from, uint64_t end, std::vector<Ke
   }
 }
 
-void SlotTransaction::Put(const Key& key, ValueType type, std::string_view value,
-                          WallMs expires_at) {
+void SlotTransaction::DoPut(const Key& key, ValueType type, std::string_view value,
+                            WallMs expires_at) {
   stored_ |= key.space == KeySpace::kUser;
   Write({key, value, WriteVersion(), type, expires_at});
 }
 
-void SlotTransaction::Delete(const Key& key) {
+void SlotTransaction::DoDelete(const Key& key) {
   deletions_.Add(key);
   Write({.key = key, .version = WriteVersion(), .type = ValueType::kTombstone});
 }

@@ -32,7 +32,6 @@ class SlotTransaction final : public Transaction {
 
   void Begin(const Replica& replica, Slot slot, const Copy& copy, View view);
 
-  std::optional<Record> GetSince(const Key& key, Version since) override;
   uint64_t StampOf(const Key& key) override;
   std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
                                absl::FunctionRef<void(const Record&)> visit) override;
@@ -40,8 +39,6 @@ class SlotTransaction final : public Transaction {
   uint32_t ScanPositionOf(const Key& key) const override {
     return copy_->records->IndexHashOf(key);
   }
-  void Put(const Key& key, ValueType type, std::string_view value, WallMs expires_at) override;
-  void Delete(const Key& key) override;
   size_t WrittenBytes() const override { return written_bytes_; }
   void DiscardWrites() override;
   Version WriteVersion() const override { return Next(replica_->last()); }
@@ -69,12 +66,16 @@ class SlotTransaction final : public Transaction {
     size_t operator()(const Key& key) const { return HashOf(key); }
   };
 
+  std::optional<Record> DoGet(const Key& key, Version since) override;
+  void DoPut(const Key& key, ValueType type, std::string_view value, WallMs expires_at) override;
+  void DoDelete(const Key& key) override;
+
   std::optional<Record> Find(const Key& key, Version since);
   std::optional<Record> FindStored(const Key& key, Version since);
   // The key's live record before this transaction, if it is here.
   std::optional<Record> FindReplaced(const Key& key) const;
   // Those that only pending entries have, with hashes from `from` up to `end`.
-  void AddPendingKeys(uint64_t from, uint64_t end, std::vector<Key>& keys) const;
+  void AddPendingKeys(uint64_t from, uint64_t end, std::vector<Key>& keys);
   void Write(const Record& record);
   void IndexWrites();
 

@@ -1,0 +1,61 @@
+#include "shard/run_queue.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace gimbal {
+
+void RunQueue::Enqueue(Task& task, Lane lane) {
+  if (task.lane_ != nullptr) return;
+  task.lane_ = &lanes_[static_cast<size_t>(lane)];
+  task.lane_->push_back(&task);
+}
+
+void RunQueue::Remove(Task& task) {
+  if (task.lane_ != nullptr) std::erase(*std::exchange(task.lane_, nullptr), &task);
+}
+
+void RunQueue::BeginTurn() {
+  Serve(Lane::kPipelines);
+  Restart();
+  if (Has(Lane::kCostly) && !memory_.IsExceeded() &&
+      (requests_ == requests_before_ || clock_.Now() >= costly_due_at_)) {
+    serving_costly_ = true;
+    Serve(Lane::kCostly);
+    serving_costly_ = false;
+    const Instant now = clock_.Now();
+    costly_due_at_ = now + (now - began_);
+    Restart();
+  }
+  requests_before_ = requests_;
+}
+
+bool RunQueue::BeginSlice() {
+  if (serving_) return true;
+  if (began_ == Instant::max()) began_ = clock_.Now();
+  slice_began_ = used_;
+  return used_ < Scheduler::kTurnBudget;
+}
+
+void RunQueue::NoteTime(Instant now) { used_ = std::max(used_, now - began_); }
+
+void RunQueue::Restart() {
+  began_ = Instant::max();
+  used_ = {};
+}
+
+void RunQueue::Serve(Lane lane) {
+  std::deque<Task*>& tasks = lanes_[static_cast<size_t>(lane)];
+  while (!tasks.empty() && !memory_.IsExceeded() && BeginSlice()) {
+    Task& task = *tasks.front();
+    tasks.pop_front();
+    task.lane_ = nullptr;
+    serving_ = true;
+    task.RunSlice();
+    serving_ = false;
+    // A slice that ran nothing still took time.
+    Charge({});
+  }
+}
+
+}  // namespace gimbal

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <deque>
+
+#include "base/time.h"
+#include "scheduler/scheduler.h"
+#include "shard/client_memory.h"
+#include "tablet/work_meter.h"
+
+namespace gimbal {
+
+// Shares a shard's time among its connections. See journal/one-meter-one-budget.md.
+//
+// A connection runs requests for a slice of at most kTurnBudget, and then yields. New input is run
+// as it arrives, and each of the three lanes is served in order; each of those four begins slices
+// for at most kTurnBudget in a turn. A request that alone needs more is stopped by its meter, and
+// run again from the lane of costly requests. So a turn has at most one costly request, however
+// many connections send them, and they get at most half of the time while anything else is waiting.
+//
+// Time is counted as the requests' estimates or by the clock, whichever is more.
+class RunQueue {
+ public:
+  enum class Lane : uint8_t {
+    // Held requests that were woken, and input that arrived when the turn's budget was spent.
+    kReady,
+    // Connections that have used up a slice, and have more to run.
+    kPipelines,
+    kCostly,
+  };
+
+  // It is in at most one lane, and must be removed before it is destroyed.
+  class Task {
+   public:
+    virtual ~Task() = default;
+    // Runs requests until it has none or SliceIsSpent().
+    virtual void RunSlice() = 0;
+
+   private:
+    friend class RunQueue;
+    std::deque<Task*>* lane_ = nullptr;
+  };
+
+  // It serves no lane while `memory` is exceeded.
+  RunQueue(const Clock& clock, const ClientMemory& memory) : clock_(clock), memory_(memory) {}
+
+  // Does nothing if the task is in a lane already.
+  void Enqueue(Task& task, Lane lane);
+  void Remove(Task& task);
+  bool Has(Lane lane) const { return !lanes_[static_cast<size_t>(lane)].empty(); }
+  bool HasAny() const { return Has(Lane::kReady) || Has(Lane::kPipelines) || Has(Lane::kCostly); }
+
+  // Serves the pipelines and the costly requests. That comes before the shard looks for new input,
+  // so that what arrives during a costly request is answered before the next one runs.
+  void BeginTurn();
+  // Serves the ready lane, and calls `flush` after each pass, since that can wake more requests.
+  template <typename Flush>
+  void EndTurn(Flush flush) {
+    Restart();
+    do {
+      Serve(Lane::kReady);
+      flush();
+    } while (Has(Lane::kReady) && used_ < Scheduler::kTurnBudget && !memory_.IsExceeded());
+    Restart();
+  }
+
+  // For new input, unless it is offered inside RunSlice(). False if the turn's budget is spent.
+  bool BeginSlice();
+  bool SliceIsSpent() const { return used_ - slice_began_ >= Scheduler::kTurnBudget; }
+  // What a request that is run now may use.
+  WorkBudget RequestBudget() const {
+    if (!serving_costly_) return {.time = Scheduler::kTurnBudget};
+    return {.reply_bytes = std::min(kReplyBytesMax, memory_.BurstBytesMax())};
+  }
+  bool IsServingCostly() const { return serving_costly_; }
+
+  // For each request that was run, whatever became of it.
+  void Charge(Duration estimate) {
+    used_ += kWorkPerRequest + estimate;
+    if (++requests_ % kRequestsPerLook == 0) NoteTime(clock_.Now());
+  }
+  // For a caller that has read the clock anyway.
+  void NoteTime(Instant now);
+
+ private:
+  // To parse and route it.
+  static constexpr Duration kWorkPerRequest = 100ns;
+  static constexpr uint64_t kRequestsPerLook = 8;
+
+  void Restart();
+  void Serve(Lane lane);
+
+  const Clock& clock_;
+  const ClientMemory& memory_;
+  // Each has at most one entry for each connection.
+  std::array<std::deque<Task*>, 3> lanes_;
+  // Of the present budget; the clock is not read until its first slice begins.
+  Instant began_ = Instant::max();
+  Duration used_{};
+  Duration slice_began_{};
+  bool serving_ = false;
+  bool serving_costly_ = false;
+  uint64_t requests_ = 0;
+  // The count when costly requests last had their chance.
+  uint64_t requests_before_ = 0;
+  // Until then the next costly request waits for a turn in which nothing else ran.
+  Instant costly_due_at_;
+};
+
+}  // namespace gimbal

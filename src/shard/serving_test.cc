@@ -1,0 +1,233 @@
+// How a shard shares its time among connections. Its clock stands still unless a test moves it, so
+// only the meter's estimates count.
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "shard/shard.h"
+
+namespace gimbal {
+namespace {
+
+using testing::StartsWith;
+
+std::string Encode(const std::vector<std::string>& words) {
+  std::string request;
+  Reply encoder(request, Protocol::kResp2);
+  encoder.Array(words.size());
+  for (const std::string& word : words) encoder.Bulk(word);
+  return request;
+}
+
+std::string Repeat(std::string_view text, size_t times) {
+  std::string all;
+  while (times-- > 0) all += text;
+  return all;
+}
+
+class Client final : private ClientLink {
+ public:
+  explicit Client(Shard& shard) : session_(shard.Connect(*this)) {}
+
+  void Send(std::string_view requests) {
+    input_ += requests;
+    Reoffer();
+  }
+
+  std::string output;
+
+ private:
+  std::string& Output() override { return output; }
+  void Wake() override {}
+  void Reoffer() override { input_.erase(0, session_->Receive(input_)); }
+
+  std::string input_;
+  std::unique_ptr<Session> session_;
+};
+
+// The owner of every slot, with a hash `h` that is costly to read. Its backups answer in the next
+// turn.
+class ServingTest : public testing::Test, Clock, Outbox {
+ protected:
+  static constexpr size_t kFields = 20'000;
+
+  ServingTest() {
+    const Nodes members{shard_.id(), {ServerId{2}}, {ServerId{3}}};
+    MapUpdate map{.cluster = 1, .to = 1, .tablets = {{kAllSlots, Epoch{1}, members}}};
+    for (const NodeId member : members) map.servers.push_back({.id = member.server});
+    shard_.OnMessage(NodeId::Coordinator(0), map);
+    std::vector<std::string> words{"HSET", "h"};
+    for (size_t i = 0; i < kFields; ++i) words.insert(words.end(), {fmt::format("{:020}", i), "0"});
+    EXPECT_EQ(Ask(Encode(words)), fmt::format(":{}\r\n", kFields));
+  }
+
+  Client& Connect(std::string_view requests) {
+    clients_.emplace_back(shard_).Send(requests);
+    return clients_.back();
+  }
+
+  std::string Ask(std::string_view request) {
+    Client client(shard_);
+    client.Send(request);
+    for (int turn = 0; turn < 100 && client.output.empty(); ++turn) Turn();
+    return client.output;
+  }
+
+  // New input is sent after this, and so comes where the server reads it.
+  void Turn() {
+    for (const auto& [peer, answer] : std::exchange(answers_, {})) shard_.OnMessage(peer, answer);
+    if (backups_acknowledge_) {
+      for (const auto& [peer, ack] : std::exchange(acks_, {})) shard_.OnMessage(peer, ack);
+    }
+    shard_.FinishTurn(Now(), [] {});
+    shard_.RunQueuedRequests();
+  }
+
+  void Turns(int count, Duration each = {}) {
+    for (; count > 0; --count) {
+      now_ += each;
+      Turn();
+    }
+  }
+
+  size_t ClientsWith(std::string_view prefix) const {
+    return std::ranges::count_if(clients_,
+                                 [&](const Client& one) { return one.output.starts_with(prefix); });
+  }
+
+  uint64_t WritesRun() const { return shard_.tablets().slots()[SlotOfKey("h")].writes; }
+
+  bool backups_acknowledge_ = true;
+
+ private:
+  Instant Now() const override { return now_; }
+  WallMs WallNow() const override { return 1; }
+
+  void Send(NodeId to, const Message& message) override {
+    constexpr Room kRoomy{1024 * kMiB, 64 * kMiB};
+    if (const auto* ping = std::get_if<Ping>(&message)) {
+      answers_.emplace_back(
+          to, Pong{.ping_sent_at = ping->sent_at, .room = kRoomy, .promised = ping->tablets});
+    } else if (const auto* install = std::get_if<Install>(&message)) {
+      acks_.emplace_back(
+          to, Ack{.tablet = install->tablet, .through = StartOf(Epoch{1}), .room = kRoomy});
+    } else if (const auto* append = std::get_if<Append>(&message)) {
+      const Version through =
+          append->entries.empty() ? append->previous : append->entries.back().version;
+      acks_.emplace_back(to, Ack{.tablet = append->tablet,
+                                 .through = through,
+                                 .room = kRoomy,
+                                 .granted = append->claim});
+    }
+  }
+
+  Instant now_{1h};
+  std::vector<std::pair<NodeId, Message>> answers_;
+  std::vector<std::pair<NodeId, Ack>> acks_;
+  MemoryPool pool_{1024 * kMiB, MemoryPool::Backing::kHeap};
+  Shard shard_{{.server = {.id = ServerId{1}}}, *this, *this, pool_};
+  std::deque<Client> clients_;
+};
+
+TEST_F(ServingTest, ATurnRunsOneCostlyRequestHoweverManyConnectionsSendThem) {
+  constexpr size_t kClients = 100;
+  for (size_t i = 0; i < kClients; ++i) Connect("HLEN h\r\n");
+  for (size_t turn = 0; turn < kClients; ++turn) {
+    ASSERT_LE(ClientsWith(":"), turn);
+    Turn();
+  }
+  Turns(kClients);
+  EXPECT_EQ(ClientsWith(":20000"), kClients);
+}
+
+TEST_F(ServingTest, ShortRequestsAreAnsweredAheadOfCostlyOnesAndLongPipelines) {
+  for (int i = 0; i < 50; ++i) {
+    Connect(Repeat("HLEN h\r\n", 100));
+    Connect(Repeat("EXISTS h\r\n", 20'000));
+  }
+  Turns(100);
+  EXPECT_EQ(Connect("GET k\r\n").output, "$-1\r\n");
+  const Client& writer = Connect("SET k v\r\n");
+  Turns(2);
+  EXPECT_EQ(writer.output, "+OK\r\n");
+}
+
+TEST_F(ServingTest, ALongPipelineYieldsAndKeepsItsOrder) {
+  std::string requests;
+  std::string replies;
+  for (int i = 0; i < 2000; ++i) {
+    requests += fmt::format("ECHO {:04}\r\n{}", i, i % 500 == 499 ? "HLEN h\r\n" : "EXISTS h\r\n");
+    replies += fmt::format("$4\r\n{:04}\r\n{}", i, i % 500 == 499 ? ":20000\r\n" : ":1\r\n");
+  }
+  const Client& client = Connect(requests);
+  EXPECT_LT(client.output.size(), replies.size() / 4);
+  Turns(100);
+  EXPECT_EQ(client.output, replies);
+}
+
+TEST_F(ServingTest, ATransactionThatYieldsShowsNothingAndRunsOnce) {
+  const Client& client = Connect("MULTI\r\nINCR {h}n\r\nHLEN h\r\nINCR {h}n\r\nEXEC\r\n");
+  EXPECT_EQ(Connect("SET {h}n 10 NX\r\nQUIT\r\n").output, "");
+  Turns(10);
+  EXPECT_THAT(client.output, testing::EndsWith("*3\r\n:11\r\n:20000\r\n:12\r\n"));
+  EXPECT_EQ(Ask("GET {h}n\r\n"), "$2\r\n12\r\n");
+}
+
+TEST_F(ServingTest, WritesThatWaitForRoomAreNotRunInVain) {
+  constexpr size_t kClients = 40;
+  const uint64_t before = WritesRun();
+  for (size_t i = 0; i < kClients; ++i) Connect("HINCRBY h n 1\r\n");
+  for (int round = 0; round < 40; ++round) {
+    backups_acknowledge_ = false;
+    Turns(2 * kClients);
+    backups_acknowledge_ = true;
+    Turn();
+  }
+  EXPECT_EQ(ClientsWith(":"), kClients);
+  EXPECT_LE(WritesRun() - before, kClients + kClients / 4);
+}
+
+TEST_F(ServingTest, UnderOverloadWritesAreRefusedWhileTheyCouldStillCommit) {
+  constexpr size_t kClients = 200;
+  for (size_t i = 0; i < kClients; ++i) Connect("HINCRBY h n 1\r\n");
+  for (int round = 0; round < 20; ++round) {
+    backups_acknowledge_ = false;
+    Turns(10, 10ms);
+    backups_acknowledge_ = true;
+    Turn();
+  }
+  EXPECT_GT(ClientsWith("-TRYAGAIN"), 0);
+  EXPECT_EQ(ClientsWith(":") + ClientsWith("-TRYAGAIN"), kClients);
+}
+
+TEST_F(ServingTest, AClientThatWaitsForEachReplyIsNeverTakenForLate) {
+  Client& client = Connect("");
+  for (int request = 0; request < 4; ++request) {
+    backups_acknowledge_ = false;
+    client.Send("SET k v\r\nWAIT 2 0\r\n");
+    Turns(100, 10ms);
+    backups_acknowledge_ = true;
+    Turns(2);
+    EXPECT_EQ(std::exchange(client.output, {}), "+OK\r\n:2\r\n");
+  }
+}
+
+TEST_F(ServingTest, ADigestYields) {
+  std::vector<std::string> words{"MSET"};
+  for (int i = 0; i < 30'000; ++i) words.insert(words.end(), {fmt::format("{{h}}{}", i), "v"});
+  EXPECT_EQ(Ask(Encode(words)), "+OK\r\n");
+  const Client& client = Connect(fmt::format("GIMBAL DIGEST {0} {0}\r\n", SlotOfKey("h")));
+  EXPECT_EQ(client.output, "");
+  Turns(100);
+  EXPECT_THAT(client.output, StartsWith("*1\r\n$16\r\n"));
+}
+
+}  // namespace
+}  // namespace gimbal
