@@ -100,7 +100,9 @@ def describe_recovery(timeline, events):
         relieved = (high.index(False) + turned) * window if False in high else math.inf
         for_good = math.inf if high[-1] else max(
             ((at + 1 + turned) * window for at, is_high in enumerate(high) if is_high), default=relieved)
-        figures.append((relieved, for_good, over(max(p99s[first + 1:last]), max(p99s[first - 1:first + 1]))))
+        # Requests that were due in the window before the command's may have waited for the move too.
+        at_command = max(p99s[first - 1 - SMOOTHING_WINDOWS:first - 1])
+        figures.append((relieved, for_good, over(max(p99s[first - 1:last]), at_command)))
     names = ("seconds until first recovered", "seconds until recovered for good", "peak p99 over that at the command")
     return {f"{name}: median / worst": median_and_worst(values) for name, values in zip(names, zip(*figures))}
 

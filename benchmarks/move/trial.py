@@ -22,6 +22,8 @@ WINDOW_SECONDS = 0.05
 # To each shard in an emergency. Over few connections a queue turns into larger packets, which cost so much less that the
 # generator would be overloaded before the source.
 CROWD_CONNECTIONS = 1200
+# An auction sends a message to nearly every shard, hot or not. With a smaller share, halving the range would relieve little.
+HOT_SHARE = 0.9
 
 
 class Trial:
@@ -51,7 +53,7 @@ class Trial:
         return [*WORKLOADS[cell.workload].flags, "--client", cell.client, "--maps", cell.maps,
                 "--connections", crowd if cell.is_hot else self.generator.connections,
                 "--window", WINDOW_SECONDS, *each("--moving", self.stage.moving),
-                *each("--hot", self.stage.hot if cell.is_hot else ()),
+                *each("--hot", self.stage.hot if cell.is_hot else ()), "--hot-share", HOT_SHARE,
                 *(["--other-writers"] if self.args.machines > 1 else [])]
 
     def saturation(self, cell):
