@@ -158,19 +158,33 @@ std::vector<LoadSharing::Share> LoadSharing::Give(const Tablet& tablet, SlotRang
 
 double LoadSharing::LoadOf(NodeId shard) {
   const auto [entry, is_new] = loads_.emplace(shard, 0);
-  if (is_new) {
-    entry->second =
-        context_.latencies.OfShard(shard, context_.clock.Now() - Latencies::kKeptFor).load;
+  double& load = entry->second;
+  if (!is_new) return load;
+  const Instant since = context_.clock.Now() - Latencies::kKeptFor;
+  load = context_.latencies.OfShard(shard, since).load;
+  for (const Tablet& tablet : context_.map().tablets()) {
+    if (tablet.move == MoveId{}) continue;
+    const NodeId owner = horizon_ == Horizon::kNow ? tablet.Owner() : FinalMembers(tablet).front();
+    if (owner == shard &&
+        context_.latencies.OfSlots(tablet.slots, {&shard, 1}, since).requests == 0) {
+      load += CostOf(tablet, tablet.slots);
+    }
   }
-  return entry->second;
+  return load;
 }
 
 double LoadSharing::CostOf(const Tablet& tablet, SlotRange slots) const {
   const Instant since = context_.clock.Now() - Latencies::kKeptFor;
-  const NodeId owner = tablet.Owner();
-  const ShardSample shard = context_.latencies.OfShard(owner, since);
-  const Sample range = context_.latencies.OfSlots(slots, {&owner, 1}, since);
-  return range.requests > 0 ? shard.load * range.requests / shard.requests.requests : 0;
+  Nodes holders = NotIn(tablet.members, tablet.donors);
+  holders.insert(holders.end(), tablet.members.begin(), tablet.members.end());
+  double cost = 0;
+  for (const NodeId holder : holders) {
+    const Sample range = context_.latencies.OfSlots(slots, {&holder, 1}, since);
+    if (range.requests == 0) continue;
+    const ShardSample shard = context_.latencies.OfShard(holder, since);
+    cost += shard.load * range.requests / shard.requests.requests;
+  }
+  return cost;
 }
 
 void LoadSharing::Charge(NodeId shard, double cost) {

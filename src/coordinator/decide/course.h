@@ -60,7 +60,12 @@ class LoadSharing {
     NodeId owner;
   };
 
-  explicit LoadSharing(const Context& context) : context_(context) {}
+  // Other moves add to a shard's load before its reports show it. Either those count that it owns
+  // already, or also those that it will own at their end.
+  enum class Horizon { kNow, kEndOfMoves };
+
+  explicit LoadSharing(const Context& context, Horizon horizon = Horizon::kNow)
+      : context_(context), horizon_(horizon) {}
 
   // `slots` are some of `tablet`'s. Gives one share or two, in slot order.
   std::vector<Share> Give(const Tablet& tablet, SlotRange slots, Nodes candidates);
@@ -69,11 +74,12 @@ class LoadSharing {
   double highest() const { return highest_; }
 
  private:
-  // The load that those slots put on their present owner.
+  // The load that those slots have lately put on the shards that served them.
   double CostOf(const Tablet& tablet, SlotRange slots) const;
   void Charge(NodeId shard, double cost);
 
   const Context& context_;
+  const Horizon horizon_;
   std::map<NodeId, double> loads_;
   double highest_ = 0;
 };

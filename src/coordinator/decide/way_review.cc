@@ -39,8 +39,9 @@ Sample SampleOf(const Context& context, const std::vector<Leg>& legs, Instant si
 // slots. Nothing if it names nobody for some of them.
 template <typename Candidates>
 std::optional<double> LoadWithRange(const Context& context, const std::vector<Leg>& legs,
-                                    Candidates candidates) {
-  LoadSharing sharing(context);
+                                    Candidates candidates,
+                                    LoadSharing::Horizon horizon = LoadSharing::Horizon::kNow) {
+  LoadSharing sharing(context, horizon);
   for (const Leg& leg : legs) {
     for (const Tablet& tablet : context.map().Overlapping(leg.slots)) {
       const Nodes shards = candidates(tablet, leg);
@@ -81,7 +82,8 @@ Outlook Survey(const Context& context, const std::vector<Leg>& legs, const Sampl
   outlook.pull = round_trips.Quantile(0.75);
   outlook.target_p99 = P99(at_target);
   const auto target = [](const Tablet&, const Leg& leg) { return Nodes{leg.to.front()}; };
-  outlook.target_load_with_range = LoadWithRange(context, legs, target).value_or(0);
+  outlook.target_load_with_range =
+      LoadWithRange(context, legs, target, LoadSharing::Horizon::kEndOfMoves).value_or(0);
   outlook.backup_load_with_range = LoadWithRange(context, legs, CompleteBackups);
   return outlook;
 }
