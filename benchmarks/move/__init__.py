@@ -6,7 +6,7 @@ A cell is CASE[PERCENT][/WORD...], such as relief75/zipf/gimbal/ownership-first.
   cases     relief, loaded, emergency, repair; PERCENT is the load, of that cluster's saturation
   workload  auction (the default), zipf, uniform, viral, counters, carts, blobs, feeds
   client    stock (the default) or gimbal
-  ways      ownership-first, copy-first, new-backups; with none, the move chooses
+  ways      ownership-first, through-backups, copy-first, new-backups; with none, the move chooses
   others    disk, maps=N (independent clients), moves=N, rate=KEYS_PER_SECOND
 """
 

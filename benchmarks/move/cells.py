@@ -12,7 +12,7 @@ EVEN, SKEWED = "even", "skewed"
 
 # Each case's layout before its move, and its usual load in percent of saturation.
 CASES = {"relief": (SKEWED, 50), "loaded": (EVEN, 50), "emergency": (EVEN, 120), "repair": (EVEN, 50)}
-WAYS = ("ownership-first", "copy-first", "new-backups")
+WAYS = ("ownership-first", "through-backups", "copy-first", "new-backups")
 
 
 @dataclasses.dataclass(frozen=True)
