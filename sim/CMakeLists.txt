@@ -46,6 +46,13 @@ else()
   set(four_epochs -DEPOCHS=4 -DNO_READS)
   add_test(NAME model.three_epochs COMMAND ${check_model} holds)
   add_test(NAME model.four_epochs COMMAND ${check_model} holds ${four_epochs})
+  foreach(ways OWNERSHIP_FIRST:THROUGH_BACKUPS OWNERSHIP_FIRST:SOURCE_RETURNS OWNERSHIP_FIRST:CANCELLING
+               THROUGH_BACKUPS:OWNERSHIP_FIRST THROUGH_BACKUPS:SOURCE_RETURNS THROUGH_BACKUPS:CANCELLING
+               COPY_FIRST:OWNERSHIP_FIRST COPY_FIRST:THROUGH_BACKUPS COPY_FIRST:CANCELLED
+               SOURCE_RETURNS:COPY_FIRST CANCELLING:CANCELLED)
+    string(REPLACE ":" ";-DTHEN=" flags -DFIRST=${ways})
+    add_test(NAME model.${ways} COMMAND ${check_model} holds ${flags})
+  endforeach()
   add_test(NAME model.LATER_INSTALL_MEANS_NEVER
            COMMAND ${check_model} fails -DBUG=LATER_INSTALL_MEANS_NEVER ${four_epochs})
   foreach(bug INSTALL_PAST_FENCE APPEND_PAST_FENCE PROMISE_PAST_FENCE SKIP_PROPOSALS CHOOSE_TWICE

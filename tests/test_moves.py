@@ -192,6 +192,33 @@ def test_interrupting_the_command_does_not_stop_the_move(cluster):
     assert_moved(cluster, records, SLOTS, target)
 
 
+def test_an_idle_range_passes_ownership_first_and_says_why(cluster):
+    load(cluster.client(), SLOTS, RECORDS)
+    wait_until(lambda: cluster.http("/v1/latency")["seconds"][-2:] and not any(
+        second["requests"] for second in cluster.http("/v1/latency")["seconds"][-2:]), "quiet")
+    move = cluster.admin("move", RANGE, "--to", cluster.outsiders(cluster.tablet(SLOTS[0]))[0])
+    assert (move["way"], move["why"]) == ("ownership-first", "the range is idle")
+    assert move["p99_us"] == {"before": 0, "during": 0, "after": 0}
+
+
+@pytest.mark.parametrize("way", ["--ownership-first", "--through-backups", "--copy-first"])
+def test_a_cancelled_move_leaves_three_complete_copies_where_they_were(cluster, way):
+    before = cluster.tablet(SLOTS[0])
+    target = cluster.outsiders(before)[0]
+    records = load(cluster.client(), SLOTS, RECORDS)
+    command = [GIMBAL, "move", RANGE, "--to", target, way, "--max-rate", "20K", "--at", cluster.at]
+    with Traffic(cluster.client(), records), subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as waiting:
+        wait_until(lambda: any(move["p99_us"]["during"] for move in cluster.http("/v1/moves")["moves"]), "requests")
+        assert cluster.tablet(SLOTS[0])["state"] == "moving"
+        move = cluster.admin("cancel", cluster.http("/v1/moves")["moves"][0]["id"])
+        assert "cancelled" in waiting.stderr.read()
+    assert (move["state"], waiting.returncode) == ("cancelled", 1)
+    assert members(cluster.tablet(SLOTS[0])) == members(before)
+    assert_moved(cluster, records, SLOTS, before["owner"])
+    wait_until(lambda: cluster.server_status(target)["records"] == 0, "the target to free its copy")
+    assert cluster.gimbal("cancel", move["id"] + 1).returncode == 1
+
+
 def assert_refused(cluster, reason, *args):
     before = cluster.wait_settled()["tablets"]
     result = cluster.gimbal("move", *args)

@@ -10,6 +10,9 @@
  * moment, for its giver no sooner than for its holder. Filling is left out: a commit point stands
  * for the writes before it.
  *
+ * -DFIRST=WAY -DTHEN=WAY checks a move that takes one way and then another, or is cancelled. A move's
+ * last step has the members of OWNERSHIP_FIRST.
+ *
  * -DBUG=... switches one rule off; check.sh demands that each is caught.
  */
 
@@ -190,11 +193,23 @@ inline Propose(e, first, second, third) {
   members[e] = BIT(first) | BIT(second) | BIT(third)
 }
 
+/* The epochs of a move from server 0 to server 3, whose backups are 1 and 2. */
+#define OWNERSHIP_FIRST(e) Propose(e, 3, 1, 2)
+#define THROUGH_BACKUPS(e) Propose(e, 1, 2, 3)
+#define COPY_FIRST(e) Propose(e, 0, 1, 2); members[e] = members[e] | BIT(3)
+/* The source is back in the log, and a backup owns until it has caught up. */
+#define SOURCE_RETURNS(e) Propose(e, 1, 2, 3); members[e] = members[e] | BIT(0)
+#define CANCELLING(e) Propose(e, 1, 2, 0)
+#define CANCELLED(e) Propose(e, 0, 1, 2)
+
 init {
   byte n, e;
   atomic {
     Propose(1, 0, 1, 2);
-#if EPOCHS > 3
+#if defined(FIRST) && defined(THEN)
+    FIRST(2);
+    THEN(3);
+#elif EPOCHS > 3
     Propose(2, 3, 1, 2);
     Propose(3, 3, 1, 0);
     Propose(4, 2, 1, 0);

@@ -57,6 +57,7 @@ def test_it_shows_a_move_and_then_trouble(new_cluster, browser):
     cluster.admin("move", "0-99", "--to", target, "--max-rate", "1K", "--no-wait", "--ownership-first")
     browser.await_text("#flights", f"on {target} (filling), {', '.join(tablet['backups'])} ← left by {tablet['owner']}")
     browser.await_text("#health", "Moving")
+    browser.await_text("#flights", "ownership-first: an operator chose it")
     wait_until(lambda: browser.run("Chart.getChart('latency').data.datasets[1].data.some((point) => point.y > 0)"))
 
     for name in tablet["backups"]:

@@ -51,6 +51,8 @@ def test_a_move_shows_in_the_metrics(cluster):
     assert total(at_target, "gimbal_slots_incomplete") > 0
     assert total(at_target, "gimbal_pacer_window_bytes") > 0
     assert total(cluster["c1"].port, "gimbal_moves_running") == 1
+    assert total(cluster["c1"].port, 'gimbal_moves_by_way{way="ownership-first"}') == 1
+    wait_until(lambda: total(cluster["c1"].port, 'gimbal_last_move_p99_seconds{period="during"}') > 0, "its p99")
     assert total(cluster["c1"].port, "gimbal_copies_missing") == 0
     wait_until(lambda: any(s["moving"] for s in cluster.http("/v1/latency")["seconds"]), "the move's mark")
 

@@ -13,6 +13,8 @@ constexpr Duration kHandoverWaitMax = 500ms;
 
 struct Flags : AdminFlags {
   MoveRequest request;
+  // Of a move that is running.
+  uint64_t id = 0;
   bool no_wait = false;
 };
 
@@ -142,7 +144,12 @@ std::string DescribeCancelled(const Json& move) {
   return fmt::format("{} the move of {}.", outcome, Subject(move));
 }
 
-absl::Status Cancel(const Flags& flags, uint64_t id) {
+void AddIdArgument(CLI::App& app, uint64_t& id) {
+  app.add_option("id", id, "The move's id, as `gimbal move` prints it")->required();
+}
+
+absl::Status Cancel(const Flags& flags) {
+  const uint64_t id = flags.id;
   AdminClient client = flags.Client();
   SayIfInterrupted("Interrupted. If the move was cancelled, its slots still go back.");
   const auto accepted = client.Post(fmt::format("/v1/moves/{}/cancel", id), Json::object());
@@ -157,8 +164,7 @@ absl::Status Cancel(const Flags& flags, uint64_t id) {
 
 Action DefineCancel(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
-  auto id = std::make_shared<uint64_t>();
-  app.add_option("id", *id, "The move's id, as `gimbal move` prints it")->required();
+  AddIdArgument(app, flags->id);
   app.add_flag("--no-wait", flags->no_wait, "Return without waiting for three complete copies");
   flags->AddTo(app);
   app.footer(
@@ -166,10 +172,30 @@ Action DefineCancel(CLI::App& app) {
       "arrived. The command returns when all have three complete copies.\n\n"
       "Example:\n"
       "  gimbal cancel 7");
-  return [flags, id] { return Cancel(*flags, *id); };
+  return [flags] { return Cancel(*flags); };
 }
 
 const Subcommand kCancel("cancel", "End a running move, and send its slots back", DefineCancel);
+
+Action DefineSteer(CLI::App& app) {
+  auto flags = std::make_shared<Flags>();
+  auto way = std::make_shared<std::string>();
+  AddIdArgument(app, flags->id);
+  app.add_option("way", *way, "ownership-first, through-backups or copy-first")->required();
+  flags->AddTo(app);
+  app.footer(
+      "The move keeps what it has copied, and no longer chooses for itself.\n\n"
+      "Example:\n"
+      "  gimbal steer 7 through-backups");
+  return [flags, way] {
+    const std::string path = fmt::format("/v1/moves/{}/way", flags->id);
+    return flags->Print(flags->Client().Post(path, {{"way", *way}}), [&](const Json&) {
+      return fmt::format("Move {} goes on by {}.", flags->id, *way);
+    });
+  };
+}
+
+const Subcommand kSteer("steer", "Make a running move take another way", DefineSteer);
 
 }  // namespace
 }  // namespace gimbal

@@ -29,6 +29,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     bool fills = true;
     // While it does not: how far it has got in each tablet.
     size_t slots_filled = 0;
+    // It does not complete the tablet that has this slot.
+    std::optional<Slot> never_fills;
     bool starts = true;
     bool freeing = false;
     bool worn = false;

@@ -211,8 +211,10 @@ void Rig::Describe(const Server& server, const Tablet& tablet, NodeId node, Repo
   ReplicaStatus status{.tablet = {tablet.slots, tablet.epoch}, .worn = server.worn};
   status.started = node == tablet.Owner();
   const size_t to_fill = Includes(tablet.filling, node) ? tablet.slots.Size() : 0;
-  status.filled.bytes = server.fills ? to_fill * bytes_per_slot_ : 0;
-  status.slots_incomplete = server.fills ? 0 : to_fill - std::min(to_fill, server.slots_filled);
+  const bool fills =
+      server.fills && !(server.never_fills && tablet.slots.Contains(*server.never_fills));
+  status.filled.bytes = fills ? to_fill * bytes_per_slot_ : 0;
+  status.slots_incomplete = fills ? 0 : to_fill - std::min(to_fill, server.slots_filled);
   report.replicas.push_back(status);
   if (status.slots_incomplete == 0) return;
   uint64_t slots_held = 0;

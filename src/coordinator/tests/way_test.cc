@@ -1,0 +1,220 @@
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <set>
+
+#include "coordinator/tests/rig.h"
+#include "wire/timing.h"
+
+namespace gimbal::coordination {
+namespace {
+
+using namespace testing;
+
+// Five servers of one shard, each of which owns about 3,300 slots.
+class Ways : public Rig {
+ protected:
+  static constexpr SlotRange kRange{0, 799};
+
+  // Stock clients keep every server this busy, and the target never fills.
+  void FormAtLoad(double load, size_t coordinators = 1) {
+    bytes_per_slot_ = 50'000;
+    clients_.reads_per_slot = 10;
+    clients_.load_of_a_read = load / (10 * kSlotCount / 5.0);
+    Form(5, coordinators);
+    before_ = TabletAt(0);
+    target_ = Outsider(0);
+    server(target_).fills = false;
+  }
+
+  MoveId Start(Way way = Way::kAuto) {
+    const MoveId id = *StartMove({.slots = kRange, .to = target_, .way = way});
+    Run(50ms);
+    return id;
+  }
+
+  MoveStatus Progress(MoveId id) { return *admin().MoveProgress(id); }
+
+  std::set<std::string> Owners(SlotRange slots = kRange) {
+    std::set<std::string> owners;
+    for (const TabletStatus& tablet : admin().Status().tablets) {
+      if (tablet.slots.Overlaps(slots)) owners.insert(tablet.owner);
+    }
+    return owners;
+  }
+
+  // Its pulls are quick next to the time that reads take at the source.
+  void MakeOwnershipFirstLookGood() {
+    server(before_.owner).read_latency = 1ms;
+    Run(1500ms);
+  }
+
+  TabletStatus before_;
+  std::string target_;
+};
+
+TEST_F(Ways, ClientsThatSkipFillingMembersGetOwnershipFirstWhateverTheLatency) {
+  clients_.skip_filling = true;
+  FormAtLoad(0.5);
+  const MoveId id = Start();
+  server(target_).read_latency = 10ms;
+  Run(2s);
+  EXPECT_EQ(Progress(id).way, Way::kOwnershipFirst);
+  EXPECT_THAT(Owners(), ElementsAre(target_));
+}
+
+TEST_F(Ways, ASourceThatCanWaitKeepsTheRangeAndTheTabletMovesUntilTheEnd) {
+  FormAtLoad(0.3);
+  const MoveId id = Start();
+  Run(1s);
+  EXPECT_EQ(Progress(id).way, Way::kCopyFirst);
+  EXPECT_THAT(Owners(), ElementsAre(before_.owner));
+  server(target_).fills = true;
+  ASSERT_TRUE(RunUntil([&] { return TabletAt(0).state != TabletState::kMoving; }));
+  EXPECT_EQ(TabletAt(0).owner, target_);
+  EXPECT_EQ(TabletAt(0).backups, before_.backups);
+}
+
+TEST_F(Ways, ASaturatedSourceSharesTheRangeAmongItsBackupsAtOnce) {
+  FormAtLoad(0.5);
+  server(before_.owner).load = 0.5;
+  Run(1s);
+  const MoveId id = Start();
+  EXPECT_EQ(Progress(id).way, Way::kThroughBackups);
+  EXPECT_THAT(Owners(), UnorderedElementsAreArray(before_.backups));
+}
+
+TEST_F(Ways, TheBusierBackupGetsNothingIfTheOtherHasRoom) {
+  FormAtLoad(0.5);
+  server(before_.backups[0]).load = 0.3;
+  Run(1s);
+  Start(Way::kThroughBackups);
+  EXPECT_THAT(Owners(), ElementsAre(before_.backups[1]));
+}
+
+TEST_F(Ways, AllTabletsPassToTheTargetInOneMap) {
+  FormAtLoad(0.3);
+  const SlotRange two_tablets{0, static_cast<Slot>(before_.slots.last + 1)};
+  AddServer(target_ = "s6");
+  Run(200ms);
+  server(target_).never_fills = two_tablets.last;
+  ASSERT_TRUE(StartMove({.slots = two_tablets, .to = target_, .way = Way::kCopyFirst}).ok());
+  Run(1s);
+  EXPECT_THAT(TabletAt(0).filling, IsEmpty());
+  EXPECT_THAT(Owners(two_tablets), Not(Contains(target_)));
+  server(target_).never_fills.reset();
+  ASSERT_TRUE(RunUntil([&] { return Owners(two_tablets).contains(target_); }));
+  EXPECT_THAT(Owners(two_tablets), ElementsAre(target_));
+}
+
+TEST_F(Ways, ARightPredictionIsLeftAloneThroughAShortStall) {
+  FormAtLoad(0.5);
+  MakeOwnershipFirstLookGood();
+  const MoveId id = Start();
+  Run(1s);
+  server(target_).pull_latency = 20ms;
+  Run(kMoveReportInterval);
+  server(target_).pull_latency = 200us;
+  Run(1s);
+  EXPECT_EQ(Progress(id).way, Way::kOwnershipFirst);
+}
+
+TEST_F(Ways, AWrongPredictionIsCorrectedOnceAndQuicklyAlsoByTheNextCoordinator) {
+  FormAtLoad(0.5, 2);
+  MakeOwnershipFirstLookGood();
+  const MoveId id = Start();
+  Active()->running = false;
+  Run(2s);
+  ASSERT_THAT(Owners(), ElementsAre(target_));
+
+  server(target_).pull_latency = 5ms;
+  Run(250ms);
+  EXPECT_THAT(Owners(), UnorderedElementsAreArray(before_.backups));
+  Run(2s);
+  server(target_).fills = true;
+  const MoveStatus move = EndOf(id);
+  EXPECT_EQ(move.way, Way::kThroughBackups);
+  EXPECT_EQ(move.changes_of_way, 1);
+  EXPECT_THAT(move.why_this_way, HasSubstr("waited for a pull"));
+  EXPECT_NEAR(move.p99.before / 1us, 1000, 10);
+  EXPECT_GT(move.p99.during, 5ms);
+  EXPECT_NEAR(move.p99.after / 1us, 100, 1);
+}
+
+TEST_F(Ways, AForcedWayIsNotCorrected) {
+  FormAtLoad(0.5);
+  server(target_).pull_latency = 5ms;
+  Start(Way::kOwnershipFirst);
+  Run(2s);
+  EXPECT_THAT(Owners(), ElementsAre(target_));
+}
+
+TEST_F(Ways, ASourceThatBecomesOverloadedWhileItKeepsTheRangeIsRelieved) {
+  FormAtLoad(0.3);
+  const MoveId id = Start();
+  ASSERT_EQ(Progress(id).way, Way::kCopyFirst);
+  server(before_.owner).load = 1;
+  server(before_.owner).read_latency = 50ms;
+  Run(300ms);
+  EXPECT_THAT(Owners(), UnorderedElementsAreArray(before_.backups));
+}
+
+TEST_F(Ways, NewBackupsLeaveTheOldOnesToFallBackOn) {
+  FormAtLoad(0.5);
+  AddServer("s6");
+  MakeOwnershipFirstLookGood();
+  ASSERT_TRUE(StartMove({.slots = kRange, .to = target_, .new_backups = true}).ok());
+  Run(500ms);
+  ASSERT_THAT(Owners(), ElementsAre(target_));
+  server(target_).pull_latency = 5ms;
+  Run(250ms);
+  EXPECT_THAT(Owners(), UnorderedElementsAreArray(before_.backups));
+  server(target_).fills = true;
+  ASSERT_TRUE(Heals());
+  EXPECT_THAT(TabletAt(0).backups, Each(Not(AnyOfArray(before_.backups))));
+}
+
+TEST_F(Ways, ADrainChoosesAndCorrectsAsAMoveDoes) {
+  FormAtLoad(0.3);
+  AddServer("s6").fills = false;
+  server("s6").pull_latency = 5ms;
+  MakeOwnershipFirstLookGood();
+  ASSERT_TRUE(Call([&](auto done) { admin().Drain(before_.owner, done); }).ok());
+  const auto s6_owns_while_filling = [&] {
+    return std::ranges::any_of(admin().Status().tablets, [](const TabletStatus& tablet) {
+      return tablet.owner == "s6" && !tablet.filling.empty();
+    });
+  };
+  ASSERT_TRUE(RunUntil(s6_owns_while_filling));
+  EXPECT_TRUE(RunUntil([&] { return !s6_owns_while_filling(); }, 300ms));
+}
+
+TEST_F(Ways, ACancelOutlivesItsCoordinatorAndCanBeRepeated) {
+  FormAtLoad(0.3, 2);
+  const MoveId id = Start(Way::kOwnershipFirst);
+  server(before_.owner).fills = false;
+  ASSERT_TRUE(Call([&](auto done) { admin().CancelMove(id, done); }).ok());
+  Active()->running = false;
+  Run(2s);
+  EXPECT_THAT(Owners(), Each(AnyOfArray(before_.backups)));
+  EXPECT_EQ(Progress(id).state, MoveState::kRunning);
+  EXPECT_TRUE(Call([&](auto done) { admin().CancelMove(id, done); }).ok());
+
+  server(before_.owner).fills = true;
+  EXPECT_EQ(EndOf(id).state, MoveState::kCancelled);
+  EXPECT_THAT(Owners(), ElementsAre(before_.owner));
+  EXPECT_EQ(TabletAt(0).backups, before_.backups);
+}
+
+TEST_F(Ways, AMoveThatHasEndedCannotBeCancelledOrSteered) {
+  FormAtLoad(0.3);
+  server(target_).fills = true;
+  const MoveId id = Start();
+  ASSERT_EQ(EndOf(id).state, MoveState::kDone);
+  EXPECT_FALSE(Call([&](auto done) { admin().CancelMove(id, done); }).ok());
+  EXPECT_FALSE(Call([&](auto done) { admin().SetWay(id, Way::kCopyFirst, done); }).ok());
+  EXPECT_EQ(Progress(id).state, MoveState::kDone);
+}
+
+}  // namespace
+}  // namespace gimbal::coordination
