@@ -229,11 +229,18 @@ std::vector<Tablet> Steer(const Context& context, const Course& course, const Le
     if (IsFinal(FinalMembers(tablet), to) && is_uncapped) return {};
     Tablet same_epoch = tablet;
     same_epoch.next_members = IsFinal(tablet.members, to) ? Nodes() : to;
-    same_epoch.rate_max = 0;
+    if (course.cancelled) same_epoch.rate_max = 0;
     return {same_epoch};
   }
   std::vector<Tablet> proposals = ProposeWay(context, course, leg, tablet, tablet.slots, sharing);
-  for (Tablet& proposal : proposals) proposal.move = tablet.move;
+  for (Tablet& proposal : proposals) {
+    proposal.move = tablet.move;
+    if (course.cancelled || tablet.rate_max == 0) continue;
+    // The tablet's cap is shared among the slots and the members that fill from now on.
+    const double share = static_cast<double>(proposal.slots.Size() * tablet.filling.size()) /
+                         static_cast<double>(tablet.slots.Size() * proposal.filling.size());
+    proposal.rate_max = static_cast<uint64_t>(std::clamp(share * tablet.rate_max, 1.0, 1e18));
+  }
   return proposals;
 }
 

@@ -140,7 +140,6 @@ absl::Status Moves::SetWay(MoveId id, Way way) {
   Save(*record);
   AnnounceWay(record->status.request.slots, record->course);
   KeepOnCourse(id, record->course);
-  ShareRateAgain(*record);
   return absl::OkStatus();
 }
 

@@ -189,6 +189,24 @@ TEST_F(Ways, ADrainChoosesAndCorrectsAsAMoveDoes) {
   EXPECT_TRUE(RunUntil([&] { return !s6_owns_while_filling(); }, 300ms));
 }
 
+TEST_F(Ways, ACapOutlastsAChangeOfWayButNotACancel) {
+  FormAtLoad(0.5);
+  const auto cap = [&] {
+    uint64_t sum = 0;
+    for (const Tablet& tablet : map().Overlapping(kRange)) sum += tablet.rate_max;
+    return sum;
+  };
+  const MoveId id =
+      *StartMove({.slots = kRange, .to = target_, .way = Way::kCopyFirst, .rate_max = 3000});
+  Run(50ms);
+  ASSERT_TRUE(Call([&](auto done) { admin().SetWay(id, Way::kThroughBackups, done); }).ok());
+  ASSERT_THAT(Owners(), SizeIs(2));
+  EXPECT_NEAR(cap(), 3000, 2);
+  Run(50ms);
+  ASSERT_TRUE(Call([&](auto done) { admin().CancelMove(id, done); }).ok());
+  EXPECT_EQ(cap(), 0);
+}
+
 TEST_F(Ways, ACancelOutlivesItsCoordinatorAndCanBeRepeated) {
   FormAtLoad(0.3, 2);
   const MoveId id = Start(Way::kOwnershipFirst);
