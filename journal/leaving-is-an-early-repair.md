@@ -16,6 +16,8 @@ The server reads from the map when it may go: when it is a member of nothing, ea
 copies are staying. The last condition is for servers that are signalled together, which would otherwise hand a tablet to newcomers
 and take all its donors away.
 
+That rule had a timeout, and lost data; [a later entry](leaving-with-no-copy-needed.md) replaces it.
+
 **What it costs.** The server's share is copied twice, away and back, and redundancy is down by one meanwhile.
 
 **A coordinator** resigns by one more write of the head. A standby that has itself only just started still waits its 500 ms, or it

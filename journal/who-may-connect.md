@@ -53,3 +53,12 @@ matches that header with a recursive regular expression before it calls any hand
 have mended only this case. The library also parses multipart bodies that way, and inflates a compressed body to any size. So we read
 the head ourselves and pass on only the headers that our routes use, with a request line of at most 1 KiB. The library's queue of
 accepted connections had no bound either. Ours holds 256 and serves the newest first, so that a probe does not wait behind silent ones.
+
+## Reloading
+
+SIGHUP used to kill a server without a handover, and changing a password took two rolling restarts. It now reloads the users, the token and the
+certificates. Every file is read and checked before anything changes, so a half-finished renewal leaves the old set in force.
+
+Redis leaves a connection logged in when its password changes. Here it is closed at its next request, because a leaked password is the urgent reason
+for a reload, and a planned change can list both passwords for a while. That costs each request one comparison of two integers. The peer secret is
+not reloaded: processes would need to accept two at once.

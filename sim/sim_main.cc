@@ -34,6 +34,9 @@ std::vector<Case> AllCases() {
   all.push_back(SwarmCase("swarm-compound", {.compound = true}));
   all.push_back(SwarmCase("swarm-since", {.since = true}));
   all.push_back(SwarmCase("swarm-memory", {.memory = true}));
+  all.push_back(SwarmCase("swarm-sigterm", {.sigterms = true}));
+  all.push_back(SwarmCase("swarm-sigterm-with-disks", {.disks = true, .sigterms = true}));
+  all.push_back(SwarmCase("swarm-sigterm-memory", {.memory = true, .sigterms = true}));
   all.push_back({"swarm-of-restarts", RunRestartSwarm});
   std::ranges::move(AimedCrashes(), std::back_inserter(all));
   all.push_back({.name = "large", .run = RunLargeCluster, .seconds_max = 600});

@@ -1,5 +1,7 @@
 #include "sim/cases/nemesis.h"
 
+#include <algorithm>
+
 namespace gimbal::sim {
 
 Nemesis::Nemesis(Scenario& scenario, SlotRange hot)
@@ -27,6 +29,14 @@ void Nemesis::Strike(Restraint restraint) {
   scenario_.traffic.Burst(30, 6 * latency);
   scenario_.RunFor(3 * latency);
   (this->*random_.Pick(kinds_))();
+}
+
+void Nemesis::Terminate() {
+  const size_t staying = std::ranges::count_if(
+      scenario_.cluster.servers(), [](const auto& server) { return !server.HasBeenTerminated(); });
+  if (staying <= kCopies) return;
+  scenario_.traffic.Burst(30, 6 * scenario_.world.network.weather.latency);
+  scenario_.faults.Terminate(DrawServer());
 }
 
 ServerProcess& Nemesis::DrawServer() {

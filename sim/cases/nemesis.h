@@ -24,6 +24,10 @@ class Nemesis {
   // One fault, with requests in flight; a moment passes first.
   void Strike(Restraint restraint);
 
+  // Sends SIGTERM, unless that would leave fewer than three servers to take the copies. It does not
+  // count against the restraint, since a server that leaves may cost no copy.
+  void Terminate();
+
   // The cluster has settled, so earlier faults no longer count against the restraint.
   void Forgive() {
     crashes_ = 0;

@@ -14,6 +14,8 @@ struct SwarmOptions {
   bool since = false;
   // Small servers, which are anything from roomy to full.
   bool memory = false;
+  // SIGTERMs, and rolling restarts that wait only for the probe.
+  bool sigterms = false;
 };
 
 // A run whose cluster, load, moves and faults are all drawn from its seed.

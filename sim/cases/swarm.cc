@@ -54,6 +54,7 @@ class Swarm {
   Swarm(World& world, const TrafficOptions& traffic, const SwarmOptions& options)
       : random_(world.random),
         hot_(traffic.workload.slots),
+        sigterms_(options.sigterms),
         scenario_(world, DrawShape(random_, options), traffic),
         nemesis_(scenario_, hot_) {}
 
@@ -90,6 +91,7 @@ class Swarm {
     if (random_.Chance(0.04)) BringAboutAMerge();
 
     do {
+      if (sigterms_ && random_.Chance(0.4)) Roll();
       if (random_.Chance(0.3)) {
         Storm();
       } else {
@@ -228,11 +230,45 @@ class Swarm {
     scenario_.RunUntil([&] { return scenario_.HasReached("coordinator.merged"); }, 3s);
   }
 
+  // Restarts some servers as Kubernetes does, with a grace period that may end at any stage. When
+  // the last one is ready, the cluster must survive any two faults again.
+  void Roll() {
+    Cluster& cluster = scenario_.cluster;
+    if (random_.Chance(0.5)) scenario_.OrderMove(DrawMove());
+    const Tablet hot = cluster.TabletOf(random_.Between(hot_.first, hot_.last));
+    for (const NodeId member : hot.members) {
+      ServerProcess& old = scenario_.ServerOf(member);
+      scenario_.traffic.Burst(30, 6 * scenario_.world.network.weather.latency);
+      scenario_.faults.Terminate(old);
+      if (!scenario_.RunUntil([&] { return !old.alive(); }, random_.Scale(100us, 2s))) {
+        scenario_.faults.Crash(old);
+      }
+      scenario_.faults.EndAll();
+      if (ballast_) AwaitHealing();
+      scenario_.Await("the probe to pass", [&] { return cluster.server(old.host()).IsReady(); });
+    }
+  }
+
+  // Every server that got SIGTERM must exit by itself, unless the others may lack the room.
+  void AwaitLeavers() {
+    Faults& faults = scenario_.faults;
+    for (ServerProcess& server : scenario_.cluster.servers()) {
+      if (!server.HasBeenTerminated()) continue;
+      const auto has_exited = [&] { return !server.alive(); };
+      if (ballast_ && !scenario_.RunUntil(has_exited, 2s)) faults.Crash(server);
+      scenario_.Await("a server that got SIGTERM to exit", has_exited);
+      faults.EndAll();
+      AwaitHealing();
+    }
+  }
+
   // Any two faults, which then stay: healing would hide a recovery that never comes.
   void TolerableRound() {
     scenario_.world.network.weather.loss = random_.OneOf({0.0, 0.0, 0.002, 0.01});
     int faults = random_.Between(1, 2);
     Operate();
+    // Five others are needed: three to serve, after two faults.
+    if (sigterms_ && scenario_.cluster.shape().servers > 5) nemesis_.Terminate();
     while (faults > 0) {
       Dawdle();
       if (random_.Chance(0.25)) {
@@ -253,6 +289,7 @@ class Swarm {
     scenario_.cluster.etcd().flakiness = random_.OneOf({0.0, 0.0, 0.1, 0.3});
     for (int64_t steps = random_.Between(4, 14); steps > 0; --steps) {
       const uint64_t choice = random_.Below(10);
+      if (sigterms_ && random_.Chance(0.3)) nemesis_.Terminate();
       if (choice < 3) {
         Operate();
       } else if (choice < 8) {
@@ -277,6 +314,7 @@ class Swarm {
       }
     }
     AwaitHealing();
+    AwaitLeavers();
     nemesis_.Forgive();
   }
 
@@ -284,6 +322,7 @@ class Swarm {
 
   Random& random_;
   const SlotRange hot_;
+  const bool sigterms_;
   // How likely each kind of order is in this run.
   const double new_backups_ = random_.OneOf({0.0, 0.4, 1.0});
   const Way usual_way_ = random_.OneOf({Way::kOwnershipFirst, Way::kOwnershipFirst, Way::kAuto});

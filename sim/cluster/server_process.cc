@@ -64,6 +64,26 @@ ServerProcess::ServerProcess(World& world, Host host, ShardOptions options, Disk
   }
 }
 
+void ServerProcess::Terminate() {
+  world().trace.Note("{} gets SIGTERM", name());
+  terminated_ = true;
+  for (const auto& loop : loops_) loop->Post([&loop = *loop] { loop.shard().AskToLeave(); });
+}
+
+bool ServerProcess::MayExit() {
+  return running() && std::ranges::all_of(loops_, [](const auto& loop) {
+           const std::optional<Departure>& departure = loop->shard().departure();
+           return departure && departure->MayExit();
+         });
+}
+
+bool ServerProcess::IsReady() {
+  return running() && std::ranges::all_of(loops_, [](const auto& loop) {
+           const Vitals vitals = loop->shard().TakeVitals();
+           return vitals.admitted && vitals.ready && !vitals.leaving;
+         });
+}
+
 void ServerProcess::Stop() {
   world().trace.Note("{} stops", name());
   for (const auto& loop : loops_) loop->Post([&loop = *loop] { loop.shard().Stop(); });

@@ -53,6 +53,13 @@ class ServerProcess : public Process {
   // `options.index` is ignored.
   ServerProcess(World& world, Host host, ShardOptions options, Disk& disk);
 
+  // As on SIGTERM. It goes on serving; whoever calls this calls Stop() once MayExit() holds.
+  void Terminate();
+  bool HasBeenTerminated() const { return terminated_; }
+  bool MayExit();
+  // As /readyz says.
+  bool IsReady();
+
   // Seals everything, and exits once that is saved or the disk has been given up on.
   void Stop();
 
@@ -66,6 +73,7 @@ class ServerProcess : public Process {
   const ServerInfo info_;
   MemoryPool pool_;
   std::vector<std::unique_ptr<ShardLoop>> loops_;
+  bool terminated_ = false;
 };
 
 }  // namespace gimbal::sim

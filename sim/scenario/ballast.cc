@@ -113,9 +113,11 @@ double Ballast::Fullness() const {
   return bytes / TotalBudget();
 }
 
+// A server that is leaving takes no new copies, so its memory is not room.
 double Ballast::TotalBudget() const {
-  const Shape& shape = scenario_.cluster.shape();
-  return static_cast<double>(shape.servers * shape.memory_budget);
+  const size_t staying = std::ranges::count_if(
+      scenario_.cluster.servers(), [](const auto& server) { return !server.HasBeenTerminated(); });
+  return static_cast<double>(staying * scenario_.cluster.shape().memory_budget);
 }
 
 }  // namespace gimbal::sim

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "sim/world/describe.h"
+#include "sim/world/failure.h"
+
 namespace gimbal::sim {
 namespace {
 
@@ -25,6 +28,53 @@ void Faults::Stop(ServerProcess& server) {
   NoteOutage(server.host());
   server.Stop();
   stopping_.push_back(&server);
+}
+
+void Faults::Terminate(ServerProcess& server) {
+  if (!server.alive() || server.HasBeenTerminated()) return;
+  ++count_;
+  server.Terminate();
+  StopWhenItMay(server);
+}
+
+bool Faults::AnyLeaving() {
+  return std::ranges::any_of(cluster_.servers(), [](const ServerProcess& server) {
+    return server.alive() && server.HasBeenTerminated();
+  });
+}
+
+void Faults::StopWhenItMay(ServerProcess& server) {
+  if (!server.alive()) return;
+  if (!server.MayExit()) {
+    return world_.scheduler.After(5ms, [this, &server] { StopWhenItMay(server); });
+  }
+  // A disk keeps the copies, and the end of the run shows whether they came back.
+  if (!cluster_.shape().disks) ExpectNoNeededCopy(server);
+  NoteOutage(server.host());
+  server.Stop();
+  KeepOutageUntilExit(server, outages_.size() - 1);
+}
+
+// An EndAll() while it is still saving does not start it again, and so does not end its outage.
+void Faults::KeepOutageUntilExit(const ServerProcess& server, size_t outage) {
+  if (&cluster_.server(server.host()) != &server) return;
+  outages_[outage].to = Instant::max();
+  if (!server.alive()) return;
+  world_.scheduler.After(1ms, [this, &server, outage] { KeepOutageUntilExit(server, outage); });
+}
+
+// This compares what the server holds with the newest map, which the server may not have seen.
+void Faults::ExpectNoNeededCopy(ServerProcess& server) const {
+  for (uint16_t shard = 0; shard < server.info().shards; ++shard) {
+    const SlotTable& slots = server.loop(shard).shard().tablets().slots();
+    for (const Tablet& tablet : cluster_.map().tablets()) {
+      const auto is_needed = [&](Slot slot) {
+        return slots[slot].copy != nullptr && slots[slot].copy->installed >= tablet.settled;
+      };
+      if (std::ranges::none_of(tablet.slots.Each(), is_needed)) continue;
+      throw Failure(fmt::format("{} exits with a copy of {}", server.name(), Describe(tablet)));
+    }
+  }
 }
 
 void Faults::CrashEveryServer() {

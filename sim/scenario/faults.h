@@ -18,6 +18,10 @@ class Faults {
 
   void Crash(Process& process);
   void Stop(ServerProcess& server);
+  // Sends SIGTERM. The server exits when it chooses, and fails the run if that loses a needed copy.
+  void Terminate(ServerProcess& server);
+  // Some server that got SIGTERM has not exited yet.
+  bool AnyLeaving();
   void CrashEveryServer();
   void CrashEveryCoordinator();
   void Pause(Process& process);
@@ -39,6 +43,9 @@ class Faults {
   const std::vector<check::Outage>& outages() const { return outages_; }
 
  private:
+  void StopWhenItMay(ServerProcess& server);
+  void KeepOutageUntilExit(const ServerProcess& server, size_t outage);
+  void ExpectNoNeededCopy(ServerProcess& server) const;
   void CutLink(Host host, Host other, Direction direction);
   void NoteOutage(Host host);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/marks.h"
+
 namespace gimbal {
 namespace {
 
@@ -23,7 +25,7 @@ void Departure::OnCoordinatorHeard(Instant now) {
 }
 
 void Departure::Advance(Instant now) {
-  if (now < next_review_) return;
+  if (now < next_review_ && !MayExit()) return;
   next_review_ = now + kReviewInterval;
   stage_ = FindStage(now);
 }
@@ -32,7 +34,8 @@ Departure::Stage Departure::FindStage(Instant now) {
   if (!IsNeeded()) return now - needed_at_ >= kLinger ? Stage::kHandedOver : Stage::kHandingOver;
   needed_at_ = now;
 
-  const bool saves = disk_ != nullptr && disk_->IsWorking();
+  const bool saves =
+      (disk_ != nullptr && disk_->IsWorking()) || Planted("departure.exits_without_a_disk");
   if (LacksServers()) return saves ? Stage::kSavesForLackOfServers : Stage::kLacksServers;
   if (now - heard_at_ >= (answered_ ? kAnswerTimeout : kFirstAnswerTimeout)) {
     return saves ? Stage::kSavesForLackOfCoordinator : Stage::kLacksCoordinator;
@@ -44,8 +47,20 @@ bool Departure::IsNeeded() const {
   const auto has_self = [this](const Nodes& nodes) {
     return std::ranges::count(nodes, self_, &NodeId::server) > 0;
   };
-  return std::ranges::any_of(map_.tablets(), [&](const Tablet& tablet) {
-    return has_self(tablet.members) || has_self(tablet.donors);
+  const auto is_member = [&](const Tablet& tablet) { return has_self(tablet.members); };
+  const auto is_donor = [&](const Tablet& tablet) { return has_self(tablet.donors); };
+  if (Planted("departure.exits_when_down") && !map_.IsLive(self_)) return false;
+  if (std::ranges::any_of(map_.tablets(), is_member)) return true;
+  if (Planted("departure.donor_exits_early")) return false;
+  return std::ranges::any_of(map_.tablets(), is_donor) || HoldsACopy();
+}
+
+// An owner can install this shard in an epoch that its map does not have yet. Any other copy is
+// freed soon after the map stops naming the server, except those that came from the disk.
+bool Departure::HoldsACopy() const {
+  return std::ranges::any_of(kAllSlots.Each(), [this](Slot slot) {
+    const Copy* copy = slots_[slot].copy.get();
+    return copy != nullptr && !copy->loaded;
   });
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "disk/shard_disk.h"
+#include "tablet/slots/slot_table.h"
 #include "wire/cluster_map.h"
 
 namespace gimbal {
@@ -29,8 +30,9 @@ class Departure {
   };
 
   // `disk` is null on a server without one.
-  Departure(ServerId self, const ClusterMap& map, const ShardDisk* disk, Instant now)
-      : self_(self), map_(map), disk_(disk), heard_at_(now), needed_at_(now) {}
+  Departure(ServerId self, const ClusterMap& map, const SlotTable& slots, const ShardDisk* disk,
+            Instant now)
+      : self_(self), map_(map), slots_(slots), disk_(disk), heard_at_(now), needed_at_(now) {}
 
   // The active coordinator answers each report of a server that is leaving.
   void OnCoordinatorHeard(Instant now);
@@ -43,10 +45,12 @@ class Departure {
  private:
   Stage FindStage(Instant now);
   bool IsNeeded() const;
+  bool HoldsACopy() const;
   bool LacksServers() const;
 
   const ServerId self_;
   const ClusterMap& map_;
+  const SlotTable& slots_;
   const ShardDisk* const disk_;
   Stage stage_ = Stage::kHandingOver;
   bool answered_ = false;

@@ -4,6 +4,7 @@
 #include <utility>
 #include <variant>
 
+#include "base/marks.h"
 namespace gimbal {
 namespace {
 
@@ -92,7 +93,7 @@ void Shard::On(NodeId from, const MapUpdate& update) {
   if (departure_ && from.IsCoordinator()) departure_->OnCoordinatorHeard(context_.clock.Now());
   if (!map_follower_.Apply(update)) return;
   if (!has_seen_full_replication_ && map().IsLive(options_.server.id)) {
-    has_seen_full_replication_ = IsFullyReplicated(map());
+    has_seen_full_replication_ = IsFullyReplicated(map()) || Planted("ready.ignores_repairs");
   }
   store_.SetCluster(map().cluster());
   const ServerInfo* self = map().FindServer(options_.server.id);
@@ -128,7 +129,8 @@ void Shard::On(NodeId /*from*/, const Outcome& outcome) {
 void Shard::AskToLeave() {
   if (departure_) return;
   reporter_.SayLeaving();
-  departure_.emplace(options_.server.id, map(), disk_.get(), context_.clock.Now());
+  departure_.emplace(options_.server.id, map(), tablets_.slots(), disk_.get(),
+                     context_.clock.Now());
 }
 
 void Shard::Stop() {

@@ -60,6 +60,7 @@ int LeastCrowding(const Context& context) {
 Placement::Placement(const Context& context) : context_(context), census_(context) {
   for (const auto& [id, server] : context.map().servers()) {
     if (server.state != ServerState::kDown) live_.push_back(id);
+    if (server.state == ServerState::kDraining && context.IsLeaving(id)) leavers_.push_back({id});
   }
 }
 

@@ -23,6 +23,8 @@ class Placement {
  public:
   explicit Placement(const Context& context);
 
+  // The first shard of each server that has been told to stop.
+  const Nodes& leavers() const { return leavers_; }
   Census& census() { return census_; }
   const Census& census() const { return census_; }
 
@@ -74,6 +76,7 @@ class Placement {
   const Context& context_;
   Census census_;
   std::vector<ServerId> live_;
+  Nodes leavers_;
 };
 
 }  // namespace gimbal::coordination

@@ -1,6 +1,7 @@
 #include "coordinator/decide/repair.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/marks.h"
@@ -122,16 +123,17 @@ void Repair::ReplaceStragglers() {
 }
 
 void Repair::ReplaceLeavers() {
+  const auto is_leaving = [&](ServerId id) {
+    return context_.Server(id).state == ServerState::kDraining && context_.IsLeaving(id);
+  };
+  if (std::ranges::none_of(context_.map().servers() | std::views::keys, is_leaving)) return;
+  // A tablet changes once in a round, so it loses one leaver at a time.
   std::vector<std::pair<Tablet, NodeId>> cases;
-  for (const auto& [id, server] : context_.map().servers()) {
-    if (server.state != ServerState::kDraining || !context_.IsLeaving(id)) continue;
-    for (const Tablet& tablet : context_.map().tablets()) {
-      const std::optional<NodeId> leaver = NodeOn(tablet.members, id);
-      if (leaver && HasEpochsLeft(tablet) && context_.IsSound(tablet)) {
-        cases.emplace_back(tablet, *leaver);
-      }
+  for (const Tablet& tablet : context_.map().tablets()) {
+    const auto leaver = std::ranges::find_if(tablet.members, is_leaving, &NodeId::server);
+    if (leaver != tablet.members.end() && HasEpochsLeft(tablet) && context_.IsSound(tablet)) {
+      cases.emplace_back(tablet, *leaver);
     }
-    if (!cases.empty()) break;  // A tablet changes once in a round.
   }
   if (cases.empty()) return;
   Placement placement(context_);

@@ -58,14 +58,8 @@ NodeId ChooseOwner(const Context& context, const Census& census, const Tablet& t
   });
 }
 
-}  // namespace
-
-size_t CountComplete(const Tablet& tablet, const Nodes& nodes) {
-  return std::ranges::count_if(nodes, [&](NodeId node) { return !Includes(tablet.filling, node); });
-}
-
-std::optional<Nodes> ChooseMembers(const Context& context, const Placement& placement,
-                                   const Tablet& tablet) {
+std::optional<Nodes> ChooseMembersExcept(const Context& context, const Placement& placement,
+                                         const Tablet& tablet, const Nodes& not_recruited) {
   for (const Nodes& survivors : SurvivorsByPreference(context, tablet)) {
     const Nodes kept =
         survivors.empty()
@@ -73,10 +67,30 @@ std::optional<Nodes> ChooseMembers(const Context& context, const Placement& plac
             : OwnedBy(ChooseOwner(context, placement.census(), tablet, survivors), survivors);
     auto members =
         placement.Complete(tablet, tablet.slots, kept.empty() ? WhereItWas(context, tablet) : kept,
-                           Placement::Need::kVital, tablet.members);
+                           Placement::Need::kVital, not_recruited);
     if (members) return members;
   }
   return std::nullopt;
+}
+
+}  // namespace
+
+size_t CountComplete(const Tablet& tablet, const Nodes& nodes) {
+  return std::ranges::count_if(nodes, [&](NodeId node) { return !Includes(tablet.filling, node); });
+}
+
+// A server that is leaving may exit before it hears of its new seat. That would be one failure
+// more, so it is recruited only when nobody else can be.
+std::optional<Nodes> ChooseMembers(const Context& context, const Placement& placement,
+                                   const Tablet& tablet) {
+  if (!placement.leavers().empty()) {
+    Nodes not_recruited = placement.leavers();
+    not_recruited.insert(not_recruited.end(), tablet.members.begin(), tablet.members.end());
+    if (auto members = ChooseMembersExcept(context, placement, tablet, not_recruited)) {
+      return members;
+    }
+  }
+  return ChooseMembersExcept(context, placement, tablet, tablet.members);
 }
 
 Nodes KeptWithout(const Context& context, const Census& census, const Tablet& tablet,

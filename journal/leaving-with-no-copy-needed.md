@@ -1,0 +1,50 @@
+# A server leaves only when no tablet needs it
+
+This replaces the rule in [Leaving is an early repair](leaving-is-an-early-repair.md) for when a server may exit. The handover is the same.
+
+## The problem
+
+Five servers without disks were restarted one at a time, waiting for `/readyz` after each, as a StatefulSet does. Bulk traffic was limited to
+4 Mbit/s, so that repairs lasted as they do on large servers. The roll lost 52% of the keys. There were three causes:
+
+- A server exited once two complete copies stayed, or after 15 s whatever it held. The 15 s were chosen to fit Kubernetes' grace period. That
+  was the wrong aim: when the supervisor kills a server, at least the decision is the operator's.
+- `/readyz` passed as soon as the new process was in the map, so the next server was stopped during the repair.
+- A server that the map had down took itself for "a member of nothing" and exited at once, though it could hold the last copy.
+
+## When to exit
+
+| option | why not |
+|---|---|
+| Keep "two complete copies stay", and only remove the timeout | A planned restart would still use up one of the two failures that are survived, for as long as a repair takes. |
+| Stay until no tablet names the server, with no exception | Signalling every server, as a machine's shutdown does, would never end. |
+| Let a server without a disk go when it has nowhere to hand over and two other copies exist | It gains only a cluster of three, which cannot write meanwhile. It needs an argument about servers that decide at the same moment. |
+| **Stay until no tablet names it; with a working disk, also save and exit when nothing can take its copies** | This was chosen. An exit then never destroys a needed copy, which the simulator can check directly. |
+
+Only the last was built. Its cost is that stopping servers without disks takes a second signal, which `gimbal local down` sends.
+
+A shard could not tell a slow repair from a dead coordinator, because the coordinator spoke only when the map changed. It now answers each report
+of a leaving server with an empty update. An older coordinator does not, and then a server with a disk exits after 15 s without news.
+
+## What the probe waits for
+
+If `/readyz` simply meant "the cluster is healthy", one crash would take every server out of a Service at once. So it waits only until the
+process has seen one fully replicated map, and then stays true. A new process may own tablets before that, so its name must resolve, and
+[the guide](../docs/upgrades.md#under-systemd-and-kubernetes) asks for `publishNotReadyAddresses`. `/servingz` has the old meaning.
+None of this has been run under a real Kubernetes.
+
+## What the tests then found
+
+- **A capped move held a leaver.** The existing test that stops six servers during a move at 20 KB/s waited 60 s in vain for the first, which
+  was a donor. The coordinator now lifts the cap. The first attempt failed too: the code that shares a cap among a move's pieces put it
+  back in every round.
+- **A server that had left was recruited.** `swarm-sigterm` had one outage of over 2 s in its first 4,500 seeds. A leaver exited, and 130 ms later,
+  before it was declared down, it was chosen for a repair while links were breaking. The epoch's other two members were
+  cut off and paused, so nobody could be asked for its log. A leaver is now recruited only when nobody else can be.
+- The simulator had two mistakes of its own. It ended a server's recorded outage while that server was still saving (7 runs failed that way), and it
+  counted a leaver's memory as room for a repair (19 runs). Two runs of each kind were traced.
+
+With each rule switched off, this many of 100 seeds of `swarm-sigterm` failed: a donor exits early, 49; the probe ignores repairs, 13; a server that
+is down exits, 3; a server without a disk exits when it has nowhere to go, 1. Each also has a story.
+
+The slow roll now ends with no tablet unavailable.

@@ -1,0 +1,141 @@
+// Servers that get SIGTERM. Faults::Terminate() itself fails the run if a needed copy leaves.
+
+#include <algorithm>
+
+#include "sim/stories/stories.h"
+
+namespace gimbal::sim {
+namespace {
+
+void AwaitExit(Story& s, const ServerProcess& server) {
+  s.Await("the server to exit", [&] { return !server.alive(); });
+}
+
+void LeaversStayUntilTheirCopiesAreMade(Story& s) {
+  s.See("SET k precious", "+OK");
+  const Nodes leavers = s.tablet().members;
+  auto stalled = s.Lose<SlotChunk>();
+  for (const NodeId leaver : leavers) s.faults.Terminate(s.ServerOf(leaver));
+  s.RunFor(20s);
+  Expect(std::ranges::find_first_of(s.tablet().members, leavers) == s.tablet().members.end(),
+         "the tablet was not handed over");
+  stalled.Lift();
+  for (const NodeId leaver : leavers) AwaitExit(s, s.ServerOf(leaver));
+  s.See("GET k", "precious");
+}
+
+// It has been declared down, and yet nobody else has the tablet.
+void ALeaverThatIsDownKeepsTheLastCopy(Story& s) {
+  s.losses = Losses::kBeyondPromise;
+  s.See("SET k precious", "+OK");
+  const Nodes members = s.tablet().members;
+  const ServerProcess& last = s.ServerOf(members[0]);
+  auto unheard = s.Lose<Report>(From(members[0]));
+  s.Crash(members[1]);
+  s.Crash(members[2]);
+  auto unanswered = s.Lose<Pong>(From(members[0]));
+  s.Await("it to learn that it is down",
+          [&] { return !s.cluster.ShardOf(members[0]).map().IsLive(members[0].server); });
+  s.faults.Terminate(s.ServerOf(members[0]));
+  s.RunFor(3s);
+  unheard.Lift();
+  unanswered.Lift();
+  AwaitExit(s, last);
+  s.See("GET k", "precious");
+}
+
+void WithoutDisksNoServerLeavesAStoppingCluster(Story& s) {
+  s.See("SET k precious", "+OK");
+  for (ServerProcess& server : s.cluster.servers()) s.faults.Terminate(server);
+  s.RunFor(20s);
+  s.See("GET k", "precious");
+
+  // The operator restarts them by force. Once three are back, the rest can hand over.
+  for (ServerProcess& server : s.cluster.servers()) {
+    if (server.HasBeenTerminated()) s.faults.Crash(server);
+    s.faults.EndAll();
+    s.AwaitSettled();
+  }
+  s.Await("the last one to exit", [&] { return !s.faults.AnyLeaving(); });
+}
+
+void WithDisksAWholeClusterStopsOnSigterm(Story& s) {
+  s.losses = Losses::kBeyondPromise;
+  s.See("SET k precious", "+OK");
+  for (ServerProcess& server : s.cluster.servers()) s.faults.Terminate(server);
+  s.Await("every server to exit", [&] { return !s.faults.AnyLeaving(); });
+  s.faults.EndAll();
+  s.AwaitSettled();
+  s.See("GET k", "precious");
+}
+
+void ACappedMoveDoesNotHoldALeaver(Story& s) {
+  s.See(fmt::format("SET k {}", std::string(100'000, 'x')), "+OK");
+  const NodeId source = s.tablet().Owner();
+  const Epoch epoch = s.tablet().epoch;
+  s.Move({.slots = Story::kSlots, .to = NameOf(s.Outsider()), .rate_max = 100});
+  s.AwaitEpochAfter(epoch);
+  s.faults.Terminate(s.ServerOf(source));
+  AwaitExit(s, s.ServerOf(source));
+}
+
+// It may have exited already. An epoch with it and two servers that then fail could never be
+// sealed.
+void ALeaverIsNotRecruited(Story& s) {
+  const Nodes members = s.tablet().members;
+  const ServerNumber leaver = s.Outsider();
+  const auto stalled = s.Lose<SlotChunk>();
+  s.faults.Terminate(s.cluster.server(leaver));
+  s.RunFor(100ms);
+  // The coordinator does not hear the other candidates, which would make the leaver its first
+  // choice.
+  auto unheard = s.Lose<Report>([&](const Envelope& envelope) {
+    return NumberOf(envelope.from) != leaver && !Includes(members, envelope.from);
+  });
+  s.RunFor(400ms);
+  const Epoch epoch = s.tablet().epoch;
+  s.Crash(members[2]);
+  const auto is_seated = [&] {
+    return std::ranges::any_of(s.cluster.map().tablets(), [&](const Tablet& tablet) {
+      return std::ranges::count(tablet.members, leaver, NumberOf) > 0;
+    });
+  };
+  s.RunUntil([&] { return s.tablet().epoch > epoch; }, 5s);
+  Expect(s.tablet().epoch > epoch && !is_seated(), "the leaver was recruited, or nobody was");
+  unheard.Lift();
+  s.See("SET k v", "+OK");
+}
+
+// The operator goes on as soon as the probe passes. Copying takes far longer than a restart.
+void RollingByTheProbeLosesNothing(Story& s) {
+  s.See("SET k precious", "+OK");
+  for (const NodeId member : Nodes(s.tablet().members)) {
+    auto stalled = s.Lose<SlotChunk>();
+    s.faults.Terminate(s.ServerOf(member));
+    s.RunFor(100ms);
+    s.Crash(member);
+    s.cluster.StartServer(NumberOf(member));
+    if (s.RunUntil([&] { return s.ServerOf(member).IsReady(); }, 3s)) continue;
+    stalled.Lift();
+    s.Await("the probe to pass", [&] { return s.ServerOf(member).IsReady(); });
+  }
+  s.AwaitSettled();
+  s.See("GET k", "precious");
+}
+
+}  // namespace
+
+std::vector<Script> DepartureStories() {
+  return {{"leavers-stay-until-their-copies-are-made", LeaversStayUntilTheirCopiesAreMade},
+          {"a-leaver-that-is-down-keeps-the-last-copy", ALeaverThatIsDownKeepsTheLastCopy},
+          {"without-disks-no-server-leaves-a-stopping-cluster",
+           WithoutDisksNoServerLeavesAStoppingCluster},
+          {"with-disks-a-whole-cluster-stops-on-sigterm",
+           WithDisksAWholeClusterStopsOnSigterm,
+           {.disks = true}},
+          {"a-capped-move-does-not-hold-a-leaver", ACappedMoveDoesNotHoldALeaver},
+          {"a-leaver-is-not-recruited", ALeaverIsNotRecruited},
+          {"rolling-by-the-probe-loses-nothing", RollingByTheProbeLosesNothing}};
+}
+
+}  // namespace gimbal::sim
