@@ -26,12 +26,16 @@ They have one cause. Nobody knew how much memory a fill still needed, so nobody 
 - *An old copy goes as soon as the new copy of its slot is complete.* A returning server then needs room for a few slots twice, not for all. Freeing the old one first would need no room at all, but would leave old writes on two servers.
 - *Finishing outranks room to serve.* If all of a server's copies fit only by taking its last tenth, it takes them. A rule that looked at how full the other members were was considered and dropped: each server's repair would have raised the limit for the next, and a small server among large ones could never have got back what it held.
 - *A copy is split to fit.* With few tablets to a server, no survivor may have room for a whole one although the cluster has plenty.
+- *Other copies make room.* If the only room is on servers that have the tablet already, the balancer moves something else off the filler, even when it is switched off.
 
 **What went wrong.**
 
-- The first version still filled the three survivors, and 100 of 100 writes were refused. "All my fills fit" was tested as each size came in, when it was true of those known so far. That rule now applies only to a fill that is a second old.
+- The first version still filled the three survivors, and 100 of 100 writes were refused. "All my fills fit" was tested as each size came in, when it was true of those known so far. That rule was then applied only to a fill that was a second old.
 - A story found a move that lost its room in spite of its reservation: writes had gone about 130 KB past their limit on a server of 8 MiB. A backup that got an `Append` out of order took its smaller claim at once, and so gave up the memory for entries that were still on their way. It now takes no claim from beyond a gap.
 - The swarm found a server over its budget with no fault at all. A new owner took its backups' room to be unlimited until their first `Ack`, and that is just when it orders the writes that were held through the handover. It now starts from their last `Pong`.
+- The swarm passed 1,000 seeds while every server came back in the end. Once some stayed away, 10 of 6,000 failed. In five the cluster never healed though its data fitted in 90% of its memory: most of the room was on the waiting tablet's own members. That led to making room. In the other five a server refused writes while repairs waited; one was at 98% beside three at under 70%. So a filler now waits 5 s before it gives up its room to serve, the coordinator acts after 1 s, and it fills no server much beyond the cluster's level.
+- Splitting off one part each second changed a tablet's members so often that the swarm called it flapping (2 of 3,000 seeds). All the parts are now placed in one round.
+- A fill could pull before it had heard the size, on any server under 90%. The swarm found a server at 99% with much of a copy that was never reserved (1 of 5,000 seeds). It now may only on a server under half full.
 
 **Afterwards**, in the same three runs: all 2,818 keys of the moving tablet were read; none of 100 writes was refused after the two crashes; and the paused server's cluster was healthy at the first look, a second after its return, with 235 MiB on each server.
 

@@ -24,7 +24,10 @@ Shape DrawShape(Random& random, const SwarmOptions& options) {
               .tablets_per_shard = random.OneOf<size_t>({1, 1, 1, 2}),
               .chunk_bytes = random.OneOf<size_t>({64, 256, 2048, 32 * 1024}),
               .disks = options.disks};
-  if (options.memory) shape.memory_budget = random.OneOf<uint64_t>({4 << 20, 4 << 20, 8 << 20});
+  if (options.memory) {
+    shape.memory_budget = random.OneOf<uint64_t>({4 << 20, 4 << 20, 8 << 20});
+    shape.disks = random.Chance(0.05);
+  }
   return shape;
 }
 
@@ -107,6 +110,7 @@ class Swarm {
       scenario_.RunFor(25ms);
     }
     if (ballast_) {
+      if (random_.Chance(0.5)) LoseServersForGood();
       AwaitHealing();
       ballast_->ExpectIntact();
     }
@@ -198,6 +202,18 @@ class Swarm {
     scenario_.RunFor(20ms);
     AwaitHealing();
     if (!ballast_) ExpectNoErrorsYet(scenario_);
+  }
+
+  // Servers that do not come back: the others must make all the copies, if they have the room.
+  void LoseServersForGood() {
+    AwaitHealing();
+    for (int64_t crashes = random_.Between(1, 2); crashes > 0; --crashes) {
+      const ServerNumber victim = random_.Below(scenario_.cluster.shape().servers);
+      scenario_.faults.Crash(scenario_.cluster.server(victim));
+      Dawdle();
+    }
+    ExpectServiceBy(scenario_, scenario_.world.now() + kRecoveryBound, ballast());
+    AwaitHealing();
   }
 
   // A cluster that has room must settle by itself. One that has not must once enough is deleted.

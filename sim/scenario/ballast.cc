@@ -115,8 +115,9 @@ double Ballast::Fullness() const {
 
 // A server that is leaving takes no new copies, so its memory is not room.
 double Ballast::TotalBudget() const {
-  const size_t staying = std::ranges::count_if(
-      scenario_.cluster.servers(), [](const auto& server) { return !server.HasBeenTerminated(); });
+  const size_t staying = std::ranges::count_if(scenario_.cluster.servers(), [](const auto& server) {
+    return server.running() && !server.HasBeenTerminated();
+  });
   return static_cast<double>(staying * scenario_.cluster.shape().memory_budget);
 }
 

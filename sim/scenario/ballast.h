@@ -30,7 +30,7 @@ class Ballast {
   // The caller is going to delete it.
   void Forget(const std::string& key);
 
-  // The share of all the servers' budgets that three copies of the data take.
+  // The share of the running servers' budgets that three copies of the data take.
   double Fullness() const;
   // Whether writes have brought some server close to its limit.
   bool HasBeenNearlyFull() const { return has_been_nearly_full_; }

@@ -110,6 +110,7 @@ void AFullOwnerStillReadsAndDeletes(Story& s) {
   auto stalled = s.Lose<SlotChunk>();
   auto unmeasured = s.Lose<SizeReply>();
   const NodeId target = s.MoveTo(s.Outsider());
+  s.RunFor(50ms);
   auto undecided = s.Lose<MapUpdate>();
   FillUp(s, target);
   unmeasured.Lift();
@@ -134,10 +135,12 @@ void AFullOwnerStillReadsAndDeletes(Story& s) {
 void ANewOwnerKnowsThatItsBackupIsFull(Story& s) {
   FillUp(s, s.tablet().members[1]);
   const auto slow = s.Hold<Ack>(50ms);
-  const Epoch epoch = s.tablet().epoch;
-  s.Move({.slots = Story::kSlots, .to = NameOf(s.Outsider())});
-  s.RunUntil([&] { return s.tablet().epoch > epoch; }, 1s);
-  s.See(s.console.Send({"SET", KeyIn(Story::kSlot, "large"), std::string(500'000, 'x')}), "-OOM");
+  const NodeId target{s.cluster.server(s.Outsider()).info().id, 0};
+  s.OrderMove(
+      {.slots = Story::kSlots, .to = NameOf(NumberOf(target)), .way = Way::kOwnershipFirst});
+  const SlotState& slot = s.cluster.ShardOf(target).tablets().slots()[Story::kSlot];
+  Expect(s.RunUntil([&] { return slot.replica != nullptr; }, 1s), "the move did not begin");
+  s.See(s.BeginAt(target, "SET large " + std::string(500'000, 'x')), "-OOM");
 }
 
 void RepairLeavesRoomToServe(Story& s) {
@@ -184,6 +187,23 @@ void ACopyIsSplitToFit(Story& s) {
   ballast.ExpectIntact();
 }
 
+// A slot of a third of a server's budget cannot be split, and fits nowhere as things stand.
+void OtherCopiesMakeRoomForARepair(Story& s) {
+  Ballast(s, {Story::kSlot}, kBallastBytesMax).FillTo(0.1);
+  // The servers that have no copy of it are filled to about three quarters.
+  std::vector<Slot> slots;
+  for (const Tablet& tablet : s.cluster.map().tablets()) {
+    if (tablet.slots.Contains(Story::kSlot)) continue;
+    for (int slot = tablet.slots.first; slot <= tablet.slots.last; slot += 40) {
+      slots.push_back(slot);
+    }
+  }
+  Ballast(s, slots, kBallastBytesMax).FillTo(0.75);
+  s.Crash(s.tablet().Owner());
+  s.AwaitSettled();
+  s.Saw("coordinator.made_room_for_a_repair");
+}
+
 }  // namespace
 
 std::vector<Script> MemoryStories() {
@@ -194,6 +214,7 @@ std::vector<Script> MemoryStories() {
           {"repair-leaves-room-to-serve", RepairLeavesRoomToServe, small},
           {"a-member-that-returns-needs-no-room-for-two-copies",
            AMemberThatReturnsNeedsNoRoomForTwoCopies, small},
+          {"other-copies-make-room-for-a-repair", OtherCopiesMakeRoomForARepair, small},
           {"a-copy-is-split-to-fit", ACopyIsSplitToFit, small},
           {.name = "owners-side-by-side-keep-to-the-budget",
            .tell = OwnersSideBySideKeepToTheBudget,

@@ -127,7 +127,7 @@ void Tablets::AdvanceHandovers(Instant now) {
     if (replicas_.MayInstall(install->tablet)) {
       Owner& owner = replicas_.Install<Owner>(std::move(*install), handover.earlier_members(),
                                               handover.sealing_began());
-      peers_.TellRoom(owner);
+      if (!Planted("owner.takes_unknown_room_for_plenty")) peers_.TellRoom(owner);
       OnInstalled(owner);
     }
     at = handovers_.erase(at);

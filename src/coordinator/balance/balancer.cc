@@ -40,12 +40,16 @@ void Balancer::Review() {
   next_round_ = now + kRoundInterval;
   overloaded_.clear();
   const bool on = (context_.map().balancer_on() || asked_) && now >= calm_at_;
-  if (repairing || (!on && !HasCopiesToDrain())) {
+  // A copy that is on its way out is not yet off its server's account, so one step waits for the
+  // last.
+  const bool makes_room = now >= calm_at_ && HasARepairThatWaitsForMemory() && !IsMoving();
+  if (repairing || (!on && !HasCopiesToDrain() && !makes_room)) {
     memory_ = ownership_ = present_requests_ = {};
     return;
   }
 
   Plan plan(context_, moves_.Pinned(), Plan::Pace::kLimited);
+  if (makes_room) PlanRoomForRepairs(plan);
   if (WaitsForAScan()) {
     PlanOnlyRelief(plan);
     return plan.CarryOut(moves_);
@@ -190,6 +194,13 @@ bool Balancer::MustYieldToRepair() const {
     const bool broken =
         !context_.AllLive(tablet.members) || context_.links.AnyBroken(tablet.members);
     return (refilling || broken) && !context_.IsUnavailable(tablet);
+  });
+}
+
+bool Balancer::HasARepairThatWaitsForMemory() const {
+  return std::ranges::any_of(context_.map().tablets(), [&](const Tablet& tablet) {
+    const auto waits = [&](NodeId filler) { return context_.reports.LacksMemory(filler, tablet); };
+    return std::ranges::any_of(tablet.filling, waits) && context_.map().IsRestoring(tablet);
   });
 }
 

@@ -47,6 +47,7 @@ class Balancer {
   // A client that scans one node after another would miss slots that changed owner meanwhile.
   bool WaitsForAScan() const;
   bool MustYieldToRepair() const;
+  bool HasARepairThatWaitsForMemory() const;
   bool IsMoving() const;
   bool HasCopiesToDrain() const;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/marks.h"
 #include "coordinator/balance/goals.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
@@ -117,7 +118,41 @@ bool StepTowardsEvenMemory(Plan& plan, Levels::Concern concern) {
   return false;
 }
 
+// One step, which takes a copy or the first part of one to a server that is not among `avoid`.
+void ShedACopy(Plan& plan, ServerId giver, const Nodes& avoid) {
+  for (Plan::Stock& stock : plan.stocks()) {
+    const Tablet& tablet = *stock.tablet;
+    const std::optional<NodeId> leaver = NodeOn(tablet.members, giver);
+    if (!leaver || stock.used_up || plan.census().memory().SizeOf(stock.slots) == 0) continue;
+    std::optional<SlotRange> slots = stock.slots;
+    for (; slots; slots = plan.census().memory().FirstHalf(*slots, giver)) {
+      const std::optional<Nodes> completed = plan.placement().Complete(
+          tablet, *slots, Without(tablet.members, *leaver), Placement::Need::kOptional, avoid);
+      if (!completed) continue;
+      const Nodes members =
+          Substitute(plan, tablet, tablet.members, giver, completed->back().server);
+      if (!plan.MayCopy(stock, *slots, members, /*urgent=*/false)) break;
+      Mark("coordinator.made_room_for_a_repair");
+      return plan.Step(stock, *slots, members,
+                       plan.context().Server(giver).name + " needs the memory for a repair");
+    }
+  }
+}
+
 }  // namespace
+
+void PlanRoomForRepairs(Plan& plan) {
+  const MemoryAccount& memory = plan.census().memory();
+  if (!memory.HasMemoryForAllCopies()) return;
+  Nodes waiting;
+  for (const ServerInfo* server : plan.willing()) {
+    if (memory.HasAFillThatWaits(server->id)) waiting.push_back({server->id});
+  }
+  for (const NodeId giver : waiting) {
+    if (memory.IsOverfilled(giver.server) && plan.MaySplit())
+      ShedACopy(plan, giver.server, waiting);
+  }
+}
 
 absl::Status PlanDrains(Plan& plan) {
   const Context& context = plan.context();

@@ -10,6 +10,10 @@
 
 namespace gimbal::coordination {
 
+// Moves other copies off the servers where a repair waits for memory. That is the only way on when
+// all the room is on servers that are members of the waiting tablet already.
+void PlanRoomForRepairs(Plan& plan);
+
 // Takes every copy off the draining servers. Says why, if some copy has nowhere to go.
 absl::Status PlanDrains(Plan& plan);
 

@@ -2,12 +2,16 @@
 
 #include <algorithm>
 #include <iterator>
-#include <numeric>
-
-#include "wire/memory_limits.h"
+#include <ranges>
 
 namespace gimbal::coordination {
 namespace {
+
+// Slots cannot be dealt out exactly, so servers may go this far over the even level.
+constexpr double kUnevenness = 0.05;
+constexpr double kLevelStep = 0.005;
+// A copy is not split into parts smaller than this share of a server's budget.
+constexpr double kPartShareMin = 1.0 / 256;
 
 // A report may be from before a split, so the range that was measured can be larger than `slots`.
 const CopySize* FindContaining(const std::map<Slot, CopySize>& sizes, SlotRange slots) {
@@ -48,7 +52,11 @@ MemoryAccount::MemoryAccount(const Context& context) : context_(context) {
   }
   bytes_needed_ = std::max<double>(promised, kCopies * context.load.Of(kAllSlots).memory_bytes);
   const std::vector<double> budgets = Budgets();
-  has_memory_for_all_copies_ = bytes_needed_ <= std::reduce(budgets.begin(), budgets.end());
+  has_memory_for_all_copies_ = AllCopiesFit(budgets, 1);
+  while (has_memory_for_all_copies_ && repair_level_ < kFullnessToFinish &&
+         !AllCopiesFit(budgets, repair_level_ - kUnevenness)) {
+    repair_level_ = std::min(repair_level_ + kLevelStep, kFullnessToFinish);
+  }
 }
 
 void MemoryAccount::Count(const Tablet& tablet, int sign) {
@@ -81,6 +89,19 @@ double MemoryAccount::Lacking(ServerId id, SlotRange slots, double size) const {
   return std::max(0.0, size - held);
 }
 
+std::optional<SlotRange> MemoryAccount::FirstHalf(SlotRange slots, ServerId id) const {
+  if (slots.Size() == 1 || SizeOf(slots) < 2 * kPartShareMin * servers_.at(id).budget) {
+    return std::nullopt;
+  }
+  const uint64_t half = context_.load.Of(slots).memory_bytes / 2;
+  Slot last = slots.first;
+  for (uint64_t bytes = 0; last + 1 < slots.last; ++last) {
+    bytes += context_.load.Of({last, last}).memory_bytes;
+    if (bytes >= half) break;
+  }
+  return SlotRange{slots.first, last};
+}
+
 double MemoryAccount::Room(ServerId id) const {
   const Server& server = servers_.at(id);
   return kFullnessForAnyCopy * server.budget - server.committed - server.incoming;
@@ -93,12 +114,17 @@ bool MemoryAccount::WouldAccept(ServerId id, SlotRange slots, size_t complete_co
   const double with_all = server.committed + server.incoming + lacking;
   const double limit = FullnessForOneCopy(lacking, size, complete_copies);
   return with_all - server.awaited <= limit * server.budget ||
-         (has_memory_for_all_copies_ && with_all <= kFullnessToFinish * server.budget);
+         with_all <= repair_level_ * server.budget;
 }
 
 bool MemoryAccount::FitsAllItsFills(ServerId id) const {
   const Server& server = servers_.at(id);
   return server.committed + server.incoming <= kFullnessToFinish * server.budget;
+}
+
+bool MemoryAccount::IsOverfilled(ServerId id) const {
+  const Server& server = servers_.at(id);
+  return server.committed + server.incoming > repair_level_ * server.budget;
 }
 
 std::vector<double> MemoryAccount::Budgets() const {
@@ -110,16 +136,20 @@ std::vector<double> MemoryAccount::Budgets() const {
   return budgets;
 }
 
+bool MemoryAccount::AllCopiesFit(std::span<const double> budgets, double level) const {
+  // However large a server is, it holds only one of the three copies. The byte allows for rounding.
+  double usable = 1;
+  for (const double budget : budgets) usable += std::min(level * budget, bytes_needed_ / kCopies);
+  return budgets.size() >= kCopies && usable >= bytes_needed_;
+}
+
 size_t MemoryAccount::RepairableCrashes() const {
   const std::vector<double> budgets = Budgets();
-  double usable = 0;
-  for (size_t survivors = 1; survivors <= budgets.size(); ++survivors) {
-    // However large a server is, it holds only one of the three copies.
-    usable += std::min(kFullnessForAnyCopy * budgets[survivors - 1], bytes_needed_ / kCopies);
-    // The byte allows for rounding.
-    if (survivors >= kCopies && usable + 1 >= bytes_needed_) return budgets.size() - survivors;
-  }
-  return 0;
+  const auto crashes = std::views::iota(size_t{1}, budgets.size() + 1);
+  const auto can_repair = [&](size_t lost) {
+    return AllCopiesFit(std::span(budgets).first(budgets.size() - lost), kFullnessForAnyCopy);
+  };
+  return std::ranges::partition_point(crashes, can_repair) - crashes.begin();
 }
 
 }  // namespace gimbal::coordination

@@ -4,9 +4,12 @@
 
 #include <cstddef>
 #include <map>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "coordinator/decide/context.h"
+#include "wire/memory_limits.h"
 
 namespace gimbal::coordination {
 
@@ -29,14 +32,21 @@ class MemoryAccount {
   // The same, for a caller that has the size already.
   double Lacking(ServerId id, SlotRange slots, double size) const;
 
+  // About half of the data in `slots`, from their beginning; nothing if the part would be too small
+  // to be worth a tablet, for a server like this one.
+  std::optional<SlotRange> FirstHalf(SlotRange slots, ServerId id) const;
+
   // The bytes that it can be given while keeping its room to serve; negative if it is past that.
   double Room(ServerId id) const;
   double RoomAfter(ServerId id, SlotRange slots) const { return Room(id) - Lacking(id, slots); }
-  // Whether it would reserve the memory for a copy, of a tablet that has so many complete ones. It
-  // is asked to give up its room to serve only if the cluster can then finish all its repairs.
+  // Whether it can be sent a copy of a tablet that has so many complete ones: it would reserve the
+  // memory, and give up no more of its room to serve than the cluster's repairs make necessary.
   bool WouldAccept(ServerId id, SlotRange slots, size_t complete_copies) const;
   // Whether all that it is filling fits, if with no room to spare.
   bool FitsAllItsFills(ServerId id) const;
+  // With all that it is filling, it would be fuller than the cluster's repairs make necessary.
+  bool IsOverfilled(ServerId id) const;
+  bool HasAFillThatWaits(ServerId id) const { return servers_.at(id).awaited >= 1; }
 
   // Whether three copies of everything fit on the servers that are up, with no room to spare.
   bool HasMemoryForAllCopies() const { return has_memory_for_all_copies_; }
@@ -61,6 +71,8 @@ class MemoryAccount {
   double ShareOf(SlotRange part, SlotRange whole) const;
   // The budgets of the servers that are up, smallest first.
   std::vector<double> Budgets() const;
+  // Whether three copies of everything fit, with none of these servers fuller than `level`.
+  bool AllCopiesFit(std::span<const double> budgets, double level) const;
 
   const Context& context_;
   absl::flat_hash_map<ServerId, Server> servers_;
@@ -69,6 +81,9 @@ class MemoryAccount {
   // Of three copies of everything.
   double bytes_needed_ = 0;
   bool has_memory_for_all_copies_ = false;
+  // How full a repair is to make a server: a little more than the level at which three copies of
+  // everything would fit. If there is no such level, servers keep all their room to serve.
+  double repair_level_ = kFullnessForAnyCopy;
 };
 
 }  // namespace gimbal::coordination

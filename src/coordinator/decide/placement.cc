@@ -88,7 +88,7 @@ std::optional<ServerId> Placement::Recruit(const Tablet& old, SlotRange slots, c
     joined.push_back({id});
     if (context_.links.AnyBroken(joined)) return;
     const double lacking = memory.Lacking(id, slots, size);
-    const double overflow = std::max(0.0, lacking - memory.Room(id));
+    const double overflow = std::clamp(lacking - memory.Room(id), 0.0, lacking);
     const Rank rank{.unheard = !context_.reports.Hears(id) || context_.links.IsAccused(id),
                     .shaky = context_.links.IsShaky(id),
                     .overflow = overflow / std::max<double>(1, context_.Server(id).memory_budget),

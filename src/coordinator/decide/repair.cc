@@ -16,8 +16,6 @@ namespace {
 
 // Thousands of events would push their own cause out of the event log.
 constexpr size_t kEventsPerRoundMax = 256;
-// A copy is not split into parts smaller than this share of its filler's budget.
-constexpr double kPartShareMin = 1.0 / 256;
 
 Tablet ProposeAfterFault(const Tablet& old, const Nodes& members) {
   Tablet next = Propose(old, old.slots, members);
@@ -38,46 +36,63 @@ std::optional<Tablet> ProposeWithout(const Context& context, const Placement& pl
   return members ? std::optional(Propose(tablet, slots, *members)) : std::nullopt;
 }
 
-// The shortest beginning of the range that holds at least half of its data, but not all its slots.
-SlotRange FirstHalf(const Load& load, SlotRange slots) {
-  const uint64_t half = load.Of(slots).memory_bytes / 2;
-  Slot last = slots.first;
-  for (uint64_t bytes = 0; last + 1 < slots.last; ++last) {
-    bytes += load.Of({last, last}).memory_bytes;
-    if (bytes >= half) break;
+// Gives `slots` of a filler that lacks memory to another server or, if none has room for them all,
+// their first half, or quarter, and so on.
+std::optional<Tablet> ProposeWhatFits(const Context& context, const Placement& placement,
+                                      const Tablet& tablet, SlotRange slots, NodeId filler,
+                                      bool may_split) {
+  const MemoryAccount& memory = placement.census().memory();
+  // If the copy could fit where it is, it goes only to a server that is then left with more room.
+  // Otherwise it might go back and forth for ever.
+  const bool could_stay = memory.FitsAllItsFills(filler.server);
+  for (std::optional<SlotRange> part = slots; part;
+       part = may_split ? memory.FirstHalf(*part, filler.server) : std::nullopt) {
+    std::optional<Tablet> next = ProposeWithout(context, placement, tablet, *part, filler);
+    const auto is_no_better = [&](NodeId recruit) {
+      return could_stay && memory.RoomAfter(recruit.server, *part) <= memory.Room(filler.server);
+    };
+    if (next && std::ranges::none_of(NotIn(tablet.members, next->members), is_no_better))
+      return next;
   }
-  return {slots.first, last};
+  return std::nullopt;
 }
 
-// Gives the copy of a filler that lacks memory to another server, or a part of it if no server has
-// room for it all. Failing that, the filler at least stops being the owner.
-std::optional<Tablet> RelieveOfMemory(const Context& context, const Placement& placement,
-                                      const Tablet& tablet, NodeId filler) {
-  const MemoryAccount& memory = placement.census().memory();
-  const bool may_split =
-      memory.HasMemoryForAllCopies() && context.map().tablets().size() < kTabletsMax * 7 / 8;
-  const double part_bytes_min =
-      static_cast<double>(context.Server(filler.server).memory_budget) * kPartShareMin;
-  // The account is only an estimate. If by that the copy fits where it is, only a server with more
-  // room is tried; or the copy could go back and forth for ever.
-  const bool seems_to_fit = memory.FitsAllItsFills(filler.server);
-
-  for (SlotRange slots = tablet.slots;; slots = FirstHalf(context.load, slots)) {
-    std::optional<Tablet> next = ProposeWithout(context, placement, tablet, slots, filler);
-    const auto has_no_more_room = [&](NodeId recruit) {
-      return memory.RoomAfter(recruit.server, slots) <= memory.Room(filler.server);
-    };
-    if (next && !(seems_to_fit &&
-                  std::ranges::any_of(NotIn(tablet.members, next->members), has_no_more_room))) {
-      if (slots != tablet.slots) Mark("coordinator.split_a_copy_to_fit");
-      return next;
+// Takes parts of the copy off a filler that lacks memory, until the rest fits or nobody has room.
+// Failing any, the filler at least stops being the owner. The census is left as it was.
+std::vector<Tablet> RelieveOfMemory(const Context& context, Placement& placement,
+                                    const Tablet& tablet, NodeId filler) {
+  Census& census = placement.census();
+  const auto may_split = [&](size_t parts) {
+    return census.memory().HasMemoryForAllCopies() && census.memory().IsOverfilled(filler.server) &&
+           context.map().tablets().size() + parts < kTabletsMax * 7 / 8;
+  };
+  std::vector<Tablet> parts;
+  std::optional<Tablet> rest = tablet;
+  while (rest && (parts.empty() || may_split(parts.size()))) {
+    const std::optional<Tablet> part =
+        ProposeWhatFits(context, placement, tablet, rest->slots, filler, may_split(parts.size()));
+    if (!part) break;
+    parts.push_back(*part);
+    census.Remove(*rest);
+    census.Add(*part);
+    if (part->slots == rest->slots) {
+      rest.reset();
+    } else {
+      Mark("coordinator.split_a_copy_to_fit");
+      rest->slots.first = part->slots.last + 1;
+      census.Add(*rest);
     }
-    if (!may_split || slots.Size() == 1 || memory.SizeOf(slots) < 2 * part_bytes_min) break;
+  }
+  if (!parts.empty()) {
+    if (rest) census.Remove(*rest);
+    for (const Tablet& part : parts) census.Remove(part);
+    census.Add(tablet);
+    return parts;
   }
 
-  const NodeId heir = KeptWithout(context, placement.census(), tablet, filler).front();
-  if (filler != tablet.Owner() || Includes(tablet.filling, heir)) return std::nullopt;
-  return Propose(tablet, tablet.slots, OwnedBy(heir, ServingMembers(tablet)));
+  const NodeId heir = KeptWithout(context, census, tablet, filler).front();
+  if (filler != tablet.Owner() || Includes(tablet.filling, heir)) return {};
+  return {Propose(tablet, tablet.slots, OwnedBy(heir, ServingMembers(tablet)))};
 }
 
 }  // namespace
@@ -99,7 +114,7 @@ void Repair::Review() {
   for (const auto& [tablet, why] : cases) {
     if (const std::optional<Nodes> members = ChooseMembers(context_, placement, tablet)) {
       if (!tablet.started) Mark("coordinator.overtook_proposal");
-      Replace(placement, tablet, ProposeAfterFault(tablet, *members), why);
+      Replace(placement, tablet, {ProposeAfterFault(tablet, *members)}, why);
     }
   }
 }
@@ -110,15 +125,17 @@ void Repair::ReplaceStragglers() {
   Placement placement(context_);
   for (const auto& [tablet, member, cause] : stragglers) {
     if (!HasEpochsLeft(tablet) || context_.IsUnavailable(tablet)) continue;
-    const bool full = cause == Straggler::Cause::kOutOfMemory;
-    const std::optional<Tablet> next =
-        full ? RelieveOfMemory(context_, placement, tablet, member)
-             : ProposeWithout(context_, placement, tablet, tablet.slots, member);
-    if (!next) continue;
-    Mark(full ? "coordinator.replaced_a_full_member" : "coordinator.replaced_an_unheard_member");
-    Replace(placement, tablet, *next,
-            context_.Server(member.server).name +
-                (full ? " has run out of memory" : " cannot be heard to say that it is complete"));
+    const std::string& name = context_.Server(member.server).name;
+    if (cause == Straggler::Cause::kOutOfMemory) {
+      const std::vector<Tablet> parts = RelieveOfMemory(context_, placement, tablet, member);
+      if (parts.empty()) continue;
+      Mark("coordinator.replaced_a_full_member");
+      Replace(placement, tablet, parts, name + " has run out of memory");
+    } else if (const auto next =
+                   ProposeWithout(context_, placement, tablet, tablet.slots, member)) {
+      Mark("coordinator.replaced_an_unheard_member");
+      Replace(placement, tablet, {*next}, name + " cannot be heard to say that it is complete");
+    }
   }
 }
 
@@ -142,7 +159,7 @@ void Repair::ReplaceLeavers() {
         tablet, tablet.slots, KeptWithout(context_, placement.census(), tablet, leaver),
         Placement::Need::kOptional, tablet.members);
     if (!members) continue;
-    Replace(placement, tablet, Propose(tablet, tablet.slots, *members),
+    Replace(placement, tablet, {Propose(tablet, tablet.slots, *members)},
             context_.Server(leaver.server).name + " is leaving");
   }
 }
@@ -177,7 +194,7 @@ absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLoss(SlotRange slots) {
     next.accept_loss = true;
     AddAsDonors(HoldersOf(context_, tablet.slots), next);
     context_.events.Add("loss", "{} go on with what has survived", Describe(tablet.slots));
-    Replace(placement, tablet, next, "an operator accepted a loss");
+    Replace(placement, tablet, {next}, "an operator accepted a loss");
     accepted.push_back(tablet.slots);
   }
   if (accepted.empty()) {
@@ -193,16 +210,18 @@ void Repair::EndRound() {
                       replaced - kEventsPerRoundMax);
 }
 
-void Repair::Replace(Placement& placement, const Tablet& old, const Tablet& next,
+void Repair::Replace(Placement& placement, const Tablet& old, const std::vector<Tablet>& parts,
                      std::string_view why) {
   moves_.Overtake(old, why);
   placement.census().Remove(old);
-  std::vector<Tablet> pieces = WithRemainders(old, {next});
+  std::vector<Tablet> pieces = WithRemainders(old, parts);
   for (const Tablet& piece : pieces) placement.census().Add(piece);
   context_.draft.PutTablets(std::move(pieces));
-  if (++replaced_in_round_ > kEventsPerRoundMax) return;
-  context_.events.Add("repair", "{} go from {} to {}: {}", Describe(next.slots),
-                      context_.List(old.members), context_.List(next.members), why);
+  for (const Tablet& next : parts) {
+    if (++replaced_in_round_ > kEventsPerRoundMax) return;
+    context_.events.Add("repair", "{} go from {} to {}: {}", Describe(next.slots),
+                        context_.List(old.members), context_.List(next.members), why);
+  }
 }
 
 }  // namespace gimbal::coordination

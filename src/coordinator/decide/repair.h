@@ -30,8 +30,9 @@ class Repair {
   absl::StatusOr<std::vector<SlotRange>> AcceptLoss(SlotRange slots);
 
  private:
-  // `next` is for some or all of the slots of `old`.
-  void Replace(Placement& placement, const Tablet& old, const Tablet& next, std::string_view why);
+  // `parts` are the next epochs of some or all of the slots of `old`, in order.
+  void Replace(Placement& placement, const Tablet& old, const std::vector<Tablet>& parts,
+               std::string_view why);
 
   const Context& context_;
   Moves& moves_;

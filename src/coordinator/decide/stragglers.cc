@@ -7,6 +7,8 @@ namespace {
 
 // The tablet serves meanwhile, so there is time to be sure.
 constexpr Duration kStuckFor = 2s;
+// Sooner than the filler would give up its room to serve (see FillReservations).
+constexpr Duration kOutOfMemoryFor = 1s;
 // How often room is looked for again while there is none.
 constexpr Duration kRetryInterval = 500ms;
 
@@ -52,7 +54,8 @@ void Stragglers::WatchFillers() {
         if (!size.lacks_memory) continue;
         const std::pair key(size.tablet, NodeId{id, shard});
         const auto known = before.find(key);
-        due_at_[key] = known != before.end() ? known->second : context_.clock.Now() + kStuckFor;
+        due_at_[key] =
+            known != before.end() ? known->second : context_.clock.Now() + kOutOfMemoryFor;
       }
     }
   }

@@ -15,9 +15,9 @@ constexpr Duration kQueryIntervalUntilGranted = 250ms;
 constexpr Duration kQueryIntervalOnceGranted = 1s;
 // After this long without an answer, a fill goes on without a reservation.
 constexpr Duration kAnswerTimeout = 2s;
-// The fills of one failure begin one after another. Until they all have, each would seem to be the
-// last that the server needs room for.
-constexpr Duration kFillsKnownAfter = 1s;
+// A fill waits this long before it takes the server's room to serve. By then the other fills of the
+// same failure are known, and the coordinator has had time to find or make more room.
+constexpr Duration kSqueezeAfter = 5s;
 // A fill that ran into the pool's limit counts as short of memory for this long, so that one which
 // gets a little room now and then does not pass for healthy.
 constexpr Duration kShortOfMemoryFor = 1s;
@@ -97,18 +97,19 @@ void FillReservations::Tick(Instant now) {
 }
 
 void FillReservations::Review(Fill& fill, Instant now) {
+  if (Planted("fill.reserves_nothing")) return;
   const MemoryPool& pool = context_.pool;
   CopyReservation& reservation = *fill.reservation;
   if (fill.bytes_whole && !reservation.granted()) {
-    const bool knows_all_fills = now - fill.began_at >= kFillsKnownAfter;
+    const bool may_squeeze = now - fill.began_at >= kSqueezeAfter;
     reservation.TryToGrant(
         FullnessForOneCopy(reservation.bytes(), *fill.bytes_whole, CountCompleteCopies(fill)),
-        knows_all_fills ? kFullnessToFinish : 0);
+        may_squeeze ? kFullnessToFinish : 0);
     if (!reservation.granted()) Mark("fill.waited_for_memory");
   }
-  // A server with room to spare begins before the first answer.
+  // What is pulled before the first answer is not reserved, so that takes plenty of room.
   const bool may_begin =
-      !fill.bytes_whole && pool.Committed() + pool.Incoming() < kFullnessForAnyCopy * pool.Budget();
+      !fill.bytes_whole && pool.Committed() + pool.Incoming() + pool.Awaited() < pool.Budget() / 2;
   fill.waits_for_memory =
       !reservation.granted() && !may_begin && now - fill.size_heard_at < kAnswerTimeout;
   if (now >= fill.next_size_query_at) Ask(fill, now);

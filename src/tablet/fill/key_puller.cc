@@ -211,6 +211,7 @@ void KeyPuller::Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer) {
   if (const auto record = TakeRecord(bytes); record && record->key == key) {
     if (fill->waits_for_memory || answer.record.size() > context_.pool.RoomForCopies()) {
       Mark("key_pull.lacked_room");
+      if (Planted("key_pull.needs_room")) return unanswerable_.push_back(std::move(wanted));
       slots_.glimpses().Add(copy.id, wanted.missed.hash(), answer.record);
       if (wanted.use == Use::kLasting) keep_glimpses_until_ = context_.clock.Now() + kHoldMax;
     } else if (!wanted.worth_storing && answer.record.size() <= kGlimpseBytesMax) {

@@ -176,7 +176,7 @@ bool SlotTable::AreOldCopiesInTheWay(const Tablet& tablet) const {
 
 void SlotTable::FreeReplacedCopies(const Tablet& tablet, Slot slot) {
   Copy& copy = *slots_[slot].copy;
-  if (copy.older == nullptr) return;
+  if (copy.older == nullptr || Planted("copy.outlives_its_replacement")) return;
   if (watcher_ == nullptr || AreOldCopiesInTheWay(tablet)) FreeOlderThan(copy);
 }
 
