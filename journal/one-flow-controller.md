@@ -20,3 +20,7 @@ The price is that a rare long stall which the data does cause is under-weighted.
 **Pauses that taught each other, again.** A move that brings a shard requests raises its p99 for good, and slowing the data does not cure that. So the first version paused, and measured what is normal, whenever three periods of
 five had missed the target. With one shard in the unit test's model that was fine. With four on one machine, p99 ended at 9.7 times the steady one: each shard that paused learned the harm of the other three.
 [The pacer had made the same mistake](pacing.md#shards-that-taught-each-other). Now a shard pauses by itself only if it has gained requests, and otherwise only with all the others, once a second by the wall clock. The model stays under 1.4.
+
+**Cuts that were deeper than they looked.** A cut used to start from what had flowed in the last period, and the rate grew only after a period that had used half of it. Between machines a donor's pulls come in
+bursts, so most cuts were to 0.35 and few periods earned growth: sampled four times a second, the donors' rates were often at the floor of 8 MB/s on a link of 205. The unit test's model showed the same once its data came in bursts, with 14 MB/s
+of the 52 on offer and no harm from them at all. The steps are now always the same, and the rate is only kept within three times the average use.

@@ -19,6 +19,9 @@ constexpr double kRateInitial = 200e6;
 // quarter miss it, however wide the noise is, so it cannot hold the rate down.
 constexpr double kRateGrowth = 1.2;
 constexpr double kRateCut = 0.7;
+// Leaves room for data that comes in bursts.
+constexpr double kRateOverUseMax = 3;
+constexpr double kUseMemoryPeriods = 4;
 // A rate that was last used longer ago than this says nothing of the present.
 constexpr Duration kRateMemory = 1s;
 constexpr Duration kRateBurst = 2ms;
@@ -74,7 +77,7 @@ constexpr Duration kProbeTimeout = 100ms;
 }  // namespace
 
 FlowController::FlowController(const Clock& clock)
-    : clock_(clock), rate_(kRateInitial), bucket_(kRateBurst) {
+    : clock_(clock), rate_(kRateInitial), rate_used_(kRateInitial), bucket_(kRateBurst) {
   BeginPeriod(clock.Now());
   ForgetLinks();
 }
@@ -103,7 +106,7 @@ void FlowController::EndPeriod(Instant now, std::optional<Duration> p99) {
   if (!flowed_) {
     // Soon after data has flowed here, it may still be flowing through the shards next door.
     if (p99 && !was_overloaded_ && now > flowed_at_ + kPauseGridMs * 1ms) LearnLatency(*p99, 1);
-    if (now > flowed_at_ + kRateMemory) rate_ = kRateInitial;
+    if (now > flowed_at_ + kRateMemory) rate_ = rate_used_ = kRateInitial;
     return;
   }
   // Without a target, the pause that this leads to will find one.
@@ -120,16 +123,13 @@ void FlowController::LearnLatency(Duration p99, size_t weight) {
   latency_target_ = usual + usual / kLatencyMarginDivisor + kLatencyMarginMin;
 }
 
-// Something else may be holding the stream back. Then the rate does not grow, and a cut starts from
-// nearer to what really flowed.
+// Something else may be holding the stream back. The rate then stays close to what really flows, so
+// that a cut soon takes effect.
 void FlowController::SteerRate(Duration length, bool harmed) {
-  const double used = bytes_spent_ / Seconds(length);
-  if (harmed) {
-    Mark("flow.cut_the_rate");
-    rate_ = std::max(std::clamp(used, rate_ / 2, rate_) * kRateCut, kRateMinForMoves);
-  } else if (used > rate_ / 2) {
-    rate_ *= kRateGrowth;
-  }
+  rate_used_ += (bytes_spent_ / Seconds(length) - rate_used_) / kUseMemoryPeriods;
+  if (harmed) Mark("flow.cut_the_rate");
+  rate_ = std::min(rate_ * (harmed ? kRateCut : kRateGrowth), rate_used_ * kRateOverUseMax);
+  rate_ = std::max(rate_, kRateMinForMoves);
 }
 
 bool FlowController::MayBeOutOfDate() const {

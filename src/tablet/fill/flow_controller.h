@@ -109,6 +109,8 @@ class FlowController {
   int pause_periods_left_ = 0;
 
   double rate_;
+  // What has really flowed in the last few periods, in bytes a second.
+  double rate_used_;
   TokenBucket bucket_;
   Baseline<64> normal_latency_;
   Duration latency_target_{};

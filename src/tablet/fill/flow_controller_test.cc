@@ -139,10 +139,11 @@ class Machine : public Clock {
     double bytes = 0;
     for (const Instant end = now_ + time; now_ < end; now_ += kStep) {
       double step_bytes = 0;
+      const bool has_data = random_() % steps_per_burst == 0;
       for (Shard& shard : shards_) {
         shard.flow.Advance(now_, requests_, shard.requests, overloaded);
         for (int i = 0; i < kChunksPerStepMax; ++i) {
-          if (!purpose || shard.flow.ReadyAt(*purpose, now_) > now_) break;
+          if (!purpose || !has_data || shard.flow.ReadyAt(*purpose, now_) > now_) break;
           shard.flow.Spend(kChunkBytes);
           step_bytes += kChunkBytes;
         }
@@ -166,6 +167,8 @@ class Machine : public Clock {
 
   static constexpr double kRateMax = 2.6e9;
 
+  // Data comes to the shard in bursts of at most 256 KB, one in this many steps.
+  unsigned steps_per_burst = 1;
   int requests_per_step = 10;
   Duration mean_latency = 100us;
   double rate_that_doubles_latency = 1e9;
@@ -209,6 +212,15 @@ TEST(FlowController, IsNotHeldDownByStallsThatItDidNotCause) {
   machine.stalls_per_1000_steps = 10;
   machine.Run(1s, std::nullopt);
   EXPECT_GT(machine.Run(5s, Purpose::kMove).bytes_per_second, Machine::kRateMax / 2);
+}
+
+TEST(FlowController, IsNotHeldDownByStallsWhenDataComesInBursts) {
+  Machine machine;
+  machine.rate_that_doubles_latency = 1e12;
+  machine.stalls_per_1000_steps = 8;
+  machine.steps_per_burst = 50;
+  machine.Run(1s, std::nullopt);
+  EXPECT_GT(machine.Run(20s, Purpose::kMove).bytes_per_second, Machine::kRateMax / 50 / 2);
 }
 
 TEST(FlowController, LearnsThatAMoveHasBroughtMoreRequests) {
