@@ -202,6 +202,24 @@ def test_a_restart_needs_no_room_for_a_second_copy_of_everything(new_cluster, cr
     assert values(cluster, keys) == {value}
 
 
+def test_a_server_whose_files_do_not_fit_says_so_and_changes_nothing(new_cluster):
+    cluster = new_cluster(servers=3, threads=2, memory="128M")
+    keys, value = range(700), "v" * 100_000
+    write(cluster, value, keys)
+    shut_down(cluster)
+    server, files = cluster["s1"], {file: file.stat().st_size for file in logs_of(cluster, "s1")}
+    enough = server.command
+    server.command = ["32M" if word == "128M" else word for word in enough]
+    assert server.start().wait() == 1
+    assert "does not fit in --memory of 32 MiB" in server.log()
+    assert files == {file: file.stat().st_size for file in logs_of(cluster, "s1")}
+
+    server.command = enough
+    start(cluster.servers)
+    cluster.wait_settled()
+    assert values(cluster, keys) == {value}
+
+
 def test_recover_takes_the_newest_of_an_old_an_older_and_an_empty_disk(new_cluster):
     cluster = new_cluster(servers=3)
     for name, value in (("s1", "older-value"), ("s2", "newer-value")):

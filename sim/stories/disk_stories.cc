@@ -1,9 +1,13 @@
 // Servers that come back with what their disks have: all of it, most of it, or something else.
 
+#include <map>
+
 #include "sim/stories/stories.h"
 
 namespace gimbal::sim {
 namespace {
+
+constexpr Shape kTight{.memory_budget = 16 << 20};
 
 void SetHealthOfEveryDisk(Story& s, FakeFolder::Health health) {
   for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
@@ -87,6 +91,36 @@ void OldDisksLastUntilTheyArePulled(Story& s) {
   const auto slow = s.Hold<SlotPull>(100ms);
   Recover(s);
   s.See("GET k", "kept");
+}
+
+// Only the disk of member `kBest` has the last write, and no server has room for the slot twice.
+template <size_t kBest>
+void ARecoveryNeedsNoSlotTwice(Story& s) {
+  const std::string value(20'000, 'v');
+  const size_t count = kTight.memory_budget * 6 / 10 / value.size();
+  const auto key = [](size_t i) { return KeyIn(Story::kSlot, std::to_string(i)); };
+  for (size_t i = 0; i < count; ++i) s.See(s.console.Send({"SET", key(i), value}), "+OK");
+  s.See("SET k deleted-later", "+OK");
+  s.traffic.Hush();
+  s.Await("the disks to catch up", [&] {
+    return std::ranges::all_of(s.tablet().members, [&](NodeId member) {
+      return s.ServerOf(member).loop(0).shard().disk()->Status().trouble.empty();
+    });
+  });
+  LetTheDisksCatchUp(s);
+  const NodeId best = s.tablet().members[kBest];
+  std::map<ServerNumber, Disk> behind;
+  for (const NodeId member : s.tablet().members) {
+    if (member != best) behind.emplace(NumberOf(member), s.cluster.disk(NumberOf(member)));
+  }
+  s.See("DEL k", ":1");
+  LetTheDisksCatchUp(s);
+  CrashEveryServer(s);
+  for (const auto& [server, disk] : behind) s.cluster.disk(server) = disk;
+  Recover(s);
+  s.Saw("disk.made_way_for_a_better_copy");
+  s.See("GET k", Story::kNil);
+  for (size_t i = 0; i < count; ++i) s.See(s.console.Send({"GET", key(i)}), value);
 }
 
 void ARestartLeavesNoFourthMember(Story& s) {
@@ -269,6 +303,9 @@ std::vector<Script> DiskStories() {
       {"a-shutdown-loses-nothing", AShutdownLosesNothing},
       {"heirs-that-never-saw-a-map-have-heirs", HeirsThatNeverSawAMapHaveHeirs},
       {"old-disks-last-until-they-are-pulled", OldDisksLastUntilTheyArePulled},
+      {"a-recovery-from-the-first-disk-needs-no-slot-twice", ARecoveryNeedsNoSlotTwice<0>, kTight},
+      {"a-recovery-from-the-second-disk-needs-no-slot-twice", ARecoveryNeedsNoSlotTwice<1>, kTight},
+      {"a-recovery-from-the-third-disk-needs-no-slot-twice", ARecoveryNeedsNoSlotTwice<2>, kTight},
       {"a-restart-leaves-no-fourth-member", ARestartLeavesNoFourthMember},
       {"an-empty-server-finds-its-disk-mended", AnEmptyServerFindsItsDiskMended},
       {"a-damaged-disk-is-no-heir", ADamagedDiskIsNoHeir},

@@ -6,6 +6,7 @@
 #include <map>
 #include <utility>
 
+#include "base/bytes.h"
 #include "base/marks.h"
 #include "disk/checked_frame.h"
 #include "disk/replay.h"
@@ -25,10 +26,20 @@ uint64_t ChooseStream(const std::vector<std::string>& names, const std::string& 
   return most == files.end() ? 0 : most->first;
 }
 
+// What a full server held must load again, although it is laid out differently and the files are
+// read through buffers. So a load may pass the budget by a little, and writes are refused
+// meanwhile.
+bool IsOverLimit(const MemoryPool& pool) {
+  constexpr size_t kSlackShare = 16;
+  constexpr size_t kSlackBytesMin = 16 * kMiB;
+  const size_t slack = std::max(pool.Budget() / kSlackShare, kSlackBytesMin);
+  return pool.Used() + pool.Overhead() > pool.Budget() + slack;
+}
+
 class Loader {
  public:
-  Loader(Folder& folder, const StreamOwner& owner, Store& store)
-      : folder_(folder), owner_(owner), store_(store), replay_(store) {}
+  Loader(Folder& folder, const StreamOwner& owner, Store& store, WallMs now)
+      : folder_(folder), owner_(owner), store_(store), replay_(store, now) {}
 
   Loaded Run();
 
@@ -73,6 +84,7 @@ Loaded Loader::Run() {
   }
   folder_.ReadEach(
       ours, [&](const std::string& name, const auto& bytes) { complain(name, LoadFile(bytes)); });
+  if (!loaded_.fits) return {.fits = false};
   if (past_all > loaded_.end.position) Gap();
   loaded_.end.stream = stream_;
   loaded_.end.position = std::max(loaded_.end.position, past_all) + unread_bytes_;
@@ -88,7 +100,7 @@ std::string Loader::LoadFile(const absl::StatusOr<std::string_view>& bytes) {
     return fmt::format("cannot be read ({})", std::string(bytes.status().message()));
   }
   std::string first_wrong = bytes->empty() ? "is empty" : "";
-  for (std::string_view rest = *bytes; !rest.empty();) {
+  for (std::string_view rest = *bytes; !rest.empty() && loaded_.fits;) {
     const CheckedFrame frame = CheckFrame(FileKind::kLog, rest);
     const bool sound = frame.verdict == CheckedFrame::Verdict::kSound;
     const std::string wrong(sound ? LoadBlock(frame.payload) : Describe(frame));
@@ -125,13 +137,15 @@ std::string Loader::LoadBlock(std::string_view payload) {
   loaded_.end = std::move(head);
   loaded_.end.position += payload.size();
   loaded_.ends_soundly = replay_.Take(items, items_at);
+  while (IsOverLimit(store_.pool()) && store_.HasWork()) store_.Work();
+  loaded_.fits = !IsOverLimit(store_.pool());
   return loaded_.ends_soundly ? wrong : "is malformed";
 }
 
 }  // namespace
 
-Loaded LoadFolder(Folder& folder, const StreamOwner& owner, Store& store) {
-  return Loader(folder, owner, store).Run();
+Loaded LoadFolder(Folder& folder, const StreamOwner& owner, Store& store, WallMs now) {
+  return Loader(folder, owner, store, now).Run();
 }
 
 }  // namespace gimbal

@@ -24,9 +24,12 @@ struct Loaded {
   std::vector<ServerId> heir_of;
   // One for each damaged or foreign file.
   std::vector<std::string> complaints;
+  // False if the data needs more memory than the server has. Then all the rest is empty.
+  bool fits = true;
 };
 
-// Reads the owner's stream, in one pass. It changes no file, and is safe on any bytes.
-Loaded LoadFolder(Folder& folder, const StreamOwner& owner, Store& store);
+// Reads the owner's stream, in one pass. It changes no file, and is safe on any bytes. ONCE records
+// that have expired by `now` are left out.
+Loaded LoadFolder(Folder& folder, const StreamOwner& owner, Store& store, WallMs now = 0);
 
 }  // namespace gimbal

@@ -79,6 +79,7 @@ void Replay::Gap() {
   if (Planted("disk.replays_across_a_gap")) return;
   ++run_;
   sweep_.reset();
+  redundant_sweep_.reset();
   closed_.reset();
 }
 
@@ -104,7 +105,27 @@ void Replay::Finish(std::unique_ptr<Copy> copy) {
   slots_[copy->slot].push_back(std::move(copy));
 }
 
+void Replay::Restore(std::string_view run, Copy& copy) const {
+  std::string_view rest = run;
+  while (const std::optional<Record> record = TakeRecord(rest)) {
+    if (record->key.space != KeySpace::kOnce || !record->ExpiredAt(now_)) continue;
+    copy.records->Restore(run.substr(0, run.size() - rest.size() - EncodedSize(*record)));
+    run = rest;
+  }
+  copy.records->Restore(run);
+}
+
 bool Replay::On(const item::Image& image) {
+  if (image.swept) {
+    sweep_.reset();
+    redundant_sweep_.reset();
+    if (Copy* same = Following(image.copy); same != nullptr && same->IsComplete()) {
+      same->installed = image.installed;
+      same->through = image.through;
+      redundant_sweep_ = {image.copy, item_position_};
+      return true;
+    }
+  }
   auto copy = std::make_unique<Copy>();
   copy->slot = image.copy.slot;
   copy->id = image.copy.id;
@@ -124,6 +145,10 @@ bool Replay::On(const item::Image& image) {
 }
 
 bool Replay::On(const item::Swept& swept) {
+  if (redundant_sweep_ && swept.last) {
+    const auto [name, image_at] = *std::exchange(redundant_sweep_, std::nullopt);
+    if (Copy* copy = Following(name)) copy->saved.image_at = image_at;
+  }
   if (sweep_ == nullptr) return true;
   if (!sweep_->records->MergeBulk(swept.records)) return false;
   if (swept.last) Finish(std::move(sweep_));
@@ -133,7 +158,7 @@ bool Replay::On(const item::Swept& swept) {
 bool Replay::On(const item::Applied& applied) {
   for (Copy* copy : {Following(applied.copy), BeingSwept(applied.copy)}) {
     if (copy == nullptr) continue;
-    copy->records->Restore(applied.records);
+    Restore(applied.records, *copy);
     copy->through = std::max(copy->through, applied.version);
   }
   return true;

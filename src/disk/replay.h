@@ -17,7 +17,8 @@ namespace gimbal {
 // Rebuilds copies from the items of a stream, which may begin anywhere and have gaps.
 class Replay {
  public:
-  explicit Replay(Store& store) : store_(store), slots_(kSlotCount) {}
+  // ONCE records that have expired by `now` are left out, since their erasure is not logged.
+  Replay(Store& store, WallMs now) : store_(store), now_(now), slots_(kSlotCount) {}
 
   // False if they are malformed, which is a gap.
   bool Take(std::string_view items, StreamPosition position);
@@ -45,14 +46,19 @@ class Replay {
   // The copy's finished image, if that has missed nothing.
   Copy* Following(const CopyName& name) const;
   Copy* BeingSwept(const CopyName& name) const;
+  void Restore(std::string_view run, Copy& copy) const;
   void Remove(const CopyName& name);
   void RestoreTails();
   void Finish(std::unique_ptr<Copy> copy);
 
   Store& store_;
+  WallMs now_;
   std::vector<Copies> slots_;
   std::vector<std::pair<StreamPosition, Item>> ahead_;
+  // The image that is being read is one of these two. A complete copy that has missed nothing
+  // already equals its next image, so only the place of that is noted, and no memory is needed.
   std::unique_ptr<Copy> sweep_;
+  std::optional<std::pair<CopyName, StreamPosition>> redundant_sweep_;
   StreamPosition item_position_ = 0;
   // Counts the gaps, from 1.
   uint64_t run_ = 1;

@@ -28,7 +28,7 @@ constexpr size_t kAncestorsWithoutMapMax = 2 * kAncestorsMax;
 
 Loaded Load(const Context& context, const std::string& server, Folder& folder) {
   const StreamOwner owner{server, context.self.shard};
-  Loaded loaded = LoadFolder(folder, owner, context.store);
+  Loaded loaded = LoadFolder(folder, owner, context.store, context.clock.WallNow());
   loaded.end.owner = owner;
   if (!loaded.ends_soundly) loaded.end.run = 0;
   if (loaded.complaints.size() > kComplaintsMax) loaded.complaints.resize(kComplaintsMax);
@@ -92,7 +92,8 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
       stream_(context, setup.queue, setup.limits, loaded.end),
       saver_(context, tablets.slots(), stream_, setup.limits,
              PutInTable(context, loaded, tablets.slots())),
-      awaits_map_(!loaded.copies.empty()),
+      fits_(loaded.fits),
+      awaits_map_(!loaded.copies.empty() || !fits_),
       next_beat_(context.clock.Now()),
       flushed_at_(next_beat_) {
   tablets.slots().SetWatcher(&saver_);
@@ -100,7 +101,7 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
 
 void ShardDisk::OnMapChanged() {
   const ClusterMap& map = context_.map;
-  if (!awaits_map_ || map.tablets().empty()) return;
+  if (!awaits_map_ || !fits_ || map.tablets().empty()) return;
   // A map that was rebuilt from the disks has another cluster's number, but names them as donors.
   const bool wanted = std::ranges::any_of(
       map.tablets(), [&](const Tablet& tablet) { return Includes(tablet.donors, context_.self); });

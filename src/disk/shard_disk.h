@@ -27,6 +27,9 @@ class ShardDisk {
   // the shard must take no part in the protocol, and the folder is left as it is.
   bool AwaitsMap() const { return awaits_map_; }
   void OnMapChanged();
+  // False if the folder holds more than the server has memory for. Then nothing has been loaded,
+  // and the shard awaits a map for ever.
+  bool FitsInMemory() const { return fits_; }
 
   void Advance(Instant now);
   Instant NextDeadline() const { return next_beat_; }
@@ -59,6 +62,7 @@ class ShardDisk {
   DiskStatus status_;
   StreamWriter stream_;
   Saver saver_;
+  bool fits_;
   bool awaits_map_;
   size_t copies_listed_ = 0;
 

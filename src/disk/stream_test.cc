@@ -120,6 +120,52 @@ TEST_F(StreamTest, StaysShortAndWholeUnderEndlessWrites) {
   }
 }
 
+TEST_F(StreamTest, ASlotThatIsSweptAgainLoadsWithoutTwiceItsMemory) {
+  constexpr size_t kValues = 40;
+  Entry entry{0, Next(version_)};
+  for (size_t i = 0; i < kValues; ++i) {
+    AppendRecord({{std::to_string(i)}, std::string(kMiB, 'v'), entry.version}, entry.records);
+  }
+  stream_.Flush();
+  scribe_.WriteQueued();
+  const BlockHead end = LoadFolder(folder_, {"s1"}, store_).end;
+  StreamWriter stream{context_, queue_, {.backlog_bytes = 1024 * kMiB}, end};
+  for (int image = 0; image < 2; ++image) {
+    stream.Add(item::Image{.copy = {0, 99}, .swept = true});
+    stream.Add(item::Swept{false, entry.records});
+    stream.Flush();
+    stream.Add(item::Swept{true, ""});
+  }
+  stream.Flush();
+  scribe_.WriteQueued();
+  MemoryPool pool{kValues * kMiB * 5 / 4, MemoryPool::Backing::kHeap};
+  Store store{pool};
+  const Loaded loaded = LoadFolder(folder_, {"s1"}, store);
+  ASSERT_TRUE(loaded.fits);
+  EXPECT_THAT(loaded.complaints, testing::IsEmpty());
+  EXPECT_EQ(loaded.copies.back()->records->RecordCount(), kValues);
+
+  MemoryPool small_pool{kValues * kMiB / 4, MemoryPool::Backing::kHeap};
+  Store small_store{small_pool};
+  EXPECT_FALSE(LoadFolder(folder_, {"s1"}, small_store).fits);
+}
+
+TEST_F(StreamTest, OnceRecordsThatHaveExpiredAreNotLoaded) {
+  Entry entry{0, Next(version_)};
+  for (const WallMs expires_at : {10, 30, 10}) {
+    const std::string name = std::to_string(entry.records.size());
+    AppendRecord({{name, KeySpace::kOnce}, "", entry.version, ValueType::kString, expires_at},
+                 entry.records);
+    AppendRecord({{name}, "", entry.version, ValueType::kString, expires_at}, entry.records);
+  }
+  slots_[0].copy->Apply(entry, around_);
+  stream_.Flush();
+  scribe_.WriteQueued();
+  const Loaded loaded = LoadFolder(folder_, {"s1"}, store_, /*now=*/20);
+  EXPECT_EQ(loaded.copies.front()->records->RecordCount(), 3);
+  EXPECT_EQ(loaded.copies.front()->records->IndexSize(), 4);
+}
+
 TEST_F(StreamTest, AnyFlippedByteIsNamedAndInventsNothing) {
   Run(200);
   ASSERT_GT(folder_.files.size(), 1);

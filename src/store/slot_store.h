@@ -38,6 +38,7 @@ class SlotStore {
 
   // With the secret that its Store had when it was made.
   uint32_t IndexHashOf(const Key& key) const { return gimbal::IndexHashOf(secret_, key); }
+  bool HashesLike(const SlotStore& other) const { return secret_ == other.secret_; }
 
   // Finds kept tombstones too.
   std::optional<Record> Find(const Key& key) const;

@@ -65,6 +65,8 @@ class Store {
   // Brings this shard's part of MemoryPool::Committed() up to date. Call it now and then.
   void PublishGarbage();
 
+  const MemoryPool& pool() const { return pool_; }
+
   // Sum of RecordCount() over the slots that are not discarded; cheap.
   size_t RecordCount() const { return usage_.records; }
   // Of their current records, as encoded.

@@ -188,7 +188,7 @@ absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLoss(SlotRange slots) {
   Placement placement(context_);
   std::vector<SlotRange> accepted;
   for (const Tablet& tablet : lost) {
-    const std::optional<Nodes> members = ChooseMembers(context_, placement, tablet);
+    const std::optional<Nodes> members = ChooseMembersAfterLoss(context_, placement, tablet);
     if (!members) continue;
     Tablet next = Propose(tablet, tablet.slots, *members);
     next.accept_loss = true;

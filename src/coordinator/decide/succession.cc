@@ -93,6 +93,18 @@ std::optional<Nodes> ChooseMembers(const Context& context, const Placement& plac
   return ChooseMembersExcept(context, placement, tablet, tablet.members);
 }
 
+std::optional<Nodes> ChooseMembersAfterLoss(const Context& context, const Placement& placement,
+                                            const Tablet& tablet) {
+  Nodes holders = WhereItWas(context, tablet);
+  if (tablet.started || context.map().CountCompleteCopies(tablet) > 0 || holders.empty()) {
+    return ChooseMembers(context, placement, tablet);
+  }
+  for (NodeId& holder : holders) holder = NodeOn(tablet.members, holder.server).value_or(holder);
+  holders = OwnedBy(ChooseOwner(context, placement.census(), tablet, holders), holders);
+  const auto members = placement.Complete(tablet, tablet.slots, holders, Placement::Need::kVital);
+  return members ? members : ChooseMembers(context, placement, tablet);
+}
+
 Nodes KeptWithout(const Context& context, const Census& census, const Tablet& tablet,
                   NodeId member) {
   Nodes kept = Without(tablet.members, member);

@@ -3,7 +3,9 @@
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <future>
+#include <latch>
 #include <thread>
 
 #include "base/keyed_hash.h"
@@ -145,7 +147,13 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   server->http_ = *std::move(http);
   AddMonitorRoutes(*server->http_, std::bind_front(&Server::CheckUp, server.get(), info.name));
   server->http_->Start();
-  server->StartShards(std::move(setups), options.cpus);
+  if (!server->StartShards(std::move(setups), options.cpus)) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the data in {} does not fit in --memory of {} MiB. The files are unchanged: "
+                    "start the server with "
+                    "more memory, and drain it before you give it less",
+                    options.data_dir, options.memory_bytes >> 20));
+  }
   return server;
 }
 
@@ -160,17 +168,26 @@ absl::Status Server::OpenDisks(const std::string& path, std::span<ShardThread::S
   return absl::OkStatus();
 }
 
-// The shards load their folders side by side, each on its own CPU.
-void Server::StartShards(std::vector<ShardThread::Setup> setups, const std::vector<int>& cpus) {
+// The shards load their folders side by side, each on its own CPU. None speaks to a peer or
+// writes a file until all have loaded, so a start that fails changes nothing.
+bool Server::StartShards(std::vector<ShardThread::Setup> setups, const std::vector<int>& cpus) {
   std::vector<std::future<std::unique_ptr<ShardThread>>> starting;
+  std::latch loading(std::ssize(setups));
+  std::atomic<bool> all_fit = true;
   for (ShardThread::Setup& setup : setups) {
+    setup.await_all_loaded = [&](bool fits) {
+      if (!fits) all_fit = false;
+      loading.arrive_and_wait();
+      return all_fit.load();
+    };
     starting.push_back(std::async(std::launch::async, [&] {
       if (!cpus.empty()) MoveToCpu(cpus[setup.shard.index]);
       return std::make_unique<ShardThread>(std::move(setup), pool_, resolver_, relay_);
     }));
   }
   for (auto& shard : starting) shards_.push_back(shard.get());
-  loaded_ = true;
+  loaded_ = all_fit.load();
+  return loaded_;
 }
 
 Server::Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security, SpareCore spare)

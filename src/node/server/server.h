@@ -55,7 +55,8 @@ class Server {
 
  private:
   absl::Status OpenDisks(const std::string& path, std::span<ShardThread::Setup> setups);
-  void StartShards(std::vector<ShardThread::Setup> setups, const std::vector<int>& cpus);
+  // Returns false if the data on disk does not fit in memory.
+  bool StartShards(std::vector<ShardThread::Setup> setups, const std::vector<int>& cpus);
   absl::StatusOr<Checkup> CheckUp(const std::string& name) const;
 
   Credentials credentials_;

@@ -50,6 +50,7 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, Bulk
       bulk_(loop_, relay, setup.shard.index),
       disk_(std::move(setup.disk)),
       shard_(setup.shard, clock_, *this, pool, disk_ == nullptr ? nullptr : disk_->setup()),
+      runs_(setup.await_all_loaded(disk_ == nullptr || shard_.disk()->FitsInMemory())),
       clients_(loop_, std::move(setup.listeners), setup.credentials.tls, shard_,
                std::bind_front(&Mesh::Adopt, &mesh_)),
       map_log_({setup.shard.server.id, setup.shard.index}),
@@ -87,6 +88,7 @@ std::future<Vitals> ShardThread::AskForVitals() {
 }
 
 void ShardThread::Run(uint16_t index) {
+  if (!runs_) return;
   pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
   if (disk_ != nullptr) LogLoad(index, shard_.disk()->Status(), clock_.Now() - began_);
   shard_.scheduler().Add({.shares = kBulkShares,

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <functional>
 #include <future>
 #include <memory>
 #include <optional>
@@ -30,6 +31,9 @@ class ShardThread final : private Mesh::Node, private Outbox {
     std::vector<Endpoint> coordinators;
     // Null for no disk.
     std::unique_ptr<DiskThread> disk;
+    // Is told whether this shard's data fits in memory, and waits to say whether every shard's
+    // does. If not, the shard never runs.
+    std::function<bool(bool fits)> await_all_loaded;
   };
 
   // Returns when the folder is loaded. The shard runs on the calling thread's CPUs.
@@ -72,6 +76,7 @@ class ShardThread final : private Mesh::Node, private Outbox {
   const Instant began_ = clock_.Now();
   std::unique_ptr<DiskThread> disk_;
   Shard shard_;
+  const bool runs_;
   ClientPort clients_;
   MapLog map_log_;
   MapVersion map_version_ = 0;

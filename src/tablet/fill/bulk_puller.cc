@@ -137,7 +137,7 @@ void BulkPuller::GiveUp(Fill& fill, const Tablet& lineage, SlotTask task) {
     Mark("fill.accepted_a_gap");
     fills_.Extend(fill, task.slot, task.best_offer);
     // A slot serves, by priority pulls, as soon as its gap is skipped; so do that for all first.
-    if (task.best_offer != Version{}) {
+    if (!slots_[task.slot].copy->IsComplete()) {
       fill.ready.push_back(std::move(fill.ready.front()));
       fill.ready.pop_front();
     }
@@ -170,6 +170,24 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
   End(found, true);
 }
 
+// Returns false if the slot has been put aside, to be pulled later.
+bool BulkPuller::MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPart& part) {
+  if (slots_.FitsBesideLoadedCopies(part.slot)) return true;
+  const bool donor_has_it_all = part.version == Version{} && pull.donor != context_.self;
+  if (donor_has_it_all || Planted("disk.makes_way_for_an_incomplete_copy")) {
+    slots_.FreeLoadedCopiesThatAreBehind(part.slot);
+    return true;
+  }
+  // In a recovery the owner may still need this shard's copy, so the backups wait for it to finish.
+  const Tablet* lineage = fills_.Lineage(fill);
+  if (lineage == nullptr || !lineage->accept_loss || lineage->Owner() == context_.self ||
+      part.status == SlotPart::Status::kEnd)
+    return true;
+  fill.stuck.push_back({part.slot});
+  pull.tasks.pop_front();
+  return false;
+}
+
 bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
   SlotTask& task = pull.tasks.front();
   if ((part.slot != task.slot || part.from != task.cursor) && !Planted("fill.mixes_two_sweeps")) {
@@ -185,6 +203,7 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     pull.tasks.pop_front();
     return true;
   }
+  if (copy.older != nullptr && !MakeRoomBesideLoadedCopies(fill, pull, part)) return false;
   if (part.records.size() > context_.pool.RoomForCopies()) {
     room_lacked_ = part.records.size();
     return false;

@@ -49,6 +49,7 @@ class BulkPuller {
   void Spend(Fill& fill, const Pull& pull, int64_t bytes);
   size_t BytesInFlight() const;
   void GiveUp(Fill& fill, const Tablet& lineage, SlotTask task);
+  bool MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPart& part);
   bool Merge(Fill& fill, Pull& pull, const SlotPart& part);
   bool HasCaughtUp(Slot slot, Version donors_commit);
   // Puts back the tasks that it did not finish.

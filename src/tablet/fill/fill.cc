@@ -107,6 +107,19 @@ Version Fills::KeptThrough(const Fill& fill, Slot slot) const {
   return in_lineage ? older->Reach() : Version{};
 }
 
+bool Fills::CompleteFromOwnCopy(const Fill& fill, Slot slot) {
+  const Copy& copy = *slots_[slot].copy;
+  if (copy.since <= KeptThrough(fill, slot))
+    return slots_.FoldIntoOlder(slot, /*after_loss=*/false);
+  // After a loss the older copy will do only if it ends where the owner has chosen to go on from.
+  // Pulling from this shard would then give the same records, and need the memory twice.
+  const Tablet* lineage = Lineage(fill);
+  const Copy* older = copy.older.get();
+  return lineage != nullptr && lineage->accept_loss && Includes(lineage->donors, context_.self) &&
+         older != nullptr && older->IsComplete() && older->through <= copy.since &&
+         slots_.FoldIntoOlder(slot, /*after_loss=*/true);
+}
+
 void Fills::Extend(Fill& fill, Slot slot, Version since) {
   Copy& copy = *slots_[slot].copy;
   copy.Extend(since);
@@ -114,9 +127,7 @@ void Fills::Extend(Fill& fill, Slot slot, Version since) {
   context_.events.OnChanged({slot, slot});
   const size_t bytes = copy.records->KeyValueBytes();
   const size_t records = copy.records->RecordCount();
-  const bool complete =
-      copy.IsComplete() || (copy.since <= KeptThrough(fill, slot) && slots_.FoldIntoOlder(slot));
-  if (!complete) {
+  if (!copy.IsComplete() && !CompleteFromOwnCopy(fill, slot)) {
     Mark("fill.went_on_to_an_older_donor");
     fill.ready.push_front({slot});
     return;

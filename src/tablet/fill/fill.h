@@ -111,6 +111,7 @@ class Fills {
   void SetLost(Fill& fill, Slot slot, bool lost);
 
  private:
+  bool CompleteFromOwnCopy(const Fill& fill, Slot slot);
   Nodes LiveHolders(const Fill& fill) const;
 
   Context& context_;

@@ -17,6 +17,7 @@ constexpr size_t kSlotsFreedPerSlice = 64;
 // About a millisecond of merging. It is what one slot gathers in a short absence, so usually far
 // less.
 constexpr size_t kFoldedBytesMax = 2 * 1024 * 1024;
+constexpr size_t kFoldedAfterLossBytesMax = 8 * kFoldedBytesMax;
 
 LogTail TailWithoutEntries(Slot slot, const Copy* copy, Instant now) {
   LogTail tail{.slots = {slot, slot}};
@@ -64,10 +65,13 @@ void SlotTable::NoteAdopted(Copy& copy) {
   copy.NoteAdvance();
 }
 
-bool SlotTable::FoldIntoOlder(Slot slot) {
+bool SlotTable::FoldIntoOlder(Slot slot, bool after_loss) {
   const Copy& newer = *slots_[slot].copy;
   Copy& older = *newer.older;
-  if (newer.records->MemoryBytes() > kFoldedBytesMax) return false;
+  // A map that was rebuilt from the disks is of a new cluster, with another order of keys.
+  if (!older.records->HashesLike(*newer.records)) return false;
+  if (newer.records->MemoryBytes() > (after_loss ? kFoldedAfterLossBytesMax : kFoldedBytesMax))
+    return false;
   if (!older.CatchUp(newer.since, context_.events)) return false;
   Mark("copy.folded_into_an_older_one");
   // As one entry, so that the disk has all of it or none.
@@ -84,6 +88,23 @@ bool SlotTable::FoldIntoOlder(Slot slot) {
   FreeIf(slots_[slot].copy, [id = newer.id](const Copy& copy) { return copy.id == id; });
   if (watcher_ != nullptr) watcher_->OnCompleted(older);
   return true;
+}
+
+bool SlotTable::FitsBesideLoadedCopies(Slot slot) const {
+  const Copy& copy = *slots_[slot].copy;
+  size_t loaded_bytes = 0;
+  for (const Copy* older = copy.older.get(); older != nullptr; older = older->older.get()) {
+    if (older->loaded) loaded_bytes = std::max(loaded_bytes, older->records->NeededBytes());
+  }
+  return loaded_bytes <= copy.records->NeededBytes() + context_.pool.RoomForCopies();
+}
+
+void SlotTable::FreeLoadedCopiesThatAreBehind(Slot slot) {
+  Copy& copy = *slots_[slot].copy;
+  Mark("disk.made_way_for_a_better_copy");
+  FreeIf(copy.older, [&](const Copy& older) {
+    return older.loaded && std::max(older.through, older.Reach()) < copy.since;
+  });
 }
 
 void SlotTable::AddLoaded(std::unique_ptr<Copy> copy) {

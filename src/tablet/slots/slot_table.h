@@ -56,8 +56,15 @@ class SlotTable {
   void NoteAdopted(Copy& copy);
 
   // Completes a member's copy without copying the old records: what it has goes into its complete
-  // `older`, which takes its place. False if that does not reach its `since`, or would take long.
-  bool FoldIntoOlder(Slot slot);
+  // `older`, which takes its place. False if that does not reach its `since`, or would take long;
+  // after a loss it may take longer, since the memory for a second copy may be lacking.
+  bool FoldIntoOlder(Slot slot, bool after_loss);
+
+  // Whether a new copy of the slot can be completed while the copies from the disk are kept.
+  bool FitsBesideLoadedCopies(Slot slot) const;
+  // Frees those, unless one could complete the new copy. Call it only when another shard has shown
+  // a complete copy that can: that one goes further, so the best copy of a slot is never freed.
+  void FreeLoadedCopiesThatAreBehind(Slot slot);
 
   // For a sealed copy from the disk, before any is started.
   void AddLoaded(std::unique_ptr<Copy> copy);
