@@ -16,4 +16,4 @@ between identical runs, so believe ratios within one run more than absolute valu
 | Threads and the network | [One scheduler for a shard](one-scheduler.md); [The event loop](event-loop.md); [epoll or io_uring](epoll-or-io-uring.md); [4,000 connections: whose tail is it?](many-connections.md); [Give up early, and try afresh](give-up-early-and-redial.md); [Who may connect](who-may-connect.md); [Long messages go in pieces](long-messages.md) |
 | Clients | [One node, two roles](one-node-two-roles.md); [The client reads around trouble](client-reads-around-trouble.md); [Fuller packets](fuller-packets.md) |
 | Testing | [The history checker](history-checker.md); [What the simulator found](what-the-simulator-found.md); [Where long outages come from](long-outages.md); [Earlier checks of the promises](earlier-checks.md); [What scale broke](what-scale-broke.md) |
-| Measuring and watching | [Measuring a ratio of tails](measuring-a-ratio-of-tails.md); [The single bad moves were slow processors](slow-processors.md); [Timing requests for free](timing-requests-for-free.md); [The dashboard](the-dashboard.md) |
+| Measuring and watching | [An honest benchmark for moves](an-honest-benchmark.md); [Measuring a ratio of tails](measuring-a-ratio-of-tails.md); [The single bad moves were slow processors](slow-processors.md); [Timing requests for free](timing-requests-for-free.md); [The dashboard](the-dashboard.md) |

@@ -91,7 +91,8 @@ def describe_recovery(timeline, events):
     for event in events:
         first = int(event["at_seconds"] / window)
         last = int(event["phases"]["final"]["at_seconds"] / window)
-        overloaded, final = (event["phases"][phase]["moving"]["p99_us"] for phase in ("before", "final"))
+        overloaded = event["phases"]["before"]["moving"]["p99_us"]
+        final = statistics.median(p99s[last:last + int(event["phases"]["final"]["seconds"] / window)])
         # A range that ends about as slow as it was has not recovered at all.
         limit = RECOVERED_WITHIN * final if RECOVERED_WITHIN * final < overloaded else -1
         high = [statistics.median(p99s[at:at + SMOOTHING_WINDOWS]) > limit for at in range(first, last)]

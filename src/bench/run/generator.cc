@@ -14,6 +14,9 @@ using client::Reactor;
 constexpr Duration kHousekeepingInterval = 2ms;
 // A generator that has fallen behind must still read replies, or it would only fall further.
 constexpr Duration kSendingPerTurnMax = 100us;
+// Groups that are later than this share their packets, as they would in a busy client. Otherwise
+// the generator would be overloaded at a lower rate than it reaches in a closed loop.
+constexpr Duration kLagBeforeSharing = 500us;
 // A second of a thread's top rate. Beyond it, requests fail without being sent.
 constexpr size_t kUnfinishedPerThreadMax = 1'000'000;
 constexpr size_t kExamplesPerPostMax = 2;
@@ -116,12 +119,18 @@ void Generator::Run(Instant start, const std::atomic<double>& rate, const std::s
 // Returns how long it is until more will be due.
 Duration Generator::SendWhatIsDue(Instant now) {
   if (plan_.rate == 0) {
-    for (size_t i = groups_.in_use(); i < concurrency_; ++i) SendGroup(Reactor::Now());
+    for (size_t i = groups_.in_use(); i < concurrency_; ++i)
+      SendGroup(StartBatch(), Reactor::Now());
     return kHousekeepingInterval;
   }
+  Caller* caller = nullptr;
   for (const Instant limit = now + kSendingPerTurnMax; next_due_ <= now && now < limit;) {
-    SendGroup(next_due_);
-    reactor_.Flush();
+    if (caller == nullptr) caller = &StartBatch();
+    SendGroup(*caller, next_due_);
+    if (now - next_due_ < kLagBeforeSharing) {
+      reactor_.Flush();
+      caller = nullptr;
+    }
     now = Reactor::Now();
     mailbox_.filling().samples.push_back(
         {.due = next_due_, .latency = now - next_due_, .series = kSendLag});
@@ -130,14 +139,19 @@ Duration Generator::SendWhatIsDue(Instant now) {
   return next_due_ - now;
 }
 
-void Generator::SendGroup(Instant due) {
+Generator::Caller& Generator::StartBatch() {
+  Caller& caller = callers_[random_.Below(callers_.size())];
+  caller.router.StartBatch();
+  return caller;
+}
+
+void Generator::SendGroup(Caller& caller, Instant due) {
   const Workload& workload = plan_.workload;
   const bool auctions = workload.auction_keys > 0;
   const bool is_auction = auctions && !random_.Chance(lone_write_chance_);
   const size_t size = is_auction ? workload.auction_keys : auctions ? 1 : workload.batch;
   Group& group = groups_.Acquire();
-  group = {&callers_[random_.Below(callers_.size())], due, size, is_auction, false};
-  group.caller->router.StartBatch();
+  group = {&caller, due, size, is_auction, false};
   for (size_t i = 0; i < size; ++i) {
     Send(group, auctions ? !is_auction : random_.Chance(workload.write_share));
   }

@@ -53,7 +53,8 @@ class Generator {
   };
 
   Duration SendWhatIsDue(Instant now);
-  void SendGroup(Instant due);
+  Caller& StartBatch();
+  void SendGroup(Caller& caller, Instant due);
   void Send(Group& group, bool is_write);
   void PrepareWrite(const Access& access, client::Operation& operation);
   void OnResult(Access& access, const client::Result& result);
