@@ -140,7 +140,24 @@ void ANewOwnerKnowsThatItsBackupIsFull(Story& s) {
       {.slots = Story::kSlots, .to = NameOf(NumberOf(target)), .way = Way::kOwnershipFirst});
   const SlotState& slot = s.cluster.ShardOf(target).tablets().slots()[Story::kSlot];
   Expect(s.RunUntil([&] { return slot.replica != nullptr; }, 1s), "the move did not begin");
-  s.See(s.BeginAt(target, "SET large " + std::string(500'000, 'x')), "-OOM");
+  s.See(s.BeginAt(target, "SET large " + std::string(20'000, 'x')), "-OOM");
+}
+
+// The owner's later messages say that it claims nothing more, and overtake the entry.
+void ABackupKeepsTheRoomForAnEntryOnItsWay(Story& s) {
+  constexpr size_t kBytes = 1'000'000;
+  const NodeId backup = s.tablet().members[1];
+  auto delayed = s.Lose<Append>([&](const Envelope& envelope) {
+    const auto is_large = [](const EntryView& entry) { return entry.records.size() > kBytes; };
+    return envelope.to == backup && std::ranges::any_of(envelope.As<Append>()->entries, is_large);
+  });
+  const Awaited write = s.Begin("SET large " + std::string(kBytes, 'x'));
+  s.RunFor(300ms);
+  const MemoryPool& pool = s.ServerOf(backup).pool();
+  Expect(delayed.hits() > 0 && pool.Room() - pool.Unreserved() >= kBytes,
+         "the backup has given the room away");
+  delayed.Lift();
+  s.See(write, "+OK");
 }
 
 void RepairLeavesRoomToServe(Story& s) {
@@ -211,6 +228,8 @@ std::vector<Script> MemoryStories() {
   return {{"a-move-reserves-its-room", AMoveReservesItsRoom, small},
           {"a-full-owner-still-reads-and-deletes", AFullOwnerStillReadsAndDeletes, small},
           {"a-new-owner-knows-that-its-backup-is-full", ANewOwnerKnowsThatItsBackupIsFull, small},
+          {"a-backup-keeps-the-room-for-an-entry-on-its-way", ABackupKeepsTheRoomForAnEntryOnItsWay,
+           small},
           {"repair-leaves-room-to-serve", RepairLeavesRoomToServe, small},
           {"a-member-that-returns-needs-no-room-for-two-copies",
            AMemberThatReturnsNeedsNoRoomForTwoCopies, small},

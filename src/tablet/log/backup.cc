@@ -4,6 +4,8 @@
 #include <string>
 #include <utility>
 
+#include "base/marks.h"
+
 namespace gimbal {
 namespace {
 
@@ -23,7 +25,8 @@ void Backup::OnAppend(const Append& append) {
   ack_due_ |= !append.entries.empty() || append.commit < append.previous || append.wants_ack;
   if (append.commit <= last()) commit_due_ = std::max(commit_due_, append.commit);
   // The claim no longer covers the entries in a gap, which are still on their way.
-  if (append.previous <= last()) Reserve(append.claim);
+  if (append.previous <= last() || Planted("backup.takes_a_claim_past_a_gap"))
+    Reserve(append.claim);
 }
 
 void Backup::AskForCommit() {
