@@ -41,10 +41,18 @@ None of this has been run under a real Kubernetes.
 - **A server that had left was recruited.** `swarm-sigterm` had one outage of over 2 s in its first 4,500 seeds. A leaver exited, and 130 ms later,
   before it was declared down, it was chosen for a repair while links were breaking. The epoch's other two members were
   cut off and paused, so nobody could be asked for its log. A leaver is now recruited only when nobody else can be.
+- **Two leavers waited for ever in a cluster at 87%.** The filler that lacked memory should have moved another copy away, but its two waiting fills
+  used up the copies that a shard may take part in. That step is now exempt from the limit.
 - The simulator had two mistakes of its own. It ended a server's recorded outage while that server was still saving (7 runs failed that way), and it
   counted a leaver's memory as room for a repair (19 runs). Two runs of each kind were traced.
 
 With each rule switched off, this many of 100 seeds of `swarm-sigterm` failed: a donor exits early, 49; the probe ignores repairs, 13; a server that
 is down exits, 3; a server without a disk exits when it has nowhere to go, 1. Each also has a story.
 
-The slow roll now ends with no tablet unavailable.
+The slow roll now ends with no tablet unavailable, also when the old process is killed after 30 s.
+
+## What is left
+
+A server that saves and exits trusts that its disk is working, and cannot go back once it has sealed. One run of `swarm-sigterm-memory` lost a tablet when such a
+server gave up on its disk, just after the tablet's two other members had failed. Waiting for one more write to reach the disk before sealing would narrow
+that window, but not close it.

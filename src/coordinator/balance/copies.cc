@@ -131,7 +131,8 @@ void ShedACopy(Plan& plan, ServerId giver, const Nodes& avoid) {
       if (!completed) continue;
       const Nodes members =
           Substitute(plan, tablet, tablet.members, giver, completed->back().server);
-      if (!plan.MayCopy(stock, *slots, members, /*urgent=*/false)) break;
+      // The fills that wait would otherwise use up the copies that the giver may take part in.
+      if (!plan.MayCopy(stock, *slots, members, /*urgent=*/true)) break;
       Mark("coordinator.made_room_for_a_repair");
       return plan.Step(stock, *slots, members,
                        plan.context().Server(giver).name + " needs the memory for a repair");
