@@ -11,8 +11,8 @@ import shutil
 import sys
 from pathlib import Path
 
-from . import (broken_move, bulk, connections, crowd, day, disk, failover, grow, handover, memory, move, move_report,
-               priority_pulls, saturation, share, steady, tls)
+from . import (broken_move, bulk, connections, crowd, day, disk, failover, grow, handover, hostile, memory, move,
+               move_report, priority_pulls, saturation, share, steady, tls)
 from .rig import table
 from .rig.generator import GENERATOR
 
@@ -23,6 +23,7 @@ BENCHMARKS = {
     "steady": steady,
     "saturation": saturation,
     "connections": connections,
+    "hostile": hostile,
     "share": share,
     "tls": tls,
     "handover": handover,

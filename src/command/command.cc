@@ -9,6 +9,7 @@
 #include "command/node/map_replies.h"
 #include "command/table.h"
 #include "command/unsupported.h"
+#include "wire/log_messages.h"
 
 namespace gimbal {
 namespace {
@@ -205,8 +206,13 @@ MeteredRun Commands::RunOnSlot(const Route& route, Args args, Transaction& trans
       meter, budget, reply,
       [&](Reply metered) {
         meter.ChargeArguments(args.size());
-        if (route.procedure != nullptr) return route.procedure->RunStep(*route.slot, transaction);
-        route.command->on_slot(args, transaction, metered);
+        if (route.procedure != nullptr) {
+          route.procedure->RunStep(*route.slot, transaction);
+        } else {
+          route.command->on_slot(args, transaction, metered);
+        }
+        // It becomes one log entry, which every peer must accept.
+        if (transaction.WrittenBytes() > kEntryBytesMax) throw WorkMeter::Exhausted{};
       },
       [&] { transaction.DiscardWrites(); });
 }

@@ -61,6 +61,35 @@ TEST(Limits, HoldToTheByte) {
   EXPECT_EQ(node.Run(mget), "-ERR the reply would exceed 16 MiB\r\n");
 }
 
+TEST(Limits, StopACommandThatKnowsNothingOfThem) {
+  static const std::string kLarge(kValueBytesMax, 'v');
+  SlotHandler* const handlers[] = {[](Args, Transaction& transaction, Reply&) {
+                                     for (int i = 0; i < 1'000'000; ++i)
+                                       transaction.Get({"absent"});
+                                   },
+                                   [](Args, Transaction& transaction, Reply&) {
+                                     transaction.Put({"k"}, ValueType::kString, kLarge, 0);
+                                     for (int i = 0; i < 1000; ++i) transaction.Get({"k"});
+                                   },
+                                   [](Args, Transaction& transaction, Reply&) {
+                                     for (int i = 0; i < 200'000; ++i) transaction.Delete({"k"});
+                                   },
+                                   [](Args, Transaction&, Reply& reply) {
+                                     for (int i = 0; i < 3'000'000; ++i) reply.Integer(0);
+                                   },
+                                   // There is time for this, but it would not fit in a log entry.
+                                   [](Args, Transaction& transaction, Reply&) {
+                                     for (int i = 0; i < 17; ++i)
+                                       transaction.Put({std::to_string(i)}, ValueType::kString,
+                                                       kLarge, 0);
+                                   }};
+  for (SlotHandler* handler : handlers) {
+    FakeNode node;
+    EXPECT_EQ(node.Run(handler).substr(0, 100), fmt::format("-{}\r\n", kTooMuchWork));
+    EXPECT_EQ(node.commits, 0);
+  }
+}
+
 TEST(Limits, BoundTheRepliesOfCommandsWithoutKeys) {
   Request docs(kArgsMax, "cluster");
   docs[0] = "command";

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "command/command.h"
+#include "command/table.h"
 #include "tablet/slots/deletion_counts.h"
 
 namespace gimbal {
@@ -49,6 +50,15 @@ class FakeNode : public NodeView, private Transaction {
         RunOnSlot({.slot = slot, .writes = true, .procedure = client.procedure.get()}, {}, error);
       }
     }
+    return out;
+  }
+
+  // Runs a command that is not in the table.
+  std::string Run(SlotHandler* handler) {
+    std::string out;
+    Reply reply(out, client.protocol);
+    const Command command{.on_slot = handler};
+    RunOnSlot({.command = &command, .slot = 0, .writes = true}, {}, reply);
     return out;
   }
 

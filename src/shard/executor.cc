@@ -125,11 +125,6 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
     out.resize(begin);
     return RedirectTo(replica.members().front(), slot, reply);
   }
-  if (transaction_.WrittenBytes() > kEntryBytesMax) {
-    out.resize(begin);
-    reply.Error("ERR the request would write too much at once: split it up");
-    return {};
-  }
   auto& owner = static_cast<Owner&>(replica);
   const Admission::Verdict verdict = Admit(owner, attempt);
   if (verdict == Admission::Verdict::kNow) return Order(owner, slot);

@@ -2,7 +2,9 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <cstddef>
+#include <memory>
 #include <string_view>
 
 #include "command/request_parser.h"
@@ -20,27 +22,30 @@ class HeldArgs {
   void Assign(Args args) {
     size_t total = 0;
     for (const std::string_view arg : args) total += arg.size();
-    bytes_.reserve(total);
+    if (total > small_.size()) large_ = std::make_unique_for_overwrite<char[]>(total);
+    bytes_ = total;
     views_.reserve(args.size());
-    for (const std::string_view arg : args) bytes_.insert(bytes_.end(), arg.begin(), arg.end());
-    const char* next = bytes_.data();
+    char* next = large_ ? large_.get() : small_.data();
     for (const std::string_view arg : args) {
       views_.emplace_back(next, arg.size());
-      next += arg.size();
+      next += arg.copy(next, arg.size());
     }
   }
 
   // Frees what was allocated.
   void Clear() {
-    bytes_.clear();
+    large_.reset();
+    bytes_ = 0;
     views_.clear();
   }
 
   Args args() const { return views_; }
-  size_t MemoryBytes() const { return bytes_.size() + views_.size() * sizeof(std::string_view); }
+  size_t MemoryBytes() const { return bytes_ + views_.size() * sizeof(std::string_view); }
 
  private:
-  absl::InlinedVector<char, 56> bytes_;
+  std::array<char, 48> small_{};
+  std::unique_ptr<char[]> large_;
+  size_t bytes_ = 0;
   absl::InlinedVector<std::string_view, 2> views_;
 };
 

@@ -18,8 +18,8 @@ void RunQueue::Remove(Task& task) {
 void RunQueue::BeginTurn() {
   Serve(Lane::kPipelines);
   Restart();
-  if (Has(Lane::kCostly) && !memory_.IsExceeded() &&
-      (requests_ == requests_before_ || clock_.Now() >= costly_due_at_)) {
+  if (Has(Lane::kCostly) && !memory_.IsExceeded() && CostlyIsDue()) {
+    turns_given_to_ready_ = 0;
     serving_costly_ = true;
     Serve(Lane::kCostly);
     serving_costly_ = false;
@@ -28,6 +28,12 @@ void RunQueue::BeginTurn() {
     Restart();
   }
   requests_before_ = requests_;
+}
+
+bool RunQueue::CostlyIsDue() {
+  // Woken writes go first, or a costly one would fill the log again each time that it had room.
+  if (Has(Lane::kReady) && ++turns_given_to_ready_ <= kTurnsGivenToReadyMax) return false;
+  return requests_ == requests_before_ || clock_.Now() >= costly_due_at_;
 }
 
 bool RunQueue::BeginSlice() {

@@ -74,6 +74,7 @@ class RunQueue {
     if (!serving_costly_) return {.time = Scheduler::kTurnBudget};
     return {.reply_bytes = std::min(kReplyBytesMax, memory_.BurstBytesMax())};
   }
+  bool IsServing() const { return serving_; }
   bool IsServingCostly() const { return serving_costly_; }
 
   // For each request that was run, whatever became of it.
@@ -88,7 +89,10 @@ class RunQueue {
   // To parse and route it.
   static constexpr Duration kWorkPerRequest = 100ns;
   static constexpr uint64_t kRequestsPerLook = 8;
+  // A ready lane that never empties must not starve the costly one.
+  static constexpr uint64_t kTurnsGivenToReadyMax = 16;
 
+  bool CostlyIsDue();
   void Restart();
   void Serve(Lane lane);
 
@@ -107,6 +111,8 @@ class RunQueue {
   uint64_t requests_before_ = 0;
   // Until then the next costly request waits for a turn in which nothing else ran.
   Instant costly_due_at_;
+  // Since the last costly request.
+  uint64_t turns_given_to_ready_ = 0;
 };
 
 }  // namespace gimbal

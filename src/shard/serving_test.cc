@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <deque>
 #include <memory>
 #include <string>
@@ -40,6 +41,8 @@ class Client final : private ClientLink {
     input_ += requests;
     Reoffer();
   }
+
+  bool MayBeRead() const { return session_->Ready(); }
 
   std::string output;
 
@@ -192,6 +195,34 @@ TEST_F(ServingTest, WritesThatWaitForRoomAreNotRunInVain) {
   }
   EXPECT_EQ(ClientsWith(":"), kClients);
   EXPECT_LE(WritesRun() - before, kClients + kClients / 4);
+}
+
+TEST_F(ServingTest, AShortWriteGetsRoomInTheLogBeforeCostlyOnes) {
+  const std::string value(kValueBytesMax, 'v');
+  for (int i = 0; i < 20; ++i) Connect(Encode({"MSET", "{h}1", value, "{h}2", value}));
+  backups_acknowledge_ = false;
+  Turns(50);
+  // So many that they cannot all be run in the turn that wakes them.
+  for (int i = 0; i < 1000; ++i) Connect("SET k v\r\n");
+  const Client& last = Connect("INCR n\r\n");
+  Turns(50);
+  for (int round = 0; round < 2; ++round) {
+    backups_acknowledge_ = true;
+    Turn();
+    backups_acknowledge_ = false;
+    Turns(50);
+  }
+  EXPECT_EQ(last.output, ":1\r\n");
+}
+
+TEST_F(ServingTest, ATurnReadsMoreOfOnlyAFewLargeRequests) {
+  std::vector<const Client*> senders;
+  const std::string request = Encode({"SET", "k", std::string(kValueBytesMax, 'v')});
+  for (int i = 0; i < 20; ++i) senders.push_back(&Connect(request.substr(0, kValueBytesMax)));
+  Turn();
+  EXPECT_EQ(std::ranges::count_if(senders, &Client::MayBeRead), 1);
+  Turns(20);
+  EXPECT_TRUE(std::ranges::all_of(senders, &Client::MayBeRead));
 }
 
 TEST_F(ServingTest, UnderOverloadWritesAreRefusedWhileTheyCouldStillCommit) {

@@ -19,6 +19,7 @@ constexpr size_t kBufferedBytesMax = size_t{1} * 1024 * 1024;
 constexpr size_t kBufferedBytesHardMax = kReplyBytesMax;
 
 constexpr size_t kSmallRequestBytes = 4096;
+constexpr size_t kLargeRequestBytes = size_t{256} * 1024;
 
 // Most replies fit, and would otherwise grow to their size in two steps.
 constexpr size_t kUsualReplyBytes = 319;
@@ -74,7 +75,10 @@ size_t Session::Receive(std::string_view input) {
       services_.lookahead.Fetch();
     }
     const auto status = parser_.Parse(input);
-    if (status == RequestParser::Status::kNeedMore) break;
+    if (status == RequestParser::Status::kNeedMore) {
+      if (input.size() >= kLargeRequestBytes) PaceLargeRequest(input.size());
+      break;
+    }
     if (status == RequestParser::Status::kError) {
       Reply(replies_.Tail(link_.Output()), client_.protocol).Error(parser_.error());
       NoteAnsweredAtOnce();
@@ -87,6 +91,15 @@ size_t Session::Receive(std::string_view input) {
   input_waits_ = !input.empty() && !Ready();
   Settle();
   return offered - input.size();
+}
+
+// Growing a buffer of megabytes is work too. So each further piece is read only after a slice in
+// the lane of pipelines, and a turn takes a few such pieces at most.
+void Session::PaceLargeRequest(size_t bytes) {
+  if (!services_.run_queue.IsServing()) return Yield(Lane::kPipelines);
+  WorkMeter meter;
+  meter.ChargeRead(bytes);
+  services_.run_queue.Charge(meter.used());
 }
 
 void Session::Yield(Lane lane) {

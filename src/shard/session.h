@@ -97,6 +97,7 @@ class Session final : private Waiter, private RunQueue::Task {
   void RunSlice() override;
   // Reads no more input until the run queue gives it a slice.
   void Yield(Lane lane);
+  void PaceLargeRequest(size_t bytes);
   // Brings the deadline rule and the waitlist's count up to date.
   void Settle();
 

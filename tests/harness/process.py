@@ -102,8 +102,14 @@ class Process:
         return self.log_path.read_text(errors="replace")
 
     def resident_bytes(self):
+        return self._status_bytes("VmRSS")
+
+    def peak_resident_bytes(self):
+        return self._status_bytes("VmHWM")
+
+    def _status_bytes(self, name):
         status = Path(f"/proc/{self.pid}/status").read_text()
-        return int(re.search(r"VmRSS:\s+(\d+)", status)[1]) * 1024
+        return int(re.search(rf"{name}:\s+(\d+)", status)[1]) * 1024
 
     def cpu_seconds(self):
         user, system = Path(f"/proc/{self.pid}/stat").read_text().split()[13:15]

@@ -15,7 +15,7 @@ constexpr size_t kFloatBytesMax = 5 * 1024;
 
 // Converting takes arithmetic on numbers that have as many digits as the exponent is large.
 Duration WorkToConvert(long double value) {
-  return 500ns + (std::isfinite(value) && value != 0 ? std::abs(std::ilogb(value)) : 0) * 20ns;
+  return 500ns + (std::isfinite(value) && value != 0 ? std::abs(std::ilogb(value)) : 0) * 50ns;
 }
 
 std::string FormatFloat(long double value, WorkMeter& meter) {

@@ -83,7 +83,7 @@ size_t MemoryPool::AssuredClientBytes() const {
 size_t MemoryPool::ClientLimit() const { return AssuredClientBytes() + Room() / kClientRoomShare; }
 
 void MemoryPool::TrimHeapIfOverBudget() const {
-  if (!pager_ || budget_ < kOverheadBudgetMin || mallctl == nullptr) return;
+  if (!pager_ || mallctl == nullptr) return;
   if (ResidentBytes() <= budget_ + budget_ / kUntrimmedShareMax) return;
   mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
 }

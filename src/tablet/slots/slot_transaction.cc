@@ -220,8 +220,10 @@ Entry SlotTransaction::TakeEntry() {
     return entry;
   }
   IndexWrites();
+  const bool all_distinct = latest_write_.size() == writes_.size();
+  if (all_distinct) entry.records.reserve(written_bytes_);
   for (size_t i = 0; i < writes_.size(); ++i) {
-    if (latest_write_.at(Decoded(writes_[i]).key) == i) entry.records += writes_[i];
+    if (all_distinct || latest_write_.at(Decoded(writes_[i]).key) == i) entry.records += writes_[i];
   }
   return entry;
 }

@@ -1,0 +1,213 @@
+"""Hostile clients that are generated from the command table, and an innocent one that is timed beside them.
+
+docs/commands.md is made from that table and gives each command's syntax, so a new command is attacked without a change here.
+"""
+
+import contextlib
+import functools
+import itertools
+import multiprocessing
+import re
+import selectors
+import socket
+import time
+from pathlib import Path
+
+from .process import PATIENCE
+from .resp import Connection, encode, key_in
+
+MIB = 2**20
+KEY_BYTES_MAX, VALUE_BYTES_MAX, REQUEST_BYTES_MAX, ARGUMENTS_MAX = 64 * 1024, MIB, 8 * MIB, 65_536
+SLOT = 0
+FIELDS = 32_000
+
+# What the keys of a request hold. Each is stored again after any request that may have changed it.
+STRING, HASH, FLOAT = key_in(SLOT, "string"), key_in(SLOT, "hash"), key_in(SLOT, "float")
+LONGEST = key_in(SLOT).ljust(KEY_BYTES_MAX, "a")
+TARGETS = {
+    STRING: encode("SET", STRING, "a" * VALUE_BYTES_MAX),
+    HASH: encode("DEL", HASH) + encode("HSET", HASH, *(word for n in range(FIELDS) for word in (f"{n:a>24}", 1))),
+    FLOAT: encode("SET", FLOAT, "1e4900"),
+    LONGEST: encode("SET", LONGEST, "a" * VALUE_BYTES_MAX),
+}
+
+# For the arguments that are not keys: a number that is a valid count, cursor and offset; the longest value; a pattern
+# that backtracks; and a name that a server describes at length.
+FILLERS = ["1", "a" * VALUE_BYTES_MAX, "*" + "a" * 10 + "[" + "z" * 1000 + "]", "cluster"]
+
+
+def command_table():
+    """Yields each command's name, as one or two words, and its syntax."""
+    page = (Path(__file__).parents[2] / "docs/commands.md").read_text().partition("\n## Strings\n")[2]
+    for usage in re.findall(r"^\| `([A-Z][^`]*)` \|", page, re.MULTILINE):
+        name, syntax = re.fullmatch(r"([A-Z]+(?: [A-Z]+(?= |$))?) ?(.*)", usage.replace("\\|", "|")).groups()
+        yield name.split(), syntax
+
+
+def _spellings(syntax):
+    """The required words alone, and with each option in turn. Of alternatives, the first is taken."""
+    required, _, rest = syntax.partition("[")
+    options = [option.strip("] ") for option in rest.split("[")] if rest else []
+    for option in ["", *options]:
+        yield [word.split("|")[0] for word in required.split() + option.split("|")[0].split()]
+
+
+@functools.cache
+def _repeated(unit, distinct):
+    """As many copies of those words as a request may have: their count, and their RESP."""
+    body, count = bytearray(), 0
+    for number in itertools.count():
+        words = [f"{word[:KEY_BYTES_MAX - 8]}{number}" if distinct else word for word in unit]
+        more = encode(*words).partition(b"\r\n")[2]
+        if count + len(unit) > ARGUMENTS_MAX - 8 or len(body) + len(more) > REQUEST_BYTES_MAX - 2 * KEY_BYTES_MAX:
+            return count, bytes(body)
+        body += more
+        count += len(unit)
+
+
+def requests_of(name, syntax):
+    """Yields the command with the largest legal arguments, in many shapes, each with the key that it names."""
+    seen = set()
+    for spelling, key, filler in itertools.product(_spellings(syntax), TARGETS, FILLERS):
+        words = tuple(word if word.isupper() or word.isdigit() else key if word.rstrip(".") in ("key", "new") else filler
+                      for word in spelling)
+        if words in seen:
+            continue
+        seen.add(words)
+        yield key, encode(*name, *words)
+        if spelling and spelling[-1].endswith("..."):
+            # A value is repeated together with the key or field before it.
+            cut = len(words) - (2 if spelling[-1] == "value..." else 1)
+            for distinct in (False, True):
+                count, body = _repeated(words[cut:], distinct)
+                head = encode(*name, *words[:cut]).partition(b"\r\n")[2]
+                yield key, b"*%d\r\n%b%b" % (len(name) + cut + count, head, body)
+
+
+def exchange(port, payloads, read_after=0):
+    """Sends each payload on a connection of its own, all at once, and reads until the server has closed them all.
+
+    Nothing is read for the first `read_after` seconds. The server may close a connection early. Returns the seconds taken.
+    """
+    began = time.monotonic()
+    with selectors.DefaultSelector() as selector:
+        for payload in payloads:
+            connection = socket.create_connection(("127.0.0.1", port), PATIENCE)
+            connection.setblocking(False)
+            selector.register(connection, selectors.EVENT_READ | selectors.EVENT_WRITE, memoryview(payload))
+        while selector.get_map():
+            assert time.monotonic() < began + PATIENCE, "the server neither answered nor closed the connection"
+            reading = time.monotonic() >= began + read_after
+            for key, events in selector.select(1):
+                _advance(selector, key, events if reading else events & selectors.EVENT_WRITE)
+            if not reading:
+                time.sleep(0.001)
+    return time.monotonic() - began
+
+
+def _advance(selector, key, events):
+    connection = key.fileobj
+    try:
+        if events & selectors.EVENT_WRITE:
+            rest = key.data[connection.send(key.data[:MIB]):]
+            selector.modify(connection, key.events if rest else selectors.EVENT_READ, rest)
+            if not rest:
+                connection.shutdown(socket.SHUT_WR)
+        if not events & selectors.EVENT_READ or connection.recv(MIB):
+            return
+    except BlockingIOError:
+        return
+    except OSError:
+        pass
+    selector.unregister(connection).fileobj.close()
+
+
+def _copies(request, count):
+    """Fewer if they would not fit in a transaction."""
+    return request * max(1, min(count, (REQUEST_BYTES_MAX - 1024) // len(request)))
+
+
+def attack(port, connections=200):
+    """Yields (manner, command) before each attack. `port` is that of the owner of SLOT."""
+    def store(*keys):
+        exchange(port, [b"".join(TARGETS[key] for key in keys)])
+
+    with Connection(port) as connection:
+        writers = {entry[0].upper() for entry in connection.call("COMMAND") if "write" in entry[2]}
+    store(*TARGETS)
+
+    # The other manners use the shapes that took longest: of all, and of those short enough to repeat often.
+    large, short, reads = [], [], []
+    for name, syntax in command_table():
+        title, timed = " ".join(name), []
+        for key, request in requests_of(name, syntax):
+            yield "alone", title
+            timed.append((exchange(port, [request]), request))
+            if title in writers:
+                store(key)
+        # Commands without keys, such as FLUSHALL, may have changed any of them.
+        if "key" not in syntax:
+            store(*TARGETS)
+        large.append(max(timed))
+        _, request = max(one for one in timed if len(one[1]) < 2048)
+
+        yield "in MULTI", title
+        exchange(port, [encode("MULTI") + _copies(request, 2000) + encode("EXEC")])
+        yield "pipelined", title
+        short.append((exchange(port, [_copies(request, 20)]), request))
+        if title in writers:
+            store(*TARGETS)
+        elif "key" in syntax:
+            reads.append(short[-1])
+
+    # Reads also get a crowd of their own, since a write in a crowd may delete what makes the others costly.
+    slowest, slowest_short, slowest_reads = ([request for _, request in sorted(timed)[-12:]]
+                                             for timed in (large, short, reads))
+
+    def crowd(requests):
+        return itertools.islice(itertools.cycle(requests), connections)
+
+    for manner, payloads, read_after in [
+        ("many connections", crowd(_copies(request, 5) for request in slowest_short), 0),
+        ("many connections, reads", crowd(_copies(request, 20) for request in slowest_reads), 0),
+        ("many connections, in MULTI", crowd(encode("MULTI") + _copies(request, 200) + encode("EXEC")
+                                             for request in slowest_short), 0),
+        ("many connections, largest", crowd(slowest), 0),
+        ("slow readers", crowd([encode("GET", STRING) * 20, encode("MGET", *[STRING] * 15) * 4,
+                                encode("HGETALL", HASH) * 20]), 2),
+    ]:
+        store(*TARGETS)
+        yield manner, "all"
+        exchange(port, payloads, read_after)
+
+
+def _be_innocent(port, stop, results):
+    key, answers = key_in(SLOT + 1, "innocent"), []
+    try:
+        with Connection(port) as connection:
+            while not stop.is_set():
+                for words, expected in [(("SET", key, "v"), ["OK"]), (("GET", key), ["v", None])]:
+                    began = time.monotonic()
+                    reply = connection.call(*words)
+                    answers.append((began, time.monotonic() - began, words[0], None if reply in expected else reply))
+                    time.sleep(0.001)
+    except OSError as error:
+        answers.append((time.monotonic(), 0, "connection", repr(error)))
+    results.send(answers)
+
+
+@contextlib.contextmanager
+def innocent_client(port):
+    """Writes and reads a short value in a process of its own.
+
+    Afterwards the list holds (when it was sent, seconds, command, the reply if it was wrong) for each request.
+    """
+    stop, (ours, theirs), answers = multiprocessing.Event(), multiprocessing.Pipe(), []
+    process = multiprocessing.Process(target=_be_innocent, args=(port, stop, theirs), daemon=True)
+    process.start()
+    try:
+        yield answers
+    finally:
+        stop.set()
+        answers += ours.recv()
+        process.join()
