@@ -18,7 +18,7 @@ They have one cause. Nobody knew how much memory a fill still needed, so nobody 
 - *Let the coordinator grant memory.* Its sizes are a second old, and it would have to give orders outside the map.
 - *Let the filler ask a holder for the size, and reserve it in its own pool.* The size is exact and follows deletions, and nothing depends on a coordinator.
 
-[The protocol](../docs/protocol.md#memory-for-a-copy) has the limits. The servers and the coordinator take them from one header, so the coordinator never sends a copy where it would be refused.
+[The protocol](../docs/protocol.md#memory-for-a-copy) has the limits. The servers and the coordinator take them from one header, so the coordinator sends a copy only where, by its estimate of the size, it will be accepted.
 
 **Choices within it.**
 
@@ -35,8 +35,10 @@ They have one cause. Nobody knew how much memory a fill still needed, so nobody 
 - The swarm found a server over its budget with no fault at all. A new owner took its backups' room to be unlimited until their first `Ack`, and that is just when it orders the writes that were held through the handover. It now starts from their last `Pong`.
 - The swarm passed 1,000 seeds while every server came back in the end. Once some stayed away, 10 of 6,000 failed. In five the cluster never healed though its data fitted in 90% of its memory: most of the room was on the waiting tablet's own members. That led to making room. In the other five a server refused writes while repairs waited; one was at 98% beside three at under 70%. So a filler now waits 5 s before it gives up its room to serve, the coordinator acts after 1 s, and it fills no server much beyond the cluster's level.
 - Splitting off one part each second changed a tablet's members so often that the swarm called it flapping (2 of 3,000 seeds). All the parts are now placed in one round.
+- The coordinator at first overlooked the fills that waited at a server, as the server itself does. A part that it had underestimated then waited there too, was overlooked in turn, and another followed each second. Now they count, except against a copy that the server nearly has.
+- Fills that waited counted against the balancer's limits on copies at once, and so blocked the step that would have made room for them.
 - A fill could pull before it had heard the size, on any server under 90%. The swarm found a server at 99% with much of a copy that was never reserved (1 of 5,000 seeds). It now may only on a server under half full.
 
 **Afterwards**, in the same three runs: all 2,818 keys of the moving tablet were read; none of 100 writes was refused after the two crashes; and the paused server's cluster was healthy at the first look, a second after its return, with 235 MiB on each server.
 
-**Limits.** A deletion leaves a tombstone in an incomplete copy, which is stored whatever the room. A request at a member without room can gather at most 4 MiB of pulled records, or a 64th of the shard's share of the memory if that is more; a larger one gets `TRYAGAIN` until the coordinator has made a complete member the owner. `SCAN` waits for that too.
+**Limits.** A deletion leaves a tombstone in an incomplete copy, which is stored whatever the room. A request at a member without room can gather at most 4 MiB of pulled records, or a 64th of the shard's share of the memory if that is more; a larger one gets `TRYAGAIN` until the coordinator has made a complete member the owner. `SCAN` waits for that too. While no member has a complete copy, the size comes from a donor, and so does not fall when keys are deleted.

@@ -220,9 +220,13 @@ class Swarm {
   void AwaitHealing() {
     if (!ballast_) return scenario_.AwaitSettled();
     ExpectWithinBudgets(scenario_);
-    const Cluster& cluster = scenario_.cluster;
+    Cluster& cluster = scenario_.cluster;
     for (Instant delete_at = scenario_.world.now() + 6s; !cluster.IsSettled();) {
       scenario_.RunFor(50ms);
+      // A leaver that finds no room exits with its copies on its disk, and is then restarted.
+      for (ServerProcess& server : cluster.servers()) {
+        if (cluster.shape().disks && server.HasBeenTerminated()) cluster.StartServer(server.host());
+      }
       if (scenario_.world.now() < delete_at) continue;
       if (ballast_->Fullness() <= kFullnessWithRoom) break;
       ballast_->Delete(0.05);

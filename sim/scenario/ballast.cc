@@ -98,7 +98,12 @@ double Ballast::Fullness() const {
   std::vector<size_t> largest(kSlotCount);
   Cluster& cluster = scenario_.cluster;
   for (const Tablet& tablet : cluster.map().tablets()) {
-    for (const NodeId member : tablet.members) {
+    // A donor misses later deletions, so it counts only while no member has all the data.
+    Nodes holders = tablet.members;
+    if (cluster.map().CountCompleteCopies(tablet) == 0) {
+      holders.insert(holders.end(), tablet.donors.begin(), tablet.donors.end());
+    }
+    for (const NodeId member : holders) {
       if (!cluster.IsRunning(member)) continue;
       const SlotTable& table = cluster.ShardOf(member).tablets().slots();
       for (const Slot slot : tablet.slots.Each()) {

@@ -188,9 +188,7 @@ bool Balancer::WaitsForAScan() const {
 // memory, since moving other tablets may make the room.
 bool Balancer::MustYieldToRepair() const {
   return std::ranges::any_of(context_.map().tablets(), [&](const Tablet& tablet) {
-    const auto can_fill = [&](NodeId node) { return !context_.reports.LacksMemory(node, tablet); };
-    const bool refilling =
-        std::ranges::any_of(tablet.filling, can_fill) && context_.map().IsRestoring(tablet);
+    const bool refilling = context_.IsCopying(tablet) && context_.map().IsRestoring(tablet);
     const bool broken =
         !context_.AllLive(tablet.members) || context_.links.AnyBroken(tablet.members);
     return (refilling || broken) && !context_.IsUnavailable(tablet);

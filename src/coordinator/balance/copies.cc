@@ -13,6 +13,8 @@ namespace {
 
 // Of its share. Only to relieve a server as full as this may anyone get too many peers.
 constexpr double kOutranksPeersFrom = 1.25;
+// A tablet that a repair has just changed is not moved again at once to make room for another.
+constexpr Duration kRestBeforeShedding = 5s;
 
 // Whether a step must keep within the bound on peers.
 enum class Peers { kBounded, kAny };
@@ -124,6 +126,7 @@ void ShedACopy(Plan& plan, ServerId giver, const Nodes& avoid) {
     const Tablet& tablet = *stock.tablet;
     const std::optional<NodeId> leaver = NodeOn(tablet.members, giver);
     if (!leaver || stock.used_up || plan.census().memory().SizeOf(stock.slots) == 0) continue;
+    if (plan.context().draft.Age(tablet) < kRestBeforeShedding) continue;
     std::optional<SlotRange> slots = stock.slots;
     for (; slots; slots = plan.census().memory().FirstHalf(*slots, giver)) {
       const std::optional<Nodes> completed = plan.placement().Complete(

@@ -29,7 +29,7 @@ Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pa
       willing_(context.Willing()),
       departures_(context) {
   for (const Tablet& tablet : context.map().tablets()) {
-    if (!tablet.filling.empty()) ++copying_;
+    if (context.IsCopying(tablet)) ++copying_;
     if (!context.IsAtRest(tablet)) continue;
     const auto overlaps = [&](SlotRange slots) { return slots.Overlaps(tablet.slots); };
     stocks_.push_back({&tablet, tablet.slots, std::ranges::any_of(pinned, overlaps)});

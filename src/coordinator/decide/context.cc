@@ -84,6 +84,11 @@ bool Context::IsSound(const Tablet& tablet) const {
          !links.AnyBroken(tablet.members);
 }
 
+bool Context::IsCopying(const Tablet& tablet) const {
+  return std::ranges::any_of(tablet.filling,
+                             [&](NodeId filler) { return !reports.LacksMemory(filler, tablet); });
+}
+
 bool Context::IsAtRest(const Tablet& tablet) const {
   return tablet.IsSettled() && HasEpochsLeft(tablet) && IsSound(tablet);
 }

@@ -52,6 +52,8 @@ struct Context {
   bool IsUnavailable(const Tablet& tablet) const;
   // Serving, with every member live and in touch with the others.
   bool IsSound(const Tablet& tablet) const;
+  // It has a filling member that does not lack the memory to go on.
+  bool IsCopying(const Tablet& tablet) const;
   // Sound and settled: fit for a change that could wait.
   bool IsAtRest(const Tablet& tablet) const;
 };

@@ -113,8 +113,10 @@ bool MemoryAccount::WouldAccept(ServerId id, SlotRange slots, size_t complete_co
   const double lacking = Lacking(id, slots, size);
   const double with_all = server.committed + server.incoming + lacking;
   const double limit = FullnessForOneCopy(lacking, size, complete_copies);
-  return with_all - server.awaited <= limit * server.budget ||
-         with_all <= repair_level_ * server.budget;
+  // Fills that wait are overlooked only for a copy that is nearly all there. Other copies would
+  // pile up behind them, if their sizes were a little underestimated.
+  const double overlooked = limit == kFullnessToFinish ? server.awaited : 0;
+  return with_all - overlooked <= std::max(limit, repair_level_) * server.budget;
 }
 
 bool MemoryAccount::FitsAllItsFills(ServerId id) const {
