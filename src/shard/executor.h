@@ -54,7 +54,7 @@ class Executor {
  private:
   Result RunAtMember(const Call& call, Args args, const Attempt& attempt, std::string& out);
   // Returns false if the command was stopped at its budget.
-  bool Execute(const Call& call, Args args, SlotTransaction::View view, WorkBudget budget,
+  bool Execute(const Call& call, Args args, SlotTransaction::View view, const WorkBudget& budget,
                std::string& out);
   // Counts the request that has just run, for the reports.
   void Count(const Call& call, SlotState& state) const;

@@ -135,7 +135,6 @@ bool Session::Start(const Call& call, Args args, std::string& out) {
   Reply reply(out, call.protocol);
   const bool is_step = call.route.procedure != nullptr;
   const bool may_wait = MayWait(args);
-  Executor::Result result;
   if (call.route.slot && deadlines_.HavePassed(services_.clock)) {
     Mark("request.refused_behind_a_time_out");
     services_.run_queue.Charge({});
@@ -144,18 +143,22 @@ bool Session::Start(const Call& call, Args args, std::string& out) {
   }
   if (is_step && services_.run_queue.SliceIsSpent()) {
     Yield(Lane::kPipelines);
+    Queue(call, args, {}, reply);
   } else if (held_ > 0 && MustFollowHeld(call, args, nullptr)) {
     Mark("request.followed_a_held_one");
     services_.run_queue.Charge({});
-    if (!may_wait) {
-      Executor::ReplyOverloaded(reply);
-      return true;
-    }
+    if (!may_wait) return Executor::ReplyOverloaded(reply).IsAnswered();
+    Queue(call, args, {}, reply);
   } else {
-    result = Run(call, args, may_wait, out);
+    const Executor::Result result = Run(call, args, may_wait, out);
     if (result.IsAnswered()) return true;
+    Queue(call, args, result, reply);
   }
+  return false;
+}
 
+void Session::Queue(const Call& call, Args args, const Executor::Result& result, Reply& reply) {
+  const bool is_step = call.route.procedure != nullptr;
   Request& request = replies_.Reserve();
   request.waiter = this;
   request.call = call;
@@ -168,17 +171,18 @@ bool Session::Start(const Call& call, Args args, std::string& out) {
   request.arrived = services_.meters.input_arrived.value_or(now);
   services_.waitlist.Enter(request, is_step ? procedure_deadline_ : deadlines_.ForNewRequest(now));
   Advance(request, result);
-  return false;
 }
 
-Executor::Result Session::Run(const Call& call, Args args, bool may_wait, std::string& out) {
+Executor::Result Session::RunOnSlot(const Call& call, Args args, bool may_wait, std::string& out) {
+  const Executor::Attempt attempt{services_.run_queue.RequestBudget(), awaiting_commit_ > 0,
+                                  may_wait};
+  const Executor::Result result = services_.executor.Run(call, args, attempt, out);
+  services_.run_queue.Charge(services_.executor.work());
+  return result;
+}
+
+Executor::Result Session::RunOnNode(const Call& call, Args args, bool may_wait, std::string& out) {
   const WorkBudget budget = services_.run_queue.RequestBudget();
-  if (call.route.slot) {
-    const auto result =
-        services_.executor.Run(call, args, {budget, awaiting_commit_ > 0, may_wait}, out);
-    services_.run_queue.Charge(services_.executor.work());
-    return result;
-  }
   Reply reply(out, call.protocol);
   const MeteredRun run =
       services_.commands.RunOnNode(*call.route.command, args, client_, out, budget);

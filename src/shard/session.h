@@ -104,7 +104,14 @@ class Session final : private Waiter, private RunQueue::Task {
   void Dispatch(Args args);
   // Runs a new request. If it must wait, it is given a place in the queue and false is returned.
   bool Start(const Call& call, Args args, std::string& out);
-  Executor::Result Run(const Call& call, Args args, bool may_wait, std::string& out);
+  // Takes whatever `reply` has written out of the output, until the request is complete.
+  void Queue(const Call& call, Args args, const Executor::Result& result, Reply& reply);
+  Executor::Result Run(const Call& call, Args args, bool may_wait, std::string& out) {
+    return call.route.slot ? RunOnSlot(call, args, may_wait, out)
+                           : RunOnNode(call, args, may_wait, out);
+  }
+  Executor::Result RunOnSlot(const Call& call, Args args, bool may_wait, std::string& out);
+  Executor::Result RunOnNode(const Call& call, Args args, bool may_wait, std::string& out);
   bool MayWait(Args args) const;
   bool MustFollowHeld(const Call& call, Args args, const Request* self) const;
   void RunHeldRequests();
