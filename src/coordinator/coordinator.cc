@@ -39,7 +39,7 @@ class Coordinator::Parts {
   void OnReport(NodeId from, const Report& report) {
     if (!senses.reports.Take(from, report)) return;
     if (IsStray(from.server)) return;
-    senses.links.Take(from, report.silent);
+    senses.detector.Take(from, report);
     if (!term || !term->amnesia().empty()) return;
 
     if (report.map_version <= map().version()) {
@@ -73,8 +73,8 @@ class Coordinator::Parts {
   void Round() {
     senses.reports.ForgetTheLongGone();
     senses.latencies.ForgetTheOld();
-    senses.patience.Review(map());
-    senses.links.Review(map());
+    const ClusterMap none;
+    senses.detector.Review(term ? term->draft_map() : none);
     heard = senses.reports.CountHeard();
     if (term) term->Decide();
     if (term) senses.pulse.NoteActivity(map());

@@ -13,12 +13,14 @@ namespace {
 constexpr Duration kHandoverMax = 500ms;
 
 // A loss is shown as soon as it is known; what is done about it, only when that is recorded.
-bool IsLost(const Context& context, const Roster& roster, ServerId id) {
-  return roster.IsMissing(id) || !context.draft.map().IsLive(id);
+bool IsLost(const Context& context, ServerId id) {
+  const ServerVerdict verdict = context.detector.VerdictOn(id);
+  return verdict == ServerVerdict::kMissing || verdict == ServerVerdict::kDownWithoutWitness ||
+         !context.draft.map().IsLive(id);
 }
 
-bool IsPresent(const Context& context, const Roster& roster, NodeId member) {
-  return context.IsRunning(member.server) && !IsLost(context, roster, member.server);
+bool IsPresent(const Context& context, NodeId member) {
+  return context.IsRunning(member.server) && !IsLost(context, member.server);
 }
 
 // Known before any verdict: whoever asks may be about to stop another server on the strength of it.
@@ -27,24 +29,24 @@ bool HasEnded(const Context& context, NodeId member) {
 }
 
 // With fewer, a tablet that has lost a member cannot get another, and so cannot serve.
-bool HasEnoughServers(const Context& context, const Roster& roster) {
+bool HasEnoughServers(const Context& context) {
   size_t present = 0;
   for (const auto& [id, server] : context.map().servers()) {
-    if (IsPresent(context, roster, {id}) && ++present == kCopies) return true;
+    if (IsPresent(context, {id}) && ++present == kCopies) return true;
   }
   return false;
 }
 
-TabletState StateOf(const Context& context, const Roster& roster, const Tablet& tablet) {
+TabletState StateOf(const Context& context, const Tablet& tablet) {
   const size_t missing = std::ranges::count_if(
-      tablet.members, [&](NodeId member) { return !IsPresent(context, roster, member); });
+      tablet.members, [&](NodeId member) { return !IsPresent(context, member); });
   if (missing == tablet.members.size() || context.IsUnavailable(tablet) ||
-      (missing > 0 && !HasEnoughServers(context, roster))) {
+      (missing > 0 && !HasEnoughServers(context))) {
     return TabletState::kUnavailable;
   }
   const bool one_has_ended =
       std::ranges::any_of(tablet.members, [&](NodeId member) { return HasEnded(context, member); });
-  if (missing > 0 || one_has_ended || context.links.AnyBroken(tablet.members)) {
+  if (missing > 0 || one_has_ended || context.detector.AnyBroken(tablet.members)) {
     return TabletState::kRepairing;
   }
   if (tablet.IsSettled()) return TabletState::kOk;
@@ -60,9 +62,9 @@ bool HasThreeCopies(const Context& context, const Tablet& tablet, TabletState st
   return serving && tablet.members.size() - tablet.filling.size() >= kCopies;
 }
 
-uint32_t CopiesMissing(const Context& context, const Roster& roster, const Tablet& tablet) {
+uint32_t CopiesMissing(const Context& context, const Tablet& tablet) {
   const auto runs = [&](NodeId node) {
-    return IsPresent(context, roster, node) && !HasEnded(context, node);
+    return IsPresent(context, node) && !HasEnded(context, node);
   };
   size_t complete = std::ranges::count_if(tablet.members, [&](NodeId member) {
     return runs(member) && !Includes(tablet.filling, member);
@@ -100,9 +102,9 @@ ServerDisk DescribeDisk(const ServerInfo& info, const Reports::Server& server) {
   return all;
 }
 
-ServerStatus DescribeServer(const Context& context, const Roster& roster, const ServerInfo& info) {
+ServerStatus DescribeServer(const Context& context, const ServerInfo& info) {
   ServerStatus status{.info = info};
-  if (IsLost(context, roster, info.id)) status.info.state = ServerState::kDown;
+  if (IsLost(context, info.id)) status.info.state = ServerState::kDown;
   const Reports::Server* heard = context.reports.Find(info.id);
   if (heard != nullptr) status.disk = DescribeDisk(info, *heard);
   if (heard == nullptr || status.info.state == ServerState::kDown) return status;
@@ -111,7 +113,7 @@ ServerStatus DescribeServer(const Context& context, const Roster& roster, const 
   return status;
 }
 
-TabletStatus DescribeTablet(const Context& context, const Roster& roster, const Tablet& tablet) {
+TabletStatus DescribeTablet(const Context& context, const Tablet& tablet) {
   const Usage usage = context.load.Of(tablet.slots);
   TabletStatus status{
       .slots = tablet.slots,
@@ -120,9 +122,9 @@ TabletStatus DescribeTablet(const Context& context, const Roster& roster, const 
       .backups = context.Names(Nodes(tablet.members.begin() + 1, tablet.members.end())),
       .filling = context.Names(tablet.filling),
       .donors = context.Names(tablet.donors),
-      .state = StateOf(context, roster, tablet),
+      .state = StateOf(context, tablet),
       .started = tablet.started,
-      .copies_missing = CopiesMissing(context, roster, tablet),
+      .copies_missing = CopiesMissing(context, tablet),
       .progress = Progress(context, tablet),
       .traffic = usage.traffic,
       .records = usage.records,
@@ -142,13 +144,13 @@ TabletStatus DescribeTablet(const Context& context, const Roster& roster, const 
 
 }  // namespace
 
-size_t CountUnavailable(const Context& context, const Roster& roster) {
+size_t CountUnavailable(const Context& context) {
   return std::ranges::count_if(context.map().tablets(), [&](const Tablet& tablet) {
-    return StateOf(context, roster, tablet) == TabletState::kUnavailable;
+    return StateOf(context, tablet) == TabletState::kUnavailable;
   });
 }
 
-ClusterStatus DescribeCluster(const Context& context, const Roster& roster) {
+ClusterStatus DescribeCluster(const Context& context) {
   const ClusterMap& map = context.map();
   // One that has just started has only the map's word for it, which a power cut leaves as it was.
   const bool hears_any = std::ranges::any_of(map.servers(), [&](const auto& entry) {
@@ -162,12 +164,11 @@ ClusterStatus DescribeCluster(const Context& context, const Roster& roster) {
   std::map<std::string, ServerStatus> servers;
   for (const auto& [id, info] : map.servers()) {
     if (info.state != ServerState::kDown || !servers.contains(info.name)) {
-      servers[info.name] = DescribeServer(context, roster, info);
+      servers[info.name] = DescribeServer(context, info);
     }
   }
   for (const Tablet& tablet : map.tablets()) {
-    const TabletStatus& shown =
-        status.tablets.emplace_back(DescribeTablet(context, roster, tablet));
+    const TabletStatus& shown = status.tablets.emplace_back(DescribeTablet(context, tablet));
     status.healthy = status.healthy && HasThreeCopies(context, tablet, shown.state);
 
     ServerStatus& owner = servers[shown.owner];

@@ -30,9 +30,9 @@ Term::Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, Meta
               [this](const MapUpdate& update) { publisher_.Publish(update); }),
       publisher_(senses.clock, outbox, ledger_.map(), recorded.updates),
       draft_(senses.clock, recorded.map, DrawClusterId(config.seed + recorded.head.term)),
-      context_{senses.clock,     senses.reports, senses.links, senses.load,
+      context_{senses.clock,     senses.reports, senses.detector, senses.load,
                senses.latencies, draft_,         senses.events},
-      roster_(context_, recorded.notes, senses.patience),
+      roster_(context_, recorded.notes),
       moves_(context_, recorded.notes),
       repair_(context_, moves_),
       balancer_(context_, roster_, moves_) {
@@ -73,7 +73,7 @@ void Term::Decide() {
 }
 
 void Term::NoteUnavailable() {
-  const size_t count = CountUnavailable(context_, roster_);
+  const size_t count = CountUnavailable(context_);
   if (std::exchange(unavailable_, count) == count) return;
   if (count == 0) return context_.events.Add("repair", "no tablet is unavailable any more");
   context_.events.Add("loss", "{} tablets are unavailable: too few copies or servers are in reach",
@@ -115,7 +115,7 @@ void Term::Abandon() {
 ClusterStatus Term::Status() const {
   Context recorded = context_;
   recorded.viewed = &ledger_.map();
-  ClusterStatus status = DescribeCluster(recorded, roster_);
+  ClusterStatus status = DescribeCluster(recorded);
   status.coordinator = config_.name;
   return status;
 }

@@ -24,6 +24,7 @@ class Term : public Admin {
        const Recorded& recorded);
 
   const Ledger& ledger() const { return ledger_; }
+  const ClusterMap& draft_map() const { return draft_.map(); }
   Publisher& publisher() { return publisher_; }
 
   void Decide();

@@ -34,7 +34,8 @@ void Balancer::Trigger::Observe(const Levels& levels, Instant now) {
 void Balancer::Review() {
   const Instant now = context_.clock.Now();
   // At every call: a small repair can begin and end between two rounds.
-  const bool repairing = MustYieldToRepair() || context_.links.IsCongested();
+  const bool repairing =
+      MustYieldToRepair() || context_.detector.network() >= NetworkState::kDisrupted;
   if (repairing) calm_at_ = now + kCalmFor;
   if (now < next_round_ || context_.map().tablets().empty()) return;
   next_round_ = now + kRoundInterval;
@@ -146,7 +147,7 @@ absl::Status Balancer::Drain(const std::string& name) {
   ServerInfo draining = *server;
   draining.state = ServerState::kDraining;
   trial.PutServer(draining);
-  const Context supposed{context_.clock, context_.reports,   context_.links,
+  const Context supposed{context_.clock, context_.reports,   context_.detector,
                          context_.load,  context_.latencies, trial,
                          context_.events};
   Plan plan(supposed, {}, Plan::Pace::kUnlimited);
@@ -190,7 +191,7 @@ bool Balancer::MustYieldToRepair() const {
   return std::ranges::any_of(context_.map().tablets(), [&](const Tablet& tablet) {
     const bool refilling = context_.IsCopying(tablet) && context_.map().IsRestoring(tablet);
     const bool broken =
-        !context_.AllLive(tablet.members) || context_.links.AnyBroken(tablet.members);
+        !context_.AllLive(tablet.members) || context_.detector.AnyBroken(tablet.members);
     return (refilling || broken) && !context_.IsUnavailable(tablet);
   });
 }

@@ -63,7 +63,7 @@ Nodes WithIdlestAsOwner(const Plan& plan, const Nodes& members) {
 bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, const Levels& ownership,
                            Levels::Concern concern, Peers peers, ServerId giver, ServerId taker) {
   const Context& context = plan.context();
-  if (context.links.IsShaky(taker)) return false;
+  if (context.detector.IsShaky(taker)) return false;
   if (peers == Peers::kAny && levels.Ratio({giver}) < kOutranksPeersFrom) return false;
   // Ownership goes with the copy if it would otherwise have to follow.
   const Share& from = plan.census().Of(giver);

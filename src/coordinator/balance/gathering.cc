@@ -77,7 +77,7 @@ bool KeepsLevel(const Plan& plan, const Levels& memory, const Levels& ownership,
   const Tablet& tablet = *stray.stock->tablet;
   const Nodes& members = stray.neighbour->members;
   const Nodes joiners = NotIn(tablet.members, members);
-  const auto is_shaky = [&](NodeId node) { return plan.context().links.IsShaky(node.server); };
+  const auto is_shaky = [&](NodeId node) { return plan.context().detector.IsShaky(node.server); };
   return ownership.Tolerates(tablet.Owner(), members.front(), OwnershipOf(plan, tablet.slots)) &&
          memory.Tolerates(NotIn(members, tablet.members), joiners,
                           plan.census().Weight(tablet.slots)) &&

@@ -110,7 +110,7 @@ class Relief {
 
   void ConsiderCopying() {
     for (const NodeId taker : levels_.Takers()) {
-      if (context_.links.IsShaky(taker.server)) continue;
+      if (context_.detector.IsShaky(taker.server)) continue;
       for (Plan::Stock* stock : stocks_) {
         if (!NodeOn(stock->tablet->members, taker.server)) Consider(*stock, taker);
       }

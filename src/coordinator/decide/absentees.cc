@@ -16,7 +16,7 @@ constexpr size_t kWorthRecallingShare = 4;
 
 std::optional<Nodes> MembersWith(const Context& context, const Tablet& tablet, NodeId absentee) {
   const ServerId server = absentee.server;
-  if (!context.IsWilling(server) || context.links.IsAccused(server) ||
+  if (!context.IsWilling(server) || context.detector.IsAccused(server) ||
       context.clock.Now() - context.reports.Find(server)->steady_since < kBackFor ||
       NodeOn(tablet.members, server)) {
     return std::nullopt;
@@ -30,7 +30,7 @@ std::optional<Nodes> MembersWith(const Context& context, const Tablet& tablet, N
     }
     Nodes members = tablet.members;
     std::ranges::replace(members, filler, absentee);
-    if (!context.links.AnyBroken(members) &&
+    if (!context.detector.AnyBroken(members) &&
         Crowding(context, members) <= Crowding(context, tablet.members)) {
       return members;
     }

@@ -81,7 +81,7 @@ bool Context::IsSound(const Tablet& tablet) const {
   return tablet.started &&
          std::ranges::all_of(tablet.members,
                              [&](NodeId member) { return IsRunning(member.server); }) &&
-         !links.AnyBroken(tablet.members);
+         !detector.AnyBroken(tablet.members);
 }
 
 bool Context::IsCopying(const Tablet& tablet) const {

@@ -7,8 +7,8 @@
 #include "base/time.h"
 #include "coordinator/event_log.h"
 #include "coordinator/ledger/draft.h"
+#include "coordinator/watch/failure_detector.h"
 #include "coordinator/watch/latencies.h"
-#include "coordinator/watch/links.h"
 #include "coordinator/watch/load.h"
 #include "coordinator/watch/reports.h"
 
@@ -19,7 +19,7 @@ struct Context {
   // Counts only this coordinator's running time.
   const Clock& clock;
   const Reports& reports;
-  const Links& links;
+  const FailureDetector& detector;
   const Load& load;
   const Latencies& latencies;
   Draft& draft;

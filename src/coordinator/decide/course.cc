@@ -25,8 +25,9 @@ void Seat(const Context& context, const Tablet& tablet, const Nodes& wanted, siz
     if (members.size() == count_max || NodeOn(members, node.server)) continue;
     members.push_back(node);
     const bool may_return = Includes(tablet.donors, node) && !NodeOn(tablet.members, node.server) &&
-                            context.IsWilling(node.server) && !context.links.IsAccused(node.server);
-    if (!(Includes(tablet.members, node) || may_return) || context.links.AnyBroken(members)) {
+                            context.IsWilling(node.server) &&
+                            !context.detector.IsAccused(node.server);
+    if (!(Includes(tablet.members, node) || may_return) || context.detector.AnyBroken(members)) {
       members.pop_back();
     }
   }

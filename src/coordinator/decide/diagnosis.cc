@@ -29,7 +29,7 @@ std::string Diagnose(const Context& context, const Tablet& tablet) {
   for (const NodeId member : tablet.members) {
     if (!Includes(live, member)) return context.Server(member.server).name + " is down";
   }
-  if (context.links.AnyBroken(live)) {
+  if (context.detector.AnyBroken(live)) {
     Mark("coordinator.broken_link");
     return "a link is broken among " + context.List(live);
   }
@@ -46,7 +46,7 @@ bool IsCutOffFromThePast(const Context& context, const Tablet& tablet, NodeId no
   const auto misses = [&](const Nodes& holders, size_t count) {
     const Nodes live = context.Live(holders);
     const size_t broken = std::ranges::count_if(
-        live, [&](NodeId holder) { return context.links.IsBroken(node.server, holder.server); });
+        live, [&](NodeId holder) { return context.detector.IsBroken(node.server, holder.server); });
     return broken > 0 && broken + holders.size() - live.size() >= count;
   };
   if (tablet.filling.size() == tablet.members.size() && misses(tablet.donors, kCopies)) return true;

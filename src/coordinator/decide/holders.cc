@@ -48,7 +48,7 @@ Nodes WithHolders(const Context& context, Nodes members, const std::vector<Holde
     if (members.size() >= kCopies) break;
     if (NodeOn(members, holder.node.server) || !context.IsWilling(holder.node.server)) continue;
     members.push_back(holder.node);
-    if (context.links.AnyBroken(members)) members.pop_back();
+    if (context.detector.AnyBroken(members)) members.pop_back();
   }
   return members;
 }

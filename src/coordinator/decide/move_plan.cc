@@ -99,7 +99,7 @@ class Planner {
     }
 
     Tablet piece = Propose(old, slots, *members);
-    if (context_.links.AnyBroken(piece.members)) {
+    if (context_.detector.AnyBroken(piece.members)) {
       return Refusal("a link is broken among {}", context_.List(piece.members));
     }
     return piece;

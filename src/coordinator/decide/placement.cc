@@ -86,11 +86,11 @@ std::optional<ServerId> Placement::Recruit(const Tablet& old, SlotRange slots, c
     if (!context_.map().IsLive(id) || NodeOn(members, id) || NodeOn(avoid, id)) return;
     Nodes joined = members;
     joined.push_back({id});
-    if (context_.links.AnyBroken(joined)) return;
+    if (context_.detector.AnyBroken(joined)) return;
     const double lacking = memory.Lacking(id, slots, size);
     const double overflow = std::clamp(lacking - memory.Room(id), 0.0, lacking);
-    const Rank rank{.unheard = !context_.reports.Hears(id) || context_.links.IsAccused(id),
-                    .shaky = context_.links.IsShaky(id),
+    const Rank rank{.unheard = !context_.reports.Hears(id) || context_.detector.IsAccused(id),
+                    .shaky = context_.detector.IsShaky(id),
                     .overflow = overflow / std::max<double>(1, context_.Server(id).memory_budget),
                     .draining = context_.Server(id).state == ServerState::kDraining,
                     .crowding = Crowding(context_, joined),

@@ -21,8 +21,7 @@ constexpr Duration kRemovalInterval = 500ms;
 
 }  // namespace
 
-Roster::Roster(const Context& context, const Notes& notes, const Patience& patience)
-    : context_(context), silences_(context, patience) {
+Roster::Roster(const Context& context, const Notes& notes) : context_(context) {
   if (const auto note = notes.find(kDrainingNote); note != notes.end()) {
     const auto ids = FromStored<std::vector<ServerId>>(note->second);
     if (ids) draining_.insert(ids->begin(), ids->end());
@@ -30,7 +29,6 @@ Roster::Roster(const Context& context, const Notes& notes, const Patience& patie
 }
 
 void Roster::Review() {
-  silences_.Review();
   AwaitTheStopped();
   EjectTheSilent();
   AdmitTheHeard();
@@ -72,11 +70,10 @@ std::string_view Roster::WhyDown(const ServerInfo& server) const {
         restarting_since_ && context_.clock.Now() - *restarting_since_ >= kRestartTime;
     return late ? "it has not been started again" : "";
   }
-  if (unheard >= silences_.Limit(server.id) && context_.links.IsAccused(server.id)) {
-    return "neither its peers nor the coordinator hear it";
-  }
+  const ServerVerdict verdict = context_.detector.VerdictOn(server.id);
+  if (verdict == ServerVerdict::kDown) return "neither its peers nor the coordinator hear it";
   if (restarted) return "it has been restarted";
-  if (!silences_.IsInTouch() || !silences_.IsMissing(server.id)) return "";
+  if (verdict != ServerVerdict::kDownWithoutWitness) return "";
   Mark("coordinator.ejected_without_witness");
   return "it has stopped reporting, and no peer vouches for it";
 }

@@ -5,7 +5,6 @@
 #include <string_view>
 
 #include "coordinator/decide/context.h"
-#include "coordinator/decide/silences.h"
 #include "coordinator/ledger/schema.h"
 
 namespace gimbal::coordination {
@@ -13,7 +12,7 @@ namespace gimbal::coordination {
 // Decides which servers are in the map, and which of them are up. See journal/who-is-down.md.
 class Roster {
  public:
-  Roster(const Context& context, const Notes& notes, const Patience& patience);
+  Roster(const Context& context, const Notes& notes);
 
   void Review();
 
@@ -22,7 +21,6 @@ class Roster {
 
   // Many servers were down and are coming back, so the rest may be about to.
   bool IsRegrouping() const { return awaits_stopped_ || context_.clock.Now() < regrouping_until_; }
-  bool IsMissing(ServerId id) const { return silences_.IsMissing(id); }
 
  private:
   void AwaitTheStopped();
@@ -36,7 +34,6 @@ class Roster {
   void RemoveTheForgotten();
 
   const Context& context_;
-  Silences silences_;
   std::set<ServerId> draining_;
   // Servers whose refusal is already logged.
   std::set<ServerId> refused_;

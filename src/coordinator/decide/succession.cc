@@ -32,11 +32,11 @@ std::vector<Nodes> SurvivorsByPreference(const Context& context, const Tablet& t
     for (size_t i = 0; i < live.size(); ++i) {
       if ((mask >> i & 1) != 0) set.push_back(live[i]);
     }
-    if (set.size() <= kCopies && !context.links.AnyBroken(set)) sets.push_back(set);
+    if (set.size() <= kCopies && !context.detector.AnyBroken(set)) sets.push_back(set);
   }
   std::ranges::stable_sort(sets, {}, [&](const Nodes& set) {
     size_t broken = 0;
-    for (const NodeId node : set) broken += context.links.CountBroken(node.server);
+    for (const NodeId node : set) broken += context.detector.CountBroken(node.server);
     return std::tuple(kCopies - set.size(), broken, kCopies - CountComplete(tablet, set));
   });
   return sets;
@@ -48,7 +48,7 @@ NodeId ChooseOwner(const Context& context, const Census& census, const Tablet& t
   return *std::ranges::min_element(survivors, {}, [&](NodeId node) {
     const Share& share = census.Of(node.server);
     const bool doubtful = !context.reports.Hears(node.server) ||
-                          context.links.IsAccused(node.server) ||
+                          context.detector.IsAccused(node.server) ||
                           (stalled && node == tablet.Owner());
     // An owner that serves stays, even if it is filling: clients need not be redirected.
     const bool serving = tablet.started && node == tablet.Owner();

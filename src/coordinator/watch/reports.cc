@@ -1,6 +1,7 @@
 #include "coordinator/watch/reports.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace gimbal::coordination {
 namespace {
@@ -25,9 +26,7 @@ bool Reports::Take(NodeId from, const Report& report) {
 
   const Instant now = clock_.Now();
   if (!shard.any || now - shard.heard_at >= kUnheard) server.steady_since = now;
-  if (shard.any) {
-    patience_.NoteSilence(from.server, now - shard.heard_at - Bounded(report.interval));
-  }
+  if (shard.any) shard.held_up = now - shard.heard_at - Bounded(report.interval);
   shard.report = report;
   std::ranges::sort(shard.report.replicas, {}, &ReplicaStatus::tablet);
   shard.heard_at = now;

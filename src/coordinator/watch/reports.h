@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/time.h"
-#include "coordinator/watch/patience.h"
 #include "wire/report_messages.h"
 #include "wire/timing.h"
 
@@ -25,6 +24,8 @@ class Reports {
   struct Shard {
     Report report;
     Instant heard_at;
+    // How much longer this report took to arrive than the one before it.
+    Duration held_up{};
     bool any = false;
     // When it closed its connection, if it has not reported since.
     std::optional<Instant> hung_up_at;
@@ -43,7 +44,7 @@ class Reports {
     MapVersion map_version = 0;
   };
 
-  Reports(const Clock& clock, Patience& patience) : clock_(clock), patience_(patience) {}
+  explicit Reports(const Clock& clock) : clock_(clock) {}
 
   // False if the report is overtaken or makes no sense.
   bool Take(NodeId from, const Report& report);
@@ -75,7 +76,6 @@ class Reports {
   bool Hears(const Server& server) const;
 
   const Clock& clock_;
-  Patience& patience_;
   std::map<ServerId, Server> servers_;
   Instant scanned_since_;
   Instant scanned_until_ = Instant::min();
