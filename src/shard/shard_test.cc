@@ -13,12 +13,12 @@ namespace {
 // Time stands still.
 class FillingShardTest : public testing::Test, Clock, Outbox, ClientLink {
  protected:
-  FillingShardTest() {
+  explicit FillingShardTest(Version since = StartOf(Epoch{1})) {
     const Nodes members{{ServerId{2}}, {ServerId{3}}, shard_.id()};
     MapUpdate map{.cluster = 1, .to = 1, .tablets = {{kAllSlots, Epoch{2}, members}}};
     for (const NodeId member : members) map.servers.push_back({.id = member.server});
     shard_.OnMessage(NodeId::Coordinator(0), map);
-    const LogTail tail{kAllSlots, Epoch{1}, StartOf(Epoch{1})};
+    const LogTail tail{kAllSlots, Epoch{1}, since};
     shard_.OnMessage(members.front(), Install{{kAllSlots, Epoch{2}}, members, {tail}});
     LetPeersAnswer();
   }
@@ -57,10 +57,14 @@ class FillingShardTest : public testing::Test, Clock, Outbox, ClientLink {
     while (shard_.scheduler().HasWork()) shard_.FinishTurn(std::nullopt, [] {});
   }
 
+  void FromOwner(const Message& message) { shard_.OnMessage({ServerId{2}}, message); }
+
   static constexpr std::string_view kOneNil = "*1\r\n$-1\r\n";
 
   std::string donors_record_;
   std::string output_;
+  // Encoded.
+  std::vector<std::string> chunks_sent_;
   MemoryPool pool_{64 * kMiB, MemoryPool::Backing::kHeap};
 
  private:
@@ -73,6 +77,8 @@ class FillingShardTest : public testing::Test, Clock, Outbox, ClientLink {
     if (const auto* pull = std::get_if<KeyPull>(&message)) {
       answers_.emplace_back(
           to, KeyReply{pull->id, std::vector<KeyAnswer>(pull->asks.size(), {donors_record_})});
+    } else if (std::holds_alternative<SlotChunk>(message)) {
+      EncodeMessage(message, chunks_sent_.emplace_back());
     } else if (const auto* ping = std::get_if<Ping>(&message)) {
       answers_.emplace_back(to, Pong{.ping_sent_at = ping->sent_at, .promised = ping->tablets});
     }
@@ -83,6 +89,32 @@ class FillingShardTest : public testing::Test, Clock, Outbox, ClientLink {
   Shard shard_{{.server = {.id = ServerId{1}}}, *this, *this, pool_};
   std::unique_ptr<Session> session_;
 };
+
+class CompleteShardTest : public FillingShardTest {
+ protected:
+  CompleteShardTest() : FillingShardTest(Version{}) {}
+};
+
+// The second slot's `since` tells the donor of a commit, which overwrites the first slot's record.
+TEST_F(CompleteShardTest, APartLacksNoRecordAsOfTheCommitPointThatItNames) {
+  const Version start = StartOf(Epoch{2});
+  const Version first = Next(start);
+  const Version second = Next(first);
+  std::string old_record;
+  std::string new_record;
+  AppendRecord({{"k"}, "old", first}, old_record);
+  AppendRecord({{"k"}, "new", second}, new_record);
+  FromOwner(Append{
+      {kAllSlots, Epoch{2}}, first, start, {{1, first, old_record}, {1, second, new_record}}});
+  Turn();
+  FromOwner(SlotPull{.id = 1, .bytes = 10'000, .asks = {{1, first}, {2, second}}});
+  DoBackgroundWork();
+
+  ASSERT_FALSE(chunks_sent_.empty());
+  const SlotPart part = std::get<SlotChunk>(*DecodeMessage(chunks_sent_.front())).parts.at(0);
+  EXPECT_EQ(part.status, SlotPart::Status::kEnd);
+  EXPECT_TRUE(part.records == old_record || part.commit == second);
+}
 
 TEST_F(FillingShardTest, RefusesMissesWhileTooManyKeysAreWanted) {
   for (int i = 0; i < 8; ++i) Read(60'000);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <optional>
-#include <vector>
 
 #include "store/slot_store.h"
 #include "store/store.h"
@@ -48,23 +47,29 @@ bool SlotStore::Export(LogCursor& cursor, size_t bytes_max, VersionRange version
 // It reads the index and the segments' descriptors, and hardly ever a record.
 bool SlotStore::ListByHash(uint64_t& position, size_t bytes_max, GatherList& list) const {
   const size_t records_max = std::max(bytes_max / kRecordBytesMin, SlotLog::kSegmentRecordsMax);
-  std::vector<const char*>& records = list.records_;
-  records.reserve(std::min(records_max, index_.Size()));
+  list.records_.resize(std::min(records_max, index_.Size()));
+  const char** end = list.records_.data();
   size_t bytes = 0;
+  size_t seen = 0;
   uint32_t first_hash = 0;
-  const auto take = [&](const IndexEntry& entry) {
-    const Location at = entry.Where();
-    const size_t size = log_.MeanRecordBytes(at.segment);
-    if (bytes == 0) {
-      first_hash = entry.Hash();
-    } else if (bytes + size > bytes_max || records.size() >= records_max) {
-      return false;
+  const auto take = [&](SlotIndex::Batch batch) {
+    if (seen == 0 && !batch.empty()) first_hash = batch.front()->Hash();
+    batch = batch.first(std::min(batch.size(), records_max - seen));
+    for (const IndexEntry* entry : batch) log_.PrefetchSegment(entry->Where().segment);
+    size_t sum = bytes;
+    size_t taken = 0;
+    for (; taken < batch.size(); ++taken) {
+      const SlotLog::Listing record = log_.List(batch[taken]->Where());
+      if (sum + record.mean_size > bytes_max && sum > 0) break;
+      sum += record.mean_size;
+      if (!record.is_void) *end++ = record.bytes;
     }
-    bytes += size;
-    if (!log_.IsVoid(at)) records.push_back(log_.BytesAt(at));
-    return true;
+    bytes = sum;
+    seen += taken;
+    return taken;
   };
-  const std::optional<uint32_t> next = index_.VisitFrom(static_cast<uint32_t>(position), take);
+  const std::optional<uint32_t> next = index_.ScanInBatches(static_cast<uint32_t>(position), take);
+  list.records_.resize(end - list.records_.data());
   list.estimated_bytes_ = bytes;
   // The cursor cannot go on among records of one hash, so then the sweep starts again in the log.
   position = next == first_hash ? 0 : kByHash | next.value_or(UINT32_MAX);

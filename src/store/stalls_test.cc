@@ -44,7 +44,7 @@ TEST(Stalls, BulkDataLandsOnPagesThatAreAlreadyThere) {
   EXPECT_TRUE(Eventually([] {
     MemoryPool pool(64 * kMiB, Backing::kMapped);
     NumberedRecords data(pool, 1);
-    Eventually([&] { return pool.Warm(0); });
+    Eventually([&] { return data.store.Warm(0); });
     const long before = FaultsOfThisThread();
     data.Load(kRecords);
     return FaultsOfThisThread() - before < kPages / 4;

@@ -80,6 +80,10 @@ void Store::PublishGarbage() {
   pool_.garbage_ += garbage - std::exchange(garbage_published_, garbage);
 }
 
+bool Store::Warm(size_t bytes, size_t bytes_to_come) {
+  return arena_.Warm(bytes, bytes_to_come - std::min(bytes_to_come, arena_.HoleBytes()));
+}
+
 bool Store::CanShare() const { return !IsCrowded(kWastePerRoom); }
 
 Pin Store::PinRecords(std::span<const GatherList> lists) {

@@ -38,6 +38,12 @@ class Store {
   // Until they have left MemoryPool::Used().
   size_t DiscardedBytesLeft() const;
 
+  // Whether `bytes` of bulk data can be stored without a page fault. Asking has the pager fault
+  // pages in for a while, for these and for as much of `bytes_to_come` as it can. So ask only with
+  // bulk work in hand, and if the answer is no, again soon. It also says yes when the machine is
+  // too busy for the pager to run at all.
+  bool Warm(size_t bytes, size_t bytes_to_come = 0);
+
   // Another thread may work on the store's memory in two ways. Nothing is compacted meanwhile, so
   // neither is allowed while the pool needs the memory that this shard wastes.
   bool CanShare() const;

@@ -141,7 +141,7 @@ void Move(benchmark::State& state) {
         GatherList list;
         exports.Time([&] { done = source.slots[i]->Export(cursor, kChunkBytes, {}, list); });
         gathers.Time([&] { list.AppendTo(chunk); });
-        while (!target_pool.Warm(0)) std::this_thread::sleep_for(50us);
+        while (!target.store.Warm(0)) std::this_thread::sleep_for(50us);
         surveys.Time([&] { run.Survey(chunk, target.store.secret()); });
         bool lent = false;
         merges.Time([&] { lent = target.store.Lend(run); });

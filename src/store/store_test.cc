@@ -127,11 +127,12 @@ TEST(StoreTest, FreedPagesAreKeptUntilAnotherShardNeedsTheBudget) {
   giver.Load(200'000);
   const size_t held = pool.Used();
   // The pager has seen the peak once it has enlarged the reserve above it.
-  ASSERT_TRUE(Eventually([&] { return pool.Warm(8 * kMiB) && ResidentBytes() > before + held; }));
+  ASSERT_TRUE(
+      Eventually([&] { return giver.store.Warm(8 * kMiB) && ResidentBytes() > before + held; }));
   giver.store.Discard(std::move(giver.slots[0]));
   Settle(giver.store);
   for (int look = 0; look < 100; ++look) {
-    pool.Warm(8 * kMiB);
+    giver.store.Warm(8 * kMiB);
     std::this_thread::sleep_for(1ms);
     ASSERT_GT(ResidentBytes(), before + held);
   }
@@ -156,9 +157,23 @@ TEST(StoreTest, TheReserveIsLargeOnlyWhileBulkWorkAsksForIt) {
   if (!kResidentSizeIsOurs) GTEST_SKIP();
   const size_t before = ResidentBytes();
   MemoryPool pool(1024 * kMiB, Backing::kMapped);
-  const Store store(pool);
-  EXPECT_TRUE(Eventually([&] { return pool.Warm(0) && ResidentBytes() > before + 2 * kMiB; }));
+  Store store(pool);
+  EXPECT_TRUE(Eventually([&] { return store.Warm(0) && ResidentBytes() > before + 2 * kMiB; }));
   EXPECT_TRUE(Eventually([&] { return ResidentBytes() < before + kMiB; }));
+}
+
+TEST(StoreTest, PagesAreFaultedInForTheDataThatOneShardExpects) {
+  if (!kResidentSizeIsOurs) GTEST_SKIP();
+  constexpr size_t kToCome = 64 * kMiB;
+  const size_t before = ResidentBytes();
+  MemoryPool pool(1024 * kMiB, Backing::kMapped);
+  Store filler(pool);
+  const Store bystander(pool);
+  const auto is_ready = [&] {
+    return filler.Warm(0, kToCome) && ResidentBytes() > before + kToCome;
+  };
+  EXPECT_TRUE(Eventually(is_ready));
+  EXPECT_LT(ResidentBytes(), before + kToCome + 10 * kMiB);
 }
 
 // Each shard's top runs up and down through the pages that the pager is giving back.

@@ -57,6 +57,10 @@ class Chute : private Watcher {
     return receiver_waits_.exchange(true) ? nullptr : ring_.Pop();
   }
 
+  // For a receiver that will look again soon by itself. That spares the sender a system call, and
+  // on a virtual machine several microseconds for waking another core.
+  Item* Poll() { return ring_.Pop(); }
+
   int bell() const { return bell_.get(); }
   void Hush() {
     eventfd_t rings = 0;

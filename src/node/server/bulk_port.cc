@@ -45,18 +45,15 @@ void BulkPort::SendChunk(NodeId to, const Endpoint& port, ListedChunk&& listed, 
   dock_.outbound.Send(parcel);
 }
 
-bool BulkPort::HasWork(const Clock& clock) {
-  return HasDelivery() || (!relay_.has_own_thread() && clock.Now() >= relay_watcher_.step_due);
+bool BulkPort::HasWork(const Clock& clock, bool polls) {
+  if (arrived_ == nullptr) arrived_ = polls ? dock_.inbound.Poll() : dock_.inbound.Receive();
+  return arrived_ != nullptr ||
+         (!relay_.has_own_thread() && clock.Now() >= relay_watcher_.step_due);
 }
 
 void BulkPort::Work(Mesh::Node& node, Store& store, const Clock& clock) {
-  if (HasDelivery()) return TakeDelivery(node, store);
+  if (arrived_ != nullptr) return TakeDelivery(node, store);
   relay_watcher_.step_due = relay_.Step() ? Instant::min() : clock.Now() + kStepInterval;
-}
-
-bool BulkPort::HasDelivery() {
-  if (arrived_ == nullptr) arrived_ = dock_.inbound.Receive();
-  return arrived_ != nullptr;
 }
 
 void BulkPort::TakeDelivery(Mesh::Node& node, Store& store) {

@@ -16,7 +16,8 @@ class BulkPort final {
   void Send(NodeId to, const Endpoint& port, const Message& message);
   void SendChunk(NodeId to, const Endpoint& port, ListedChunk&& listed, Store& store);
 
-  bool HasWork(const Clock& clock);
+  // Unless the shard `polls`, a delivery that comes later wakes it.
+  bool HasWork(const Clock& clock, bool polls);
   // One slice: takes a delivery a step further, or else does some of the relay's I/O.
   void Work(Mesh::Node& node, Store& store, const Clock& clock);
 
@@ -28,7 +29,6 @@ class BulkPort final {
 
   // Null if too many are under way.
   Parcel* Address(NodeId to, const Endpoint& port);
-  bool HasDelivery();
   void TakeDelivery(Mesh::Node& node, Store& store);
 
   BulkRelay& relay_;

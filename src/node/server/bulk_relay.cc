@@ -12,6 +12,9 @@ namespace {
 
 // Connections that never came up are cleared away this often, at least.
 constexpr Duration kIdleWait = 1s;
+// It sleeps between polls, since the pager and the disk's threads need its core.
+constexpr Duration kPollInterval = 100us;
+constexpr Duration kPollingTime = 5 * kPollInterval;
 
 }  // namespace
 
@@ -49,7 +52,9 @@ void BulkRelay::Run() {
   // machine that is never idle, so a repair always ends.
   const sched_param no_priority{};
   pthread_setschedparam(pthread_self(), SCHED_BATCH, &no_priority);
-  for (bool busy = false; !stopping_;) busy = Turn(busy ? Instant{} : loop_.Now() + kIdleWait);
+  for (bool busy = false; !stopping_;) {
+    busy = Turn(busy ? Instant{} : loop_.Now() + (polls_ ? kPollInterval : kIdleWait));
+  }
 }
 
 bool BulkRelay::Step() {
@@ -61,16 +66,18 @@ bool BulkRelay::Turn(Instant deadline) {
   loop_.Poll(deadline);
   mesh_.DeliverOwn();
   mesh_.Tidy();
-  FillDeliveries();
+  polls_ = has_own_thread_ && loop_.Now() < polls_until_;
+  const bool filled = FillDeliveries();
   const bool sent = SendParcels();
   mesh_.Flush();
+  if (filled || sent) polls_until_ = loop_.Now() + kPollingTime;
   return sent || mesh_.HasOwn() || loop_.Behind();
 }
 
 bool BulkRelay::SendParcels() {
   bool any = false;
   for (size_t shard = 0; shard < docks_.size(); ++shard) {
-    Parcel* parcel = docks_[shard].outbound.Receive();
+    Parcel* parcel = polls_ ? docks_[shard].outbound.Poll() : docks_[shard].outbound.Receive();
     if (parcel == nullptr) continue;
     if (parcel->pin) {
       const Message chunk = parcel->chunk.Gather(gathered_);
@@ -86,13 +93,16 @@ bool BulkRelay::SendParcels() {
   return any;
 }
 
-void BulkRelay::FillDeliveries() {
+bool BulkRelay::FillDeliveries() {
+  bool any = false;
   for (Dock& dock : docks_) {
-    while (Delivery* delivery = dock.to_fill.Receive()) {
+    while (Delivery* delivery = polls_ ? dock.to_fill.Poll() : dock.to_fill.Receive()) {
       delivery->FillBlocks();
       dock.inbound.Send(delivery);
+      any = true;
     }
   }
+  return any;
 }
 
 void BulkRelay::OnMessage(NodeId from, const Message& message) {

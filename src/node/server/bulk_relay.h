@@ -60,9 +60,9 @@ class BulkRelay final : private Mesh::Node {
  private:
   void Run();
   bool Turn(Instant deadline);
-  // Returns whether there was anything to send.
+  // Both return whether there was anything to do.
   bool SendParcels();
-  void FillDeliveries();
+  bool FillDeliveries();
 
   void OnMessage(NodeId from, const Message& message) override;
   std::optional<Address> Locate(NodeId peer) override;
@@ -74,6 +74,9 @@ class BulkRelay final : private Mesh::Node {
   Mesh mesh_;
   const Parcel* sending_ = nullptr;
   std::string gathered_;
+  // Until then its thread looks for work at short intervals, so that shards need not wake it.
+  Instant polls_until_;
+  bool polls_ = false;
   bool stopping_ = false;
   std::mutex stepping_;
   std::thread thread_;

@@ -91,9 +91,10 @@ void ShardThread::Run(uint16_t index) {
   if (!runs_) return;
   pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
   if (disk_ != nullptr) LogLoad(index, shard_.disk()->Status(), clock_.Now() - began_);
-  shard_.scheduler().Add({.shares = kBulkShares,
-                          .has_work = [this] { return bulk_.HasWork(clock_); },
-                          .run_slice = [this] { bulk_.Work(*this, shard_.store(), clock_); }});
+  shard_.scheduler().Add(
+      {.shares = kBulkShares,
+       .has_work = [this] { return bulk_.HasWork(clock_, shard_.scheduler().IsPolling()); },
+       .run_slice = [this] { bulk_.Work(*this, shard_.store(), clock_); }});
   const CpuWaitClock waits;
   while (!stopping_ && !shard_.stopped()) {
     Turn();

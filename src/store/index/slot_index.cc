@@ -1,6 +1,7 @@
 #include "store/index/slot_index.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace gimbal {
@@ -10,6 +11,7 @@ namespace {
 constexpr size_t kSplittingCostMax = 8192;
 constexpr size_t kCostOfATable = 32;
 constexpr size_t kEntriesExpectedMin = 16;
+constexpr size_t kCellsPerBatch = 128;
 
 // The table that table `number` was split from.
 size_t ParentOf(size_t number) { return number - std::bit_floor(number); }
@@ -70,12 +72,40 @@ std::optional<uint32_t> SlotIndex::Scan(uint32_t from, size_t count,
                                         absl::FunctionRef<void(const IndexEntry&)> visit) const {
   size_t visited = 0;
   uint32_t last_hash = from;
-  return VisitFrom(from, [&](const IndexEntry& entry) {
-    if (visited++ >= count && entry.Hash() != last_hash) return false;
-    last_hash = entry.Hash();
-    visit(entry);
-    return true;
+  return ScanInBatches(from, [&](Batch batch) {
+    size_t taken = 0;
+    for (const IndexEntry* entry : batch) {
+      if (visited++ >= count && entry->Hash() != last_hash) break;
+      last_hash = entry->Hash();
+      visit(*entry);
+      ++taken;
+    }
+    return taken;
   });
+}
+
+std::optional<uint32_t> SlotIndex::ScanInBatches(uint32_t from,
+                                                 absl::FunctionRef<size_t(Batch)> take) const {
+  constexpr uint64_t kHashes = uint64_t{1} << 32;
+  for (uint64_t next = from; next < kHashes && size_ > 0;) {
+    const IndexTable& table = tables_[TableOf(static_cast<uint32_t>(next))];
+    for (IndexTable::Entries rest = table.From(static_cast<uint32_t>(next)); !rest.empty();) {
+      const IndexTable::Entries cells = rest.first(std::min(rest.size(), kCellsPerBatch));
+      rest = rest.subspan(cells.size());
+      PrefetchLines(rest.data(), sizeof(IndexEntry) * kCellsPerBatch / kCacheLineBytes);
+      // No branch could predict which cells are empty, so they are sifted without one.
+      std::array<const IndexEntry*, kCellsPerBatch> batch;  // NOLINT: written before it is read.
+      size_t count = 0;
+      for (const IndexEntry& cell : cells) {
+        batch[count] = &cell;
+        count += static_cast<size_t>(!cell.IsEmpty());
+      }
+      const size_t taken = take({batch.data(), count});
+      if (taken < count) return batch[taken]->Hash();
+    }
+    next = (next | ((kHashes >> table.Depth()) - 1)) + 1;
+  }
+  return std::nullopt;
 }
 
 bool SlotIndex::FreeSome() {

@@ -2,8 +2,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <algorithm>
-#include <array>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
@@ -74,32 +72,10 @@ class SlotIndex {
   std::optional<uint32_t> Scan(uint32_t from, size_t count,
                                absl::FunctionRef<void(const IndexEntry&)> visit) const;
 
-  // Shows `take` the entries in that order, until it returns false. Returns the hash of the entry
-  // that it refused, if any.
-  template <typename Take>
-  std::optional<uint32_t> VisitFrom(uint32_t from, Take take) const {
-    constexpr uint64_t kHashes = uint64_t{1} << 32;
-    for (uint64_t next = from; next < kHashes && size_ > 0;) {
-      const IndexTable& table = tables_[TableOf(static_cast<uint32_t>(next))];
-      for (IndexTable::Entries rest = table.From(static_cast<uint32_t>(next)); !rest.empty();) {
-        // No branch could predict which entries are empty, so they are first sifted without one.
-        std::array<const IndexEntry*, kEntriesSifted> used;  // NOLINT: written before it is read.
-        const IndexTable::Entries some = rest.first(std::min(rest.size(), used.size()));
-        rest = rest.subspan(some.size());
-        PrefetchLines(rest.data(), sizeof(IndexEntry) * kEntriesSifted / kCacheLineBytes);
-        size_t count = 0;
-        for (const IndexEntry& entry : some) {
-          used[count] = &entry;
-          count += static_cast<size_t>(!entry.IsEmpty());
-        }
-        for (size_t i = 0; i < count; ++i) {
-          if (!take(*used[i])) return used[i]->Hash();
-        }
-      }
-      next = (next | ((kHashes >> table.Depth()) - 1)) + 1;
-    }
-    return std::nullopt;
-  }
+  // Shows `take` the entries in that order, some at a time. It returns how many it took, and is
+  // shown no more once it has left any. Returns the hash of the first that it left, if any.
+  using Batch = std::span<const IndexEntry* const>;
+  std::optional<uint32_t> ScanInBatches(uint32_t from, absl::FunctionRef<size_t(Batch)> take) const;
 
   // Frees one table, after which the index is good for nothing else. False if none is left.
   bool FreeSome();
@@ -108,7 +84,6 @@ class SlotIndex {
   // On average. The next table to split holds twice this, and takes some 10 us to rebuild.
   static constexpr size_t kTableEntriesMax = 768;
   static constexpr size_t kTableEntriesMin = kTableEntriesMax / 4;
-  static constexpr size_t kEntriesSifted = 128;
 
   template <typename Matches>
   static IndexEntry* FindIn(IndexTable::Entries from, uint32_t hash, Matches matches) {

@@ -87,14 +87,18 @@ class SlotLog {
     return record.IsTombstone() && segments_[at.segment].position + at.offset < tombstones_from_;
   }
 
-  // The same, but it reads the record only if its segment has such tombstones.
-  bool IsVoid(Location at) const {
+  // What a sweep needs to know of a record. It comes from the segment's descriptor, so the record
+  // is read only if the segment has tombstones that are void.
+  struct Listing {
+    const char* bytes;
+    size_t mean_size;
+    bool is_void;
+  };
+  Listing List(Location at) const {
     const Segment& segment = segments_[at.segment];
-    return segment.tombstone_bytes > 0 && segment.position < tombstones_from_ &&
-           IsVoid(Read(at), at);
-  }
-  size_t MeanRecordBytes(uint32_t segment) const {
-    return segments_[segment].size / segments_[segment].records;
+    const bool may_be_void = segment.tombstone_bytes > 0 && segment.position < tombstones_from_;
+    return {segment.block.Data() + at.offset, segment.size / segment.records,
+            may_be_void && IsVoid(Read(at), at)};
   }
 
   // Visits the records of a segment that are not marked dead, as (record, location).

@@ -36,6 +36,11 @@ class Arena {
   bool CanFreeDeferred() const { return !deferred_.empty() && !IsHeld(deferred_.front().pin); }
   void FreeDeferred();
 
+  // See Store::Warm().
+  bool Warm(size_t bytes, size_t bytes_to_come) {
+    return pool_.Warm(region_, bytes, bytes_to_come);
+  }
+
   // Holes included.
   size_t Bytes() const { return static_cast<size_t>(end_ - first_) * sizeof(BlockHeader); }
   size_t HoleBytes() const { return holes_.Bytes() + (skipped_ ? skipped_.Footprint() : 0); }

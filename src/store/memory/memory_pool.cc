@@ -88,7 +88,9 @@ void MemoryPool::TrimHeapIfOverBudget() const {
   mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
 }
 
-bool MemoryPool::Warm(size_t bytes) const { return !pager_ || pager_->Warm(bytes); }
+bool MemoryPool::Warm(Region& region, size_t bytes, size_t bytes_to_come) const {
+  return !pager_ || pager_->Warm(region, bytes, bytes_to_come);
+}
 
 Region& MemoryPool::AddRegion() {
   return regions_.Add(budget_ + budget_ / 2 + kSpareAddresses,

@@ -68,11 +68,6 @@ class MemoryPool {
   // gives them back at once, which can take milliseconds. Otherwise it costs one system call.
   void TrimHeapIfOverBudget() const;
 
-  // Whether this much bulk data can be stored without a page fault. Asking enlarges the
-  // reserve for a while, so ask only with bulk work in hand, and if the answer is no, again soon.
-  // It also says yes when the machine is too busy to refill the reserve at all.
-  bool Warm(size_t bytes) const;
-
  private:
   friend class Arena;
   friend class CopyReservation;
@@ -83,6 +78,7 @@ class MemoryPool {
   void MeasureOverhead();
 
   Region& AddRegion();
+  bool Warm(Region& region, size_t bytes, size_t bytes_to_come) const;
   // Region::SetTop(), accounted for.
   size_t SetTop(Region& region, size_t top);
 

@@ -24,6 +24,11 @@ constexpr size_t kGrowthBytesMax = 32 * kMiB;
 constexpr size_t kMarginBytes = 2 * kMiB;
 constexpr size_t kBulkBytes = 12 * kMiB;
 constexpr auto kBulkLinger = 500ms;
+// On a core of its own it goes further ahead, into what is still to come. The pauses of a move then
+// pay for its bursts.
+constexpr size_t kBulkBytesMax = 256 * kMiB;
+// With less than this ready, a few slow faults would hold the data up.
+constexpr size_t kBulkLeadMin = 2 * kBulkBytes;
 
 // On a machine with no idle core, waiting for this thread would stop a move for good.
 constexpr auto kColdMax = 100ms;
@@ -59,12 +64,10 @@ void Pager::OnTopMoved(const Region& region) {
   if (region.BytesAhead() < low_water || (releases_at_once && region.SurplusBytes() > 0)) Wake();
 }
 
-bool Pager::Warm(size_t bytes) {
-  if (!bulk_asked_) bulk_asked_ = true;
+bool Pager::Warm(Region& region, size_t bytes, size_t bytes_to_come) {
+  region.ExpectBulk(bytes_to_come);
   const size_t needed = std::min({kMarginBytes + bytes + bytes / 2, kBulkBytes, ReserveMax() / 2});
-  bool warm = true;
-  regions_.ForEach([&](const Region& region) { warm &= region.BytesAhead() >= needed; });
-  if (warm) return true;
+  if (region.BytesAhead() >= needed) return true;
   Wake();
   const Time now = std::chrono::steady_clock::now();
   Time since{};
@@ -80,9 +83,10 @@ void Pager::Run() {
   while (!stopping_) {
     woken_ = false;
     const Time now = std::chrono::steady_clock::now();
-    if (cold_since_.exchange(Time{}) != Time{}) behind_until_ = now + kBulkLinger;
+    cold_since_ = Time{};
     const bool demand = SizeReserves(now);
     const bool keeps = KeepFreedPages(now);
+    const PageSize::Need need = NeedOfBulkData(now);
     bool faulted = false;
     bool has_surplus = false;
     regions_.ForEach([&](Region& region) {
@@ -91,15 +95,20 @@ void Pager::Run() {
             std::chrono::steady_clock::now() + (keeps ? kReleasePause : kUrgentReleasePause);
       }
       has_surplus |= region.SurplusBytes() > 0;
-      faulted |= page_size_.Fault(NeedOfBulkData(now), [&] { return region.FaultStep(crew_); });
+      faulted |= page_size_.Fault(need, [&] { return region.FaultStep(crew_); });
     });
     if (!faulted) Sleep(has_surplus ? next_release_ - now : demand ? kTick : kRestingTick);
   }
 }
 
 PageSize::Need Pager::NeedOfBulkData(Time now) const {
-  if (now < bulk_until_ && !options_.has_own_cpu) return PageSize::Need::kShortFaults;
-  return now < behind_until_ ? PageSize::Need::kSpeed : PageSize::Need::kNothing;
+  PageSize::Need need = PageSize::Need::kNothing;
+  for (const auto& [region, demand] : demands_) {
+    if (now >= demand.bulk_until) continue;
+    if (!options_.has_own_cpu) return PageSize::Need::kShortFaults;
+    if (region->BytesAhead() < kBulkLeadMin) need = PageSize::Need::kSpeed;
+  }
+  return need;
 }
 
 bool Pager::KeepFreedPages(Time now) {
@@ -128,8 +137,6 @@ bool Pager::SizeReserves(Time now) {
     next_tick_ = now + kTick;
     on_tick_();
   }
-  if (bulk_asked_.exchange(false)) bulk_until_ = now + kBulkLinger;
-  const size_t bulk = now < bulk_until_ ? kBulkBytes : 0;
   bool raised = false;
   regions_.ForEach([&](Region& region) {
     Demand& demand = demands_[&region];
@@ -137,11 +144,22 @@ bool Pager::SizeReserves(Time now) {
     if (tick) demand.growth = demand.growth / 4 * 3;
     demand.growth = std::min(kGrowthBytesMax, demand.growth + top - std::min(top, demand.top));
     demand.top = top;
+    if (const size_t expected_top = region.TakeExpectedTop()) {
+      demand.expected_top = expected_top;
+      demand.bulk_until = now + kBulkLinger;
+    }
+    const size_t bulk = BulkReserve(demand, now);
     const size_t resting = std::clamp(top / kRestingShare, kRestingBytesMin, kRestingBytesMax);
     region.SetReserve(std::min(ReserveMax(), resting + demand.growth + bulk));
     raised |= demand.growth + bulk > kRestingBytesMin;
   });
   return raised;
+}
+
+size_t Pager::BulkReserve(const Demand& demand, Time now) const {
+  if (now >= demand.bulk_until) return 0;
+  const size_t to_come = demand.expected_top - std::min(demand.expected_top, demand.top);
+  return options_.has_own_cpu ? std::clamp(to_come, kBulkBytes, kBulkBytesMax) : kBulkBytes;
 }
 
 // A region may keep twice its reserve, and all of them together must stay within the budget.

@@ -30,8 +30,8 @@ class Pager {
 
   void OnTopMoved(const Region& region);
 
-  // See MemoryPool::Warm().
-  bool Warm(size_t bytes);
+  // See Store::Warm().
+  bool Warm(Region& region, size_t bytes, size_t bytes_to_come);
 
  private:
   using Time = std::chrono::steady_clock::time_point;
@@ -39,6 +39,8 @@ class Pager {
   struct Demand {
     size_t top = 0;
     size_t growth = 0;  // A sum that decays with each tick.
+    Time bulk_until;
+    size_t expected_top = 0;
     // The highest tops in this period of keeping, and in the one before.
     size_t peak = 0;
     size_t earlier_peak = 0;
@@ -49,6 +51,7 @@ class Pager {
   void Sleep(Duration limit);
   // Returns whether any reserve is still raised by recent demand.
   bool SizeReserves(Time now);
+  size_t BulkReserve(const Demand& demand, Time now) const;
   size_t ReserveMax() const;
   // Returns whether the budget has room for the pages that were freed lately.
   bool KeepFreedPages(Time now);
@@ -61,7 +64,6 @@ class Pager {
   sem_t wakeup_{};
   std::atomic<bool> woken_ = false;
   std::atomic<bool> stopping_ = false;
-  std::atomic<bool> bulk_asked_ = false;
   std::atomic<Time> cold_since_ = Time{};
 
   // The thread's own.
@@ -69,8 +71,6 @@ class Pager {
   Crew crew_;
   PageSize page_size_;
   Time next_tick_;
-  Time bulk_until_;
-  Time behind_until_;
   Time next_period_;
   Time next_release_;
 

@@ -33,6 +33,9 @@ class Region {
   size_t SetTop(size_t top);
   bool Releasing() const { return releasing_.load().end != 0; }
 
+  // Bulk data is coming, and is expected to raise the top by this much.
+  void ExpectBulk(size_t bytes) { expected_top_ = Top() + bytes; }
+
   // For both.
 
   size_t Top() const { return top_; }
@@ -40,11 +43,13 @@ class Region {
   size_t BytesAhead() const;
   size_t SurplusBytes() const;
 
-  // For the pager. Both return whether there was a step to take.
+  // For the pager. The steps return whether there was one to take.
 
   void SetReserve(size_t bytes) { reserve_ = bytes; }
   // Pages below this offset are no surplus, however far the top has fallen.
   void SetKept(size_t offset) { kept_ = offset; }
+  // The top that was last expected, if any has been since the last call; otherwise 0.
+  size_t TakeExpectedTop() { return expected_top_.exchange(0); }
   bool FaultStep(Crew& crew);
   bool ReleaseStep();
 
@@ -67,6 +72,7 @@ class Region {
   std::atomic<size_t> edge_ = 0;
   std::atomic<size_t> reserve_ = 0;
   std::atomic<size_t> kept_ = 0;
+  std::atomic<size_t> expected_top_ = 0;
   std::atomic<Pages> releasing_ = Pages{};
 };
 

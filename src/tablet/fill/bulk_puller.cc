@@ -1,7 +1,10 @@
 #include "tablet/fill/bulk_puller.h"
 
 #include <algorithm>
+#include <span>
+#include <tuple>
 #include <utility>
+#include <vector>
 
 #include "base/marks.h"
 
@@ -16,6 +19,9 @@ constexpr Duration kRateStep = 10ms;
 constexpr Duration kColdPoolWait = 200us;
 // Bounds the work of one chunk when slots are nearly empty.
 constexpr size_t kSlotsPerPullMax = 128;
+// Choosing looks at every fill, and there may be thousands. A more urgent fill that appears waits
+// for at most this many pulls.
+constexpr size_t kFillsChosenMax = 32;
 constexpr Duration kPatienceMax = 5s;
 constexpr Duration kStuckRetryInterval = 250ms;
 
@@ -43,11 +49,12 @@ void BulkPuller::Advance() {
     }
     const size_t bytes = BytesForNextPull(lineage, *donor, now);
     if (bytes == 0) return;
-    if (!context_.pool.Warm(BytesInFlight() + bytes)) {
+    if (!context_.store.Warm(BytesInFlight() + bytes, bytes_to_come_)) {
       wake_at_ = std::min(wake_at_, now + kColdPoolWait);
       return;
     }
     StartPull(*fill, *donor, std::min(bytes, context_.pool.RoomForCopies()), now);
+    next_fills_.pop_front();
   }
 }
 
@@ -75,28 +82,45 @@ size_t BulkPuller::BytesInFlight() const {
   return bytes;
 }
 
-// Repairs before moves; among them the fewest complete copies first, then in turn.
 Fill* BulkPuller::NextFill(Instant now) {
-  Fill* best = nullptr;
-  std::tuple<bool, ptrdiff_t, Instant> best_rank;
+  for (; !next_fills_.empty(); next_fills_.pop_front()) {
+    Fill* fill = fills_.Find(next_fills_.front());
+    if (fill != nullptr && MayPull(*fill, now)) return fill;
+  }
+  ChooseNextFills(now);
+  return next_fills_.empty() ? nullptr : fills_.Find(next_fills_.front());
+}
+
+bool BulkPuller::MayPull(Fill& fill, Instant now) {
+  const Tablet* tablet =
+      fill.ready.empty() || fill.waits_for_memory ? nullptr : fills_.Lineage(fill);
+  if (tablet == nullptr) return false;
+  const auto rate_max = static_cast<double>(context_.map.RateMaxOf(*tablet));
+  const Instant allowed = rate_max == 0 ? now : fill.rate_cap.ReadyAt(rate_max, now);
+  if (allowed > now) wake_at_ = std::min(wake_at_, allowed);
+  return allowed <= now;
+}
+
+// Repairs before moves; among them the fewest complete copies first, then in turn.
+void BulkPuller::ChooseNextFills(Instant now) {
+  std::pair<bool, ptrdiff_t> best_rank;
+  std::vector<const Fill*> best;
   for (auto& [ref, fill] : fills_.all()) {
-    const Tablet* tablet =
-        fill.ready.empty() || fill.waits_for_memory ? nullptr : fills_.Lineage(fill);
-    if (tablet == nullptr) continue;
-    const auto rate_max = static_cast<double>(context_.map.RateMaxOf(*tablet));
-    const Instant allowed = rate_max == 0 ? now : fill.rate_cap.ReadyAt(rate_max, now);
-    if (allowed > now) {
-      wake_at_ = std::min(wake_at_, allowed);
-      continue;
-    }
-    const std::tuple rank(!context_.map.IsRestoring(*tablet), -std::ssize(tablet->filling),
-                          fill.pulled_at);
-    if (best == nullptr || rank < best_rank) {
-      best = &fill;
+    if (!MayPull(fill, now)) continue;
+    const Tablet& tablet = *fills_.Lineage(fill);
+    const std::pair rank(!context_.map.IsRestoring(tablet), -std::ssize(tablet.filling));
+    if (best.empty() || rank < best_rank) {
+      best.clear();
       best_rank = rank;
     }
+    if (rank == best_rank) best.push_back(&fill);
   }
-  return best;
+  const auto chosen = std::span(best).first(std::min(best.size(), kFillsChosenMax));
+  std::ranges::partial_sort(best, best.begin() + std::ssize(chosen), {}, [](const Fill* fill) {
+    return std::tie(fill->pulled_at, fill->tablet);
+  });
+  for (const Fill* fill : chosen) next_fills_.push_back(fill->tablet);
+  bytes_to_come_ = fills_.BytesToCome();
 }
 
 void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) {

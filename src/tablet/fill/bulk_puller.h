@@ -42,7 +42,10 @@ class BulkPuller {
   };
   using Pulls = std::map<uint64_t, Pull>;
 
+  // The first of `next_fills_`, or null if no fill may pull now.
   Fill* NextFill(Instant now);
+  bool MayPull(Fill& fill, Instant now);
+  void ChooseNextFills(Instant now);
   void MaybeProbe(NodeId donor, Instant now);
   size_t BytesForNextPull(const Tablet& lineage, NodeId donor, Instant now);
   void StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now);
@@ -61,6 +64,9 @@ class BulkPuller {
   FlowController& flow_;
   DonorChoice donors_;
 
+  // Each gets one pull, in this order. `bytes_to_come_` is as of when they were chosen.
+  std::deque<TabletRef> next_fills_;
+  size_t bytes_to_come_ = 0;
   Pulls pulls_;
   uint64_t pulls_started_ = 0;
   // Grows while slots turn out small, so that each chunk is full.

@@ -85,6 +85,14 @@ uint64_t Fills::SlotsIncomplete() const {
   return slots;
 }
 
+size_t Fills::BytesToCome() const {
+  size_t bytes = 0;
+  for (const auto& [tablet, fill] : fills_) {
+    if (fill.reservation && fill.reservation->granted()) bytes += fill.reservation->bytes();
+  }
+  return bytes;
+}
+
 FillCounts Fills::Totals() const {
   FillCounts totals = ended_;
   for (const auto& [tablet, fill] : fills_) totals.Add(fill.counts);

@@ -91,6 +91,8 @@ class Fills {
   const std::map<TabletRef, Fill>& all() const { return fills_; }
   bool AnyIncomplete() const { return incomplete_fills_ > 0; }
   uint64_t SlotsIncomplete() const;
+  // The memory that the fills have reserved, and not used yet.
+  size_t BytesToCome() const;
   // Of every fill that the shard has had.
   FillCounts Totals() const;
 

@@ -54,7 +54,7 @@ void Handover::CountDownPromises(Instant now) {
 
 bool Handover::NeedsWarming(Instant now) const {
   return proposal_.move != MoveId{} && Includes(proposal_.filling, context_.self) &&
-         now - began_ < kWarmingMax && !context_.pool.Warm(kWarmBytes);
+         now - began_ < kWarmingMax && !context_.store.Warm(kWarmBytes);
 }
 
 // Seals stop the old epoch, so they wait until there is a prospect of starting the new one.
