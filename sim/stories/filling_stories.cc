@@ -136,6 +136,16 @@ void OnceRecordsMoveWithTheSlot(Story& s) {
   s.Saw("key_pull.sent");
 }
 
+void AnyWriteIsAppliedOnceAcrossAMove(Story& s) {
+  s.See("ONCE 7 1 0 INCR k", ":1");
+  s.See("INCR k", ":2");
+  const auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  s.See("ONCE 7 1 0 INCR k", ":1");
+  s.See("GET k", "2");
+  s.Saw("key_pull.sent");
+}
+
 std::string WriteWithSince(const Tablet& tablet) {
   return fmt::format("SETV k v ONCE 7 1 SINCE {}", static_cast<uint64_t>(tablet.Reached()));
 }
@@ -358,6 +368,7 @@ std::vector<Script> FillingStories() {
           {"a-key-that-is-read-again-is-kept", AKeyThatIsReadAgainIsKept},
           {"pipelined-reads-of-a-key-keep-their-order", PipelinedReadsOfAKeyKeepTheirOrder},
           {"once-records-move-with-the-slot", OnceRecordsMoveWithTheSlot},
+          {"any-write-is-applied-once-across-a-move", AnyWriteIsAppliedOnceAcrossAMove},
           {"a-new-write-needs-no-pull", ANewWriteNeedsNoPullAndItsRepeatStillDoes},
           {"a-write-beside-a-proposal-is-not-repeated", AWriteBesideAProposalIsNotRepeated},
           {"donors-keep-their-copies", DonorsKeepTheirCopiesUntilTheLineageEnds},

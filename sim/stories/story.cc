@@ -49,7 +49,8 @@ bool Story::SharesATablet(ServerNumber server, const Nodes& with) const {
 
 Command Story::Parse(std::string_view line) {
   Command command = absl::StrSplit(std::string(line), ' ');
-  if (command.size() > 1) command[1] = KeyIn(kSlot, command[1]);
+  const size_t key = command[0] == "ONCE" ? 5 : 1;
+  if (command.size() > key) command[key] = KeyIn(kSlot, command[key]);
   return command;
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "command/arguments.h"
+#include "command/data/handlers.h"
 #include "command/multi/multi.h"
 #include "command/node/map_replies.h"
 #include "command/table.h"
@@ -74,7 +75,8 @@ void ReplyForbidden(const Command& command, Rights rights, Reply& reply) {
       fmt::format("NOPERM this user has no permissions to run the '{}' command", command.name));
 }
 
-Route Check(Args args, Rights rights, Reply& reply) {
+// Checks one request, but not those that it carries.
+Route CheckOne(Args args, Rights rights, Reply& reply) {
   const Command* command = Identify(args, reply);
   if (command == nullptr) return {};
   if (rights < command->needs) {
@@ -95,6 +97,56 @@ Route Check(Args args, Rights rights, Reply& reply) {
   const bool writes = command->access == Access::kWrite;
   if (!slot || command->on_slot == nullptr) return {.command = command, .writes = writes};
   return {.command = command, .slot = *slot, .writes = writes};
+}
+
+Route Check(Args args, Rights rights, Reply& reply, const Route* carrier = nullptr);
+
+Route CheckTransaction(Route route, Args args, Rights rights, Reply& reply) {
+  const std::optional<TransactArguments> transact = TransactArguments::Of(args);
+  if (!transact) {
+    reply.Error(kSyntaxError);
+    return {};
+  }
+  if (!transact->watched.empty()) {
+    // Stamps mean something only at the owner, against its whole log.
+    route.writes = true;
+    const std::optional<Slot> slot = SlotOfKeys({0, -1, 2}, transact->watched, reply);
+    if (!slot) return {};
+    if (slot != route.slot) {
+      reply.Error(kCrossSlot);
+      return {};
+    }
+  }
+  for (const Args request : transact->requests) {
+    const Route carried = Check(request, rights, reply, &route);
+    if (carried.command == nullptr) return {};
+    route.writes |= carried.writes;
+  }
+  return route;
+}
+
+// `carrier` is the request that this one is a part of, if any.
+Route Check(Args args, Rights rights, Reply& reply, const Route* carrier) {
+  const Route route = CheckOne(args, rights, reply);
+  if (route.command == nullptr) return {};
+  if (carrier != nullptr) {
+    if (!route.slot || route.command->carries >= carrier->command->carries) {
+      reply.Error(fmt::format("ERR '{}' is not allowed inside '{}'", route.command->name,
+                              carrier->command->name));
+      return {};
+    }
+    if (route.slot != carrier->slot) {
+      reply.Error(kCrossSlot);
+      return {};
+    }
+  }
+  if (route.command->carries == Carries::kNothing) [[likely]] {
+    return route;
+  }
+  if (route.command->carries == Carries::kTransaction) {
+    return CheckTransaction(route, args, rights, reply);
+  }
+  return Check(args.subspan(kOnceWords), rights, reply, &route).command ? route : Route{};
 }
 
 // Calls `run` with a metered reply. If the meter stops it, calls `undo` and discards what it

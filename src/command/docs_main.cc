@@ -37,6 +37,9 @@ of the request within 60 s returns the first outcome and changes nothing, across
 `v` must be what `GIMBAL MAP` gave as `reached` for the key's slot *before the first attempt*, and
 the same in every repeat; with a later one, a repeat may be applied again.
 
+The command `ONCE` does the same for any other write, as in `ONCE 7 1 0 INCR visits`, and with `TRANSACT` for a whole
+transaction. The reply is stored for 75 s on three servers, and counts against their memory.
+
 ## Errors
 
 | error | meaning | was the write applied? |

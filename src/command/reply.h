@@ -44,6 +44,8 @@ class Reply {
   void Discard() { out_.resize(start_); }
   // A reply that begins at the present end of the same output.
   Reply Continued(WorkMeter* meter) const { return {out_, protocol_, meter}; }
+  // The same, with the same meter, in RESP2.
+  Reply ContinuedInResp2() const { return {out_, Protocol::kResp2, meter_}; }
 
  private:
   void Charge(size_t bytes) {

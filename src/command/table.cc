@@ -79,6 +79,17 @@ constexpr Command OnWholeSlot(Command command) {
   return command;
 }
 
+constexpr Command Carrying(Carries carries, Command command) {
+  command.carries = carries;
+  return After(InMulti::kRefused, OnWholeSlot(command));
+}
+
+// A read that only the owner can answer. It is routed as a write is.
+constexpr Command AtOwner(Command command) {
+  command.access = Access::kWrite;
+  return After(InMulti::kRefused, command);
+}
+
 constexpr std::string_view kOwn = "Gimbal's own.";
 
 constexpr Command kStrings[] = {
@@ -115,6 +126,13 @@ constexpr Command kVersions[] = {
           h::SetV, "Sets the value and returns its version.", kOwn),
     Write("delv key [IFVERSION n] [ONCE client seq [SINCE v]]", -2, kOneKey, h::DelV,
           "Deletes the key and returns the deletion's version, or 0 if it was absent.", kOwn),
+    Carrying(Carries::kOneRequest,
+             Write("once client seq since command key [argument...]", -6,
+                   {kOnceWords + 1, kOnceWords + 1, 1}, h::Once,
+                   "Runs any command on keys, or a TRANSACT. A repeat within 60 s gets the first "
+                   "reply and changes nothing; of the errors, only CONFLICT is kept in this way. "
+                   "`since` is as for SETV, or 0. The reply is in RESP2 on any connection.",
+                   kOwn)),
 };
 
 constexpr Command kSlots[] = {
@@ -123,14 +141,20 @@ constexpr Command kSlots[] = {
              "Returns the next cursor and some encoded records of the key's slot; cursor 0 is both "
              "ends.",
              kOwn)),
-    Write("slotload key REPLACE|NX records...", -4, kOneKey, h::SlotLoad,
-          "Stores such records in the key's slot, with a new version, and counts them. They may be "
-          "cut into several arguments anywhere.",
-          kOwn),
-    Write("slotflush key cursor", 3, kOneKey, h::SlotFlush,
-          "Deletes some records of the key's slot. Returns the next cursor, their number and "
-          "their bytes.",
-          kOwn),
+    OnWholeSlot(Write(
+        "slotload key REPLACE|NX records...", -4, kOneKey, h::SlotLoad,
+        "Stores such records in the key's slot, with a new version, and counts them. They may be "
+        "cut into several arguments anywhere.",
+        kOwn)),
+    OnWholeSlot(
+        Write("slotflush key cursor", 3, kOneKey, h::SlotFlush,
+              "Deletes some records of the key's slot. Returns the next cursor, their number and "
+              "their bytes.",
+              kOwn)),
+    AtOwner(OnWholeSlot(Read("slotcount key", 2, kOneKey, h::SlotCount,
+                             "Counts the keys from the key's slot to the end of its tablet, as "
+                             "DBSIZE would. Returns that number and the last of those slots.",
+                             kOwn))),
 };
 
 constexpr Command kHashes[] = {
@@ -197,6 +221,14 @@ constexpr Command kTransactions[] = {
                         "Watching an absent key also fails if its tablet changes members, or "
                         "rarely if another key is deleted."))),
     After(InMulti::kAnsweredAhead, Node("unwatch", 1, h::Unwatch, "Forgets the watches.")),
+    AtOwner(Read("stamp key...", -2, kAllKeys, h::Stamp,
+                 "Returns a stamp for each key, with which TRANSACT can watch it.", kOwn)),
+    Carrying(Carries::kTransaction,
+             Read("transact key watches word...", -4, kOneKey, h::Transact,
+                  "Does what WATCH, MULTI and EXEC do, in one request that may be sent on any "
+                  "connection. The key selects the slot. The words are `watches` pairs of a key "
+                  "and its stamp, and then the commands, each after the number of its own words.",
+                  kOwn)),
 };
 
 constexpr Command kConnection[] = {
@@ -244,6 +276,11 @@ constexpr Command kCluster[] = {
          "live "
          "members only and the owner first. `reached` is a version that the log has come to, or 0 "
          "while the tablet changes hands.",
+         kOwn),
+    Node("gimbal|scan cursor [MATCH pattern] [COUNT n] [TYPE type]", -3, h::GimbalScan,
+         "As SCAN, but it passes over no slot, so one cursor covers the whole cluster, also during "
+         "moves. Send it to the owner of slot (cursor - 1) / 2^32, or of slot 0 at the start; "
+         "another node replies MOVED.",
          kOwn),
     Needing(Rights::kReadWrite,
             Node("gimbal|digest first last", 4, h::GimbalDigest,

@@ -42,6 +42,10 @@ enum class InMulti : uint8_t {
   kExecutes,
 };
 
+// What a command's arguments hold that is run as a request. A command may carry only those that
+// come before it here, so requests nest at most two deep.
+enum class Carries : uint8_t { kNothing, kTransaction, kOneRequest };
+
 // Which arguments are keys, as COMMAND reports it: `last` is -1 for "to the end".
 struct KeyPositions {
   int first = 0;
@@ -64,6 +68,7 @@ struct Command {
   KeyPositions keys;
   // Its key only selects the slot, and it may read any key there.
   bool reads_whole_slot = false;
+  Carries carries = Carries::kNothing;
   // At most one is set; none for a command that only has subcommands.
   SlotHandler* on_slot = nullptr;
   NodeHandler* on_node = nullptr;

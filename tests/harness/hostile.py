@@ -127,6 +127,16 @@ def _copies(request, count):
     return request * max(1, min(count, (REQUEST_BYTES_MAX - 1024) // len(request)))
 
 
+def _carried(number, request):
+    """Many copies of a short request in one TRANSACT, under a ONCE that has this number, sent twice."""
+    header, _, body = request.partition(b"\r\n")
+    words = int(header[1:])
+    copies = min(2000, (ARGUMENTS_MAX - 8) // (words + 1))
+    head = encode("ONCE", 1, number, 0, "TRANSACT", STRING, 0).partition(b"\r\n")[2]
+    each = encode(words).partition(b"\r\n")[2] + body
+    return 2 * (b"*%d\r\n%b%b" % (7 + copies * (words + 1), head, each * copies))
+
+
 def attack(port, connections=200):
     """Yields (manner, command) before each attack. `port` is that of the owner of SLOT."""
     def store(*keys):
@@ -153,6 +163,9 @@ def attack(port, connections=200):
 
         yield "in MULTI", title
         exchange(port, [encode("MULTI") + _copies(request, 2000) + encode("EXEC")])
+        if syntax.startswith("key"):
+            yield "in ONCE and TRANSACT", title
+            exchange(port, [_carried(len(large), request)])
         yield "pipelined", title
         short.append((exchange(port, [_copies(request, 20)]), request))
         if title in writers:

@@ -4,6 +4,13 @@
 
 #include "command/table.h"
 
+namespace gimbal {
+
+// The words of ONCE, before those of the request that it carries.
+inline constexpr int kOnceWords = 4;
+
+}  // namespace gimbal
+
 namespace gimbal::handlers {
 
 // strings.cc
@@ -24,9 +31,9 @@ SlotHandler HSet, HMSet, HSetNx, HDel, HIncrBy, HIncrByFloat;
 SlotHandler HGet, HMGet, HGetAll, HExists, HLen, HStrlen, HScan, HKeys, HVals;
 
 // slots.cc
-SlotHandler SlotDump, SlotLoad, SlotFlush;
+SlotHandler SlotDump, SlotLoad, SlotFlush, SlotCount;
 
 // versions.cc
-SlotHandler GetV, SetV, DelV;
+SlotHandler GetV, SetV, DelV, Once;
 
 }  // namespace gimbal::handlers

@@ -100,4 +100,11 @@ void SlotFlush(Args args, Transaction& transaction, Reply& reply) {
   reply.Integer(static_cast<int64_t>(bytes));
 }
 
+void SlotCount(Args /*args*/, Transaction& transaction, Reply& reply) {
+  const Transaction::KeyCount count = transaction.CountKeysToEndOfTablet();
+  reply.Array(2);
+  reply.Integer(static_cast<int64_t>(count.keys));
+  reply.Integer(count.last_slot);
+}
+
 }  // namespace gimbal::handlers

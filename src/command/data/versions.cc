@@ -57,23 +57,67 @@ std::string_view ParseOptions(Args words, bool has_value, WriteOptions& options)
   return {};
 }
 
-// Runs `write`, which replies, unless the request has an outcome already. The outcome is the reply
-// itself, which reads the same in both protocols, and commits together with the write.
+// An outcome is the request's reply. One that is too long for a record is cut into parts, and a
+// part of the greatest size means that another follows.
+class OutcomeKey {
+ public:
+  explicit OutcomeKey(const OnceId& id) : words_{id[0], id[1]} {}
+
+  // The view lasts until the next call.
+  Key OfPart(uint64_t part) {
+    words_[2] = part;
+    return {
+        {reinterpret_cast<const char*>(words_.data()), part == 0 ? sizeof(OnceId) : sizeof words_},
+        KeySpace::kOnce};
+  }
+
+ private:
+  std::array<uint64_t, 3> words_;
+};
+
+// Returns false if the request has no outcome yet.
+bool RepeatOutcome(OutcomeKey key, Version since, Transaction& transaction, Reply& reply) {
+  for (uint64_t part = 0;; ++part) {
+    const std::optional<Record> record = transaction.GetSince(key.OfPart(part), since);
+    if (!record && part == 0) return false;
+    if (!record) {
+      reply.Discard();
+      reply.Error("UNCERTAIN the request was applied, but its reply has expired");
+      return true;
+    }
+    reply.Raw(record->value);
+    if (record->value.size() < kValueBytesMax) return true;
+  }
+}
+
+void StoreOutcome(OutcomeKey key, std::string_view outcome, Transaction& transaction) {
+  for (uint64_t part = 0; part * kValueBytesMax <= outcome.size(); ++part) {
+    transaction.Put(key.OfPart(part), ValueType::kString,
+                    outcome.substr(part * kValueBytesMax, kValueBytesMax),
+                    transaction.Now() + kOnceKeptMs);
+  }
+}
+
+bool IsOutcome(std::string_view reply) {
+  return !reply.starts_with('-') ||
+         (reply.starts_with("-CONFLICT") && !Planted("once.conflict_is_not_logged"));
+}
+
+// Runs `write`, which replies, unless the request has an outcome already. The outcome commits
+// together with the write. It is in RESP2, which a repeat on any connection can read.
 template <typename Write>
 void RunOnce(const WriteOptions& options, Transaction& transaction, Reply& reply, Write write) {
-  const std::optional<OnceId>& id = options.once;
-  if (!id) return write();
-  const Key key{{reinterpret_cast<const char*>(id->data()), sizeof(OnceId)}, KeySpace::kOnce};
+  if (!options.once) return write(reply);
+  const OutcomeKey key(*options.once);
   // A version that is yet to come is from some other cluster, and says nothing.
   Version since = options.since < transaction.WriteVersion() ? options.since : Version{};
   if (since != Version{} && Planted("once.since_spares_every_pull")) {
     since = transaction.WriteVersion();
   }
-  if (const auto outcome = transaction.GetSince(key, since)) return reply.Raw(outcome->value);
-  const Reply outcome = reply.Continued(nullptr);
-  write();
-  if (Planted("once.conflict_is_not_logged") && outcome.Written().starts_with('-')) return;
-  transaction.Put(key, ValueType::kString, outcome.Written(), transaction.Now() + kOnceKeptMs);
+  Reply outcome = reply.ContinuedInResp2();
+  if (RepeatOutcome(key, since, transaction, outcome)) return;
+  write(outcome);
+  if (IsOutcome(outcome.Written())) StoreOutcome(key, outcome.Written(), transaction);
 }
 
 Version VersionOf(std::string_view key, Transaction& transaction) {
@@ -106,13 +150,13 @@ void SetV(Args args, Transaction& transaction, Reply& reply) {
   if (options.time) deadline = PositiveDeadline(*options.time, "setv", transaction.Now(), reply);
   if (!deadline) return;
 
-  RunOnce(options, transaction, reply, [&] {
+  RunOnce(options, transaction, reply, [&](Reply& outcome) {
     if (options.expected) {
       const Version current = VersionOf(args[1], transaction);
-      if (current != *options.expected) return ReplyConflict(current, reply);
+      if (current != *options.expected) return ReplyConflict(current, outcome);
     }
     transaction.Put({args[1]}, ValueType::kString, args[2], *deadline);
-    ReplyVersion(transaction.WriteVersion(), reply);
+    ReplyVersion(transaction.WriteVersion(), outcome);
   });
 }
 
@@ -121,13 +165,24 @@ void DelV(Args args, Transaction& transaction, Reply& reply) {
   const std::string_view error = ParseOptions(args.subspan(2), /*has_value=*/false, options);
   if (!error.empty()) return reply.Error(error);
 
-  RunOnce(options, transaction, reply, [&] {
+  RunOnce(options, transaction, reply, [&](Reply& outcome) {
     const Version current = VersionOf(args[1], transaction);
-    if (options.expected && current != *options.expected) return ReplyConflict(current, reply);
-    if (current == Version{}) return reply.Integer(0);
+    if (options.expected && current != *options.expected) return ReplyConflict(current, outcome);
+    if (current == Version{}) return outcome.Integer(0);
     transaction.Delete({args[1]});
-    ReplyVersion(transaction.WriteVersion(), reply);
+    ReplyVersion(transaction.WriteVersion(), outcome);
   });
+}
+
+void Once(Args args, Transaction& transaction, Reply& reply) {
+  WriteOptions options;
+  const std::array<std::string_view, 5> words{"once", args[1], args[2], "since", args[3]};
+  const std::string_view error = ParseOptions(words, /*has_value=*/false, options);
+  if (!error.empty()) return reply.Error(error);
+
+  const Args request = args.subspan(kOnceWords);
+  RunOnce(options, transaction, reply,
+          [&](Reply& outcome) { FindCommand(request[0])->on_slot(request, transaction, outcome); });
 }
 
 }  // namespace gimbal::handlers

@@ -46,5 +46,41 @@ TEST(Versions, AnErrorIsNotAnOutcome) {
   EXPECT_EQ(node("setv k v px 5 once 1 1\npttl k"), ":1\r\n:5\r\n");
 }
 
+TEST(Once, AnyCommandIsAppliedOnce) {
+  FakeNode node;
+  const char* requests =
+      "once 7 1 0 incr n\nonce 7 2 0 hset h f v\nonce 7 3 0 getdel absent\n"
+      "once 7 4 0 transact n 0 2 incr n 3 append n 0";
+  const std::string outcomes = ":1\r\n:1\r\n$-1\r\n*2\r\n:2\r\n:2\r\n";
+  EXPECT_EQ(node(requests), outcomes);
+  node("set absent later\nhello 3");
+  EXPECT_EQ(node(requests), outcomes);
+  EXPECT_EQ(node("get n\nget absent"), "$2\r\n20\r\n$5\r\nlater\r\n");
+}
+
+TEST(Once, AReplyMayBeLongerThanARecord) {
+  // The first makes a reply of exactly one record.
+  for (const size_t size : {kValueBytesMax - 12, kValueBytesMax}) {
+    FakeNode node;
+    const std::string value(size, 'v');
+    node.Run(std::array<std::string_view, 3>{"set", "k", value});
+    const std::string reply = "$" + std::to_string(size) + "\r\n" + value + "\r\n";
+    EXPECT_TRUE(node("once 7 1 0 getdel k") == reply);
+    EXPECT_TRUE(node("once 7 1 0 getdel k") == reply);
+  }
+}
+
+TEST(Once, WhatItCarriesIsCheckedAndAnErrorIsNotKept) {
+  FakeNode node;
+  node("set k text");
+  for (const char* line :
+       {"once 1 1 0 incr k", "once 1 1 0 set k", "once 1 1 0 nothing k", "once 1 1 0 echo k",
+        "once 1 1 0 watch k", "once x 1 0 del k", "once 1 1 0 once 1 2 0 del k"}) {
+    EXPECT_THAT(node(line), testing::StartsWith("-ERR")) << line;
+  }
+  EXPECT_THAT(node("once 1 1 0 del k other"), testing::StartsWith("-CROSSSLOT"));
+  EXPECT_EQ(node("once 1 1 0 del k"), ":1\r\n");
+}
+
 }  // namespace
 }  // namespace gimbal

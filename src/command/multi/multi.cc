@@ -10,11 +10,6 @@
 namespace gimbal {
 namespace {
 
-// The request made by PrepareExec(): its name, these two, then the watched keys and stamps.
-constexpr size_t kCountArgument = 1;
-constexpr size_t kQueuedArgument = 2;
-constexpr size_t kWatchedArguments = 3;
-
 // To parse it and find its command.
 constexpr Duration kWorkPerQueuedRequest = 50ns;
 
@@ -32,16 +27,6 @@ void Queue(Args args, MultiState& multi, Reply& reply) {
   reply.Simple("QUEUED");
 }
 
-// Calls `run` with each queued request, until it returns false.
-template <typename Run>
-void ForEachQueued(std::string_view queued, Run run) {
-  RequestParser parser;
-  while (!queued.empty()) {
-    CHECK(parser.Parse(queued) == RequestParser::Status::kRequest);
-    if (!run(parser.args())) return;
-  }
-}
-
 bool IsUnchanged(Args watched, Transaction& transaction) {
   bool unchanged = true;
   // Looks at them all, so that those which have not arrived are pulled together.
@@ -51,7 +36,50 @@ bool IsUnchanged(Args watched, Transaction& transaction) {
   return unchanged || Planted("exec.ignores_its_watches");
 }
 
+// Returns false if that has ended the transaction with an error.
+bool RunInTransaction(Args request, Transaction& transaction, Reply& reply) {
+  transaction.meter().Charge(kWorkPerQueuedRequest);
+  transaction.meter().ChargeArguments(request.size());
+  if (request[0].empty()) {
+    reply.Raw(request[1]);
+  } else {
+    FindCommand(request[0])->on_slot(request, transaction, reply);
+  }
+  // A short request can rewrite a large record, and all of it goes into one log entry.
+  if (transaction.WrittenBytes() <= kRequestBytesMax) return true;
+  transaction.DiscardWrites();
+  reply.Discard();
+  reply.Error("ERR a transaction may write at most 8 MiB");
+  return false;
+}
+
 }  // namespace
+
+void ForEachQueued(std::string_view queued, absl::FunctionRef<bool(Args)> run) {
+  RequestParser parser;
+  while (!queued.empty()) {
+    CHECK(parser.Parse(queued) == RequestParser::Status::kRequest);
+    if (!run(parser.args())) return;
+  }
+}
+
+ExecArguments ExecArguments::Of(Args exec) {
+  return {*ParseInteger<size_t>(exec[1]), exec[2], exec.subspan(3)};
+}
+
+std::optional<TransactArguments> TransactArguments::Of(Args transact) {
+  Args rest = transact.subspan(3);
+  const std::optional<size_t> watches = ParseInteger<size_t>(transact[2]);
+  if (!watches || *watches > rest.size() / 2) return std::nullopt;
+  TransactArguments parts{.watched = rest.first(2 * *watches)};
+  for (rest = rest.subspan(2 * *watches); !rest.empty();) {
+    const size_t words = ParseInteger<size_t>(rest[0]).value_or(0);
+    if (words == 0 || words >= rest.size()) return std::nullopt;
+    parts.requests.push_back(rest.subspan(1, words));
+    rest = rest.subspan(1 + words);
+  }
+  return parts;
+}
 
 void QueueRequest(const Route& route, Args args, MultiState& multi, Reply& reply) {
   multi.AddSlot(*route.slot);
@@ -112,23 +140,27 @@ void Discard(NodeCall& call) {
 }
 
 void Exec(Args args, Transaction& transaction, Reply& reply) {
-  if (!IsUnchanged(args.subspan(kWatchedArguments), transaction)) return reply.NilArray();
-  reply.Array(*ParseInteger<size_t>(args[kCountArgument]));
-  ForEachQueued(args[kQueuedArgument], [&](Args request) {
-    transaction.meter().Charge(kWorkPerQueuedRequest);
-    transaction.meter().ChargeArguments(request.size());
-    if (request[0].empty()) {
-      reply.Raw(request[1]);
-    } else {
-      FindCommand(request[0])->on_slot(request, transaction, reply);
-    }
-    // A short request can rewrite a large record, and all of it goes into one log entry.
-    if (transaction.WrittenBytes() <= kRequestBytesMax) return true;
-    transaction.DiscardWrites();
-    reply.Discard();
-    reply.Error("ERR a transaction may write at most 8 MiB");
-    return false;
-  });
+  const ExecArguments exec = ExecArguments::Of(args);
+  if (!IsUnchanged(exec.watched, transaction)) return reply.NilArray();
+  reply.Array(exec.count);
+  ForEachQueued(exec.queued,
+                [&](Args request) { return RunInTransaction(request, transaction, reply); });
+}
+
+void Transact(Args args, Transaction& transaction, Reply& reply) {
+  const TransactArguments transact = *TransactArguments::Of(args);
+  if (!IsUnchanged(transact.watched, transaction)) return reply.NilArray();
+  reply.Array(transact.requests.size());
+  for (const Args request : transact.requests) {
+    if (!RunInTransaction(request, transaction, reply)) return;
+  }
+}
+
+void Stamp(Args args, Transaction& transaction, Reply& reply) {
+  reply.Array(args.size() - 1);
+  for (const std::string_view key : args.subspan(1)) {
+    reply.Bulk(std::to_string(transaction.StampOf({key})));
+  }
 }
 
 }  // namespace handlers

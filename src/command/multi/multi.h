@@ -1,8 +1,12 @@
 #pragma once
 
 // MULTI gathers requests, and EXEC turns them into one request that carries them all. The shard
-// holds, repeats and commits that like any other, so a transaction is one log entry.
+// holds, repeats and commits that like any other, so a transaction is one log entry. TRANSACT is
+// such a request that a client has put together itself.
 
+#include <absl/functional/function_ref.h>
+
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,11 +25,34 @@ void QueueResult(std::string_view result, MultiState& multi, Reply& reply);
 Route PrepareExec(const Command& exec, MultiState& multi, std::vector<std::string>& request,
                   Reply& reply);
 
+// The parts of the request that PrepareExec() made.
+struct ExecArguments {
+  static ExecArguments Of(Args exec);
+
+  size_t count = 0;
+  // As in MultiState.
+  std::string_view queued;
+  // Each key, then its stamp.
+  Args watched;
+};
+
+// Calls `run` with each queued request, until it returns false.
+void ForEachQueued(std::string_view queued, absl::FunctionRef<bool(Args)> run);
+
+struct TransactArguments {
+  // Nothing if the counts do not fit the words.
+  static std::optional<TransactArguments> Of(Args transact);
+
+  Args watched;
+  std::vector<Args> requests;
+};
+
 namespace handlers {
 
 NodeHandler Multi, Discard, Watch, Unwatch;
 // Takes the request that PrepareExec() made.
 SlotHandler Exec;
+SlotHandler Transact, Stamp;
 
 }  // namespace handlers
 }  // namespace gimbal

@@ -84,5 +84,28 @@ TEST(Watch, NoticesAKeyThatCameAndWentOrExpired) {
   EXPECT_THAT(node("multi\nexec"), EndsWith("*-1\r\n"));
 }
 
+TEST(Transact, RunsOnlyIfTheStampsStillHold) {
+  FakeNode node;
+  node("set k 1");
+  EXPECT_EQ(node("stamp k"), "*1\r\n$1\r\n1\r\n");
+  EXPECT_EQ(node("transact k 1 k 1 2 incr k 2 get k"), "*2\r\n:2\r\n$1\r\n2\r\n");
+  EXPECT_EQ(node("transact k 1 k 1 2 incr k"), "*-1\r\n");
+  EXPECT_EQ(node.commits, 2);
+}
+
+TEST(Transact, EveryPartIsCheckedBeforeAnyRuns) {
+  FakeNode node;
+  for (const char* rest : {"0 2 incr k 2 incr other", "1 other 1 2 incr k"}) {
+    EXPECT_TRUE(node(std::string("transact k ") + rest).starts_with("-CROSSSLOT")) << rest;
+  }
+  for (const char* rest : {"0 2 incr k 3 incr k", "0 2 incr k 0", "2 k 1", "0 1 exec", "0 1 ping",
+                           "0 2 '' k", "0 4 transact k 0 x", "0 6 once 1 1 0 incr k"}) {
+    EXPECT_TRUE(node(std::string("transact k ") + rest).starts_with("-ERR")) << rest;
+  }
+  node.client.rights = Rights::kRead;
+  EXPECT_TRUE(node("transact k 0 2 get k 2 incr k").starts_with("-NOPERM"));
+  EXPECT_EQ(node.commits, 0);
+}
+
 }  // namespace
 }  // namespace gimbal

@@ -23,7 +23,7 @@ NodeHandler GimbalMap, GimbalDigest;
 NodeHandler Info, ConfigGet, ShowRole;
 
 // sweeps.cc
-NodeHandler Scan, FlushAll, DbSize, Wait;
+NodeHandler Scan, GimbalScan, FlushAll, DbSize, Wait;
 
 // slow_log.cc
 NodeHandler SlowLogGet, SlowLogLen, SlowLogReset, LatencyLatest;

@@ -42,21 +42,29 @@ void ReplyScan(uint64_t cursor, const std::vector<std::string>& keys, Reply& rep
 // cursor is one more than that, since 0 must mean the end even when nothing has been visited.
 class ScanKeys final : public Procedure {
  public:
-  ScanKeys(const NodeView& node, uint64_t cursor, ScanOptions options)
-      : node_(node), options_(std::move(options)), place_(cursor == 0 ? 0 : cursor - 1) {}
+  // Whether the slots that other nodes own are passed over, or are left for the next request.
+  enum class Scope : uint8_t { kNode, kCluster };
+
+  ScanKeys(const NodeView& node, Scope scope, uint64_t cursor, ScanOptions options)
+      : node_(node),
+        scope_(scope),
+        options_(std::move(options)),
+        place_(cursor == 0 ? 0 : cursor - 1) {}
 
   std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) override {
-    if (last.error.starts_with("-CLUSTERDOWN") || last.error.starts_with("-ERR")) {
+    const bool is_stuck = scope_ == Scope::kCluster && steps_ == 1 && !last.error.empty();
+    if (is_stuck || last.error.starts_with("-CLUSTERDOWN") || last.error.starts_with("-ERR")) {
       reply.Raw(last.error);
       return {};
     }
     if (steps_ > 0 && last.error.empty()) AcceptStep();
-    const size_t slot = NextOwnedSlot(node_, place_ >> 32);
+    const size_t owned = NextOwnedSlot(node_, place_ >> 32);
+    const size_t slot = scope_ == Scope::kNode ? owned : std::min(place_ >> 32, kSlotCount);
     place_ = std::max(place_, uint64_t{slot} << 32);
     // After a wait or a refusal, what has been found goes back, and the client asks again.
-    const bool go_on = !last.waited && !last.late && last.error.empty() &&
-                       key_bytes_ < kScanReplyBytes && visited_ < options_.count &&
-                       steps_++ < kScanSlotsMax;
+    const bool go_on = (slot == owned || steps_ == 0) && !last.waited && !last.late &&
+                       last.error.empty() && key_bytes_ < kScanReplyBytes &&
+                       visited_ < options_.count && steps_++ < kScanSlotsMax;
     if (go_on && slot < kSlotCount) return {static_cast<Slot>(slot)};
     ReplyScan(slot < kSlotCount ? place_ + 1 : 0, keys_, reply);
     return {};
@@ -92,6 +100,7 @@ class ScanKeys final : public Procedure {
   }
 
   const NodeView& node_;
+  const Scope scope_;
   ScanOptions options_;
   uint64_t place_;
   std::vector<std::string> keys_;
@@ -207,18 +216,27 @@ bool RefuseToStandIn(NodeCall& call) {
   return true;
 }
 
-}  // namespace
-
-void Scan(NodeCall& call) {
-  const std::optional<uint64_t> cursor = ParseInteger<uint64_t>(call.args[1]);
+// `args` are the cursor and the options.
+void BeginScan(NodeCall& call, Args args, ScanKeys::Scope scope) {
+  const std::optional<uint64_t> cursor = ParseInteger<uint64_t>(args[0]);
   if (!cursor) return call.reply.Error(kInvalidCursor);
   ScanOptions options;
-  const std::string_view error = ParseScanOptions(call.args.subspan(2), options);
+  const std::string_view error = ParseScanOptions(args.subspan(1), options);
   if (!error.empty()) return call.reply.Error(error);
-  if (RefuseToStandIn(call)) return;
-  if (call.AtBackup()) return ReplyScan(0, {}, call.reply);
-  call.node.OnScan();
-  call.client.procedure = std::make_unique<ScanKeys>(call.node, *cursor, std::move(options));
+  if (scope == ScanKeys::Scope::kNode) {
+    if (RefuseToStandIn(call)) return;
+    if (call.AtBackup()) return ReplyScan(0, {}, call.reply);
+    call.node.OnScan();
+  }
+  call.client.procedure = std::make_unique<ScanKeys>(call.node, scope, *cursor, std::move(options));
+}
+
+}  // namespace
+
+void Scan(NodeCall& call) { BeginScan(call, call.args.subspan(1), ScanKeys::Scope::kNode); }
+
+void GimbalScan(NodeCall& call) {
+  BeginScan(call, call.args.subspan(2), ScanKeys::Scope::kCluster);
 }
 
 void FlushAll(NodeCall& call) {
