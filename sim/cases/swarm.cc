@@ -234,6 +234,8 @@ class Swarm {
     }
     scenario_.AwaitSettled();
     ExpectWithinBudgets(scenario_);
+    // A repair that has finished may rightly have left a server full for the next faults.
+    ballast_->NoteFullServers();
   }
 
   // Returns as the merge is proposed. Tablets rest for a while first, which makes this costly.

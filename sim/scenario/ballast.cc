@@ -35,6 +35,10 @@ void Ballast::FillTo(double fullness) {
       ++accepted;
     }
   }
+  NoteFullServers();
+}
+
+void Ballast::NoteFullServers() {
   for (const ServerProcess& server : scenario_.cluster.servers()) {
     has_been_nearly_full_ |= server.pool().Room() < server.pool().Budget() / 10;
   }

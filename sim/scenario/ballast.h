@@ -32,7 +32,8 @@ class Ballast {
 
   // The share of the running servers' budgets that three copies of the data take.
   double Fullness() const;
-  // Whether writes have brought some server close to its limit.
+  // Whether some server has been close to its limit after FillTo(), or at a call of this.
+  void NoteFullServers();
   bool HasBeenNearlyFull() const { return has_been_nearly_full_; }
 
  private:

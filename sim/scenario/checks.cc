@@ -171,9 +171,16 @@ void ExpectNoFlapping(Scenario& scenario, Ballast* ballast) {
 }
 
 void ExpectWithinBudgets(Scenario& scenario) {
-  for (const ServerProcess& server : scenario.cluster.servers()) {
-    Expect(server.pool().Used() <= server.pool().Budget(), "{} uses {} bytes of {}", server.name(),
-           server.pool().Used(), server.pool().Budget());
+  for (ServerProcess& server : scenario.cluster.servers()) {
+    if (!server.alive()) continue;
+    // Loading from a disk may pass the budget by a sixteenth: see docs/disk.md.
+    bool has_loaded = false;
+    for (uint16_t index = 0; index < server.info().shards; ++index) {
+      has_loaded |= server.loop(index).shard().tablets().slots().loaded_count() > 0;
+    }
+    const size_t budget = server.pool().Budget();
+    Expect(server.pool().Used() <= budget + (has_loaded ? budget / 16 : 0),
+           "{} uses {} bytes of {}", server.name(), server.pool().Used(), budget);
   }
 }
 
