@@ -1,5 +1,6 @@
 // What a move may cost. The simulator knows no speed, but it can count messages and round trips.
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -79,6 +80,32 @@ void NoKeyIsPulledTwiceAtOnce(Story& s) {
   s.Saw("key_pull.went_on_to_an_older_donor");
 }
 
+// The only donor within reach loses one answer, but gives a later one.
+void ADonorThatAnswersIsNotAvoided(Story& s) {
+  s.See("SET k precious", "+OK");
+  const auto bulk = s.Lose<SlotPull>();
+  const NodeId donor = s.tablet().Owner();
+  const NodeId owner = s.MoveTo(s.Outsider());
+  const auto unreachable = s.Lose<KeyPull>([&](const Envelope& pull) { return pull.to != donor; });
+  // By the end of this, the other two have been tried and have timed out.
+  for (int key = 0; key < 5; ++key, s.RunFor(100ms)) {
+    s.See(s.BeginAt(owner, fmt::format("GET {}", key)), Story::kNil);
+  }
+
+  auto lost = s.Lose<KeyReply>([](const Envelope& reply) {
+    return std::ranges::any_of(reply.As<KeyReply>()->answers, [](const KeyAnswer& answer) {
+      return answer.record.find("precious") != std::string::npos;
+    });
+  });
+  const Awaited read = s.BeginAt(owner, "GET k");
+  s.Await("the answer to be lost", [&] { return lost.hits() > 0; });
+  lost.Lift();
+  s.See(s.BeginAt(owner, "GET later"), Story::kNil);
+  const size_t misdirected = unreachable.hits();
+  s.See(read, "precious");
+  Expect(unreachable.hits() == misdirected, "a silent donor was asked before one that answers");
+}
+
 // A sweep sends a chunk for each stretch of log that it reads, whatever it finds there.
 void AMoveReadsOnlyItsOwnSlots(Story& s) {
   s.See("SET k x", "+OK");
@@ -151,6 +178,7 @@ void ADonorWhoseRequestsSufferSlowsDown(Story& s) {
 std::vector<Script> CostStories() {
   return {{"priority-pulls-are-batched", PriorityPullsAreBatched},
           {"no-key-is-pulled-twice-at-once", NoKeyIsPulledTwiceAtOnce},
+          {"a-donor-that-answers-is-not-avoided", ADonorThatAnswersIsNotAvoided},
           {"a-move-reads-only-its-own-slots", AMoveReadsOnlyItsOwnSlots},
           {"a-filler-is-told-of-once-records-too", AFillerIsToldOfOnceRecordsToo},
           {"no-request-waits-behind-bulk-data", NoRequestWaitsBehindBulkData},

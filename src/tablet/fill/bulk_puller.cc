@@ -274,7 +274,11 @@ bool BulkPuller::HasCaughtUp(Slot slot, Version donors_commit) {
 BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {
   Wake();
   Pull& pull = at->second;
-  answered ? donors_.OnAnswered(pull.donor) : donors_.OnTimedOut(pull.donor);
+  if (answered) {
+    donors_.OnAnswered(pull.donor);
+  } else {
+    donors_.OnTimedOut(pull.donor, pull.heard_at);
+  }
   if (Fill* fill = fills_.Find(pull.tablet)) {
     Spend(*fill, pull, -pull.bytes_due);
     for (SlotTask& task : std::views::reverse(pull.tasks)) {

@@ -48,12 +48,20 @@ void DonorChoice::OnAsked(NodeId node) {
   experience.last_asked = ++asked_;
 }
 
-void DonorChoice::OnAnswered(NodeId node) { --experience_[node].in_flight; }
+void DonorChoice::OnAnswered(NodeId node) {
+  Experience& experience = experience_[node];
+  --experience.in_flight;
+  experience.answered_at = context_.clock.Now();
+  experience.shunned_until = Instant::min();
+}
 
-void DonorChoice::OnTimedOut(NodeId node) {
+bool DonorChoice::OnTimedOut(NodeId node, Instant asked_at) {
   Mark("fill.donor_timed_out");
-  OnAnswered(node);
-  experience_[node].shunned_until = context_.clock.Now() + kShunTime;
+  Experience& experience = experience_[node];
+  --experience.in_flight;
+  if (experience.answered_at > asked_at) return false;
+  experience.shunned_until = context_.clock.Now() + kShunTime;
+  return true;
 }
 
 }  // namespace gimbal

@@ -21,7 +21,9 @@ class DonorChoice {
 
   void OnAsked(NodeId node);
   void OnAnswered(NodeId node);
-  void OnTimedOut(NodeId node);
+  // A donor that has not answered anything since `asked_at` is avoided for a while, and then this
+  // returns true. Otherwise only a message was lost.
+  bool OnTimedOut(NodeId node, Instant asked_at);
   // Once nothing is in flight.
   void Forget() { experience_.clear(); }
 
@@ -29,6 +31,7 @@ class DonorChoice {
   struct Experience {
     int in_flight = 0;
     uint64_t last_asked = 0;
+    Instant answered_at = Instant::min();
     Instant shunned_until = Instant::min();
   };
 

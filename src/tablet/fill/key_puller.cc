@@ -245,8 +245,9 @@ void KeyPuller::Tick(Instant now) {
   for (const Wanted& wanted : std::exchange(unanswerable_, {})) Finish(wanted);
   const Duration patience = patience_;
   while (!batches_.empty() && now - batches_.front().sent_at >= patience) {
-    donors_.OnTimedOut(batches_.front().donor);
-    patience_ = std::min(patience * 2, kPatienceMax);
+    if (donors_.OnTimedOut(batches_.front().donor, batches_.front().sent_at)) {
+      patience_ = std::min(patience * 2, kPatienceMax);
+    }
     // Those whose requests are still waiting will be wanted again.
     for (const Wanted& wanted : batches_.front().keys) Finish(wanted);
     Retire(batches_.begin());
