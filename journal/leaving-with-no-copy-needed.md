@@ -51,8 +51,15 @@ is down exits, 3; a server without a disk exits when it has nowhere to go, 1. Ea
 
 The slow roll now ends with no tablet unavailable, also when the old process is killed after 30 s.
 
-## What is left
+## A disk that fails at the last moment
 
-A server that saves and exits trusts that its disk is working, and cannot go back once it has sealed. One run of `swarm-sigterm-memory` lost a tablet when such a
-server gave up on its disk, just after the tablet's two other members had failed. Waiting for one more write to reach the disk before sealing would narrow
-that window, but not close it.
+A server that saved and exited used to give up after three failed writes, and exit with copies that were needed. The suspicion came from a run of
+`swarm-sigterm-memory` in which a tablet never came back, but that guess was wrong: the leaver had saved everything, and the simulator had not started it again.
+The same seed passes once it does. The hole was real all the same, and a story now loses a tablet through it.
+
+| option | why not |
+|---|---|
+| Wait for one more write to reach the disk before sealing | It narrows the window, and does not close it. |
+| Go back to serving when the save fails | A write that hangs may still arrive. The disk would then claim to be exact while the server acknowledged more, and its next incarnation would be trusted with a short log. |
+| Stay, and answer seals and pulls | The coordinator would need a new kind of server, which is live but may not be a member. It helps only when the disk stays dead and both other members are lost too. |
+| **Stay silent, keep trying to save, and exit when that succeeds or no tablet names the server** | This was chosen, and only this was built. The usual failure is a full disk, which an operator can mend while the data is still in memory. |

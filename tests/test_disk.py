@@ -379,6 +379,26 @@ def test_a_full_disk_raises_an_alarm_stalls_nothing_and_catches_up(new_cluster):
     assert_disk_alone_holds(cluster, "s1", "still")
 
 
+def test_a_leaver_whose_disk_fills_up_stays_until_it_has_saved(new_cluster):
+    cluster = new_cluster(servers=3)
+    write(cluster, "precious")
+    wait_on_disk(cluster, "precious")
+    leaver = cluster["s1"]
+    # The limit leaves room for its log, and nothing is written to the disk until it stops.
+    resource.prlimit(leaver.pid, resource.RLIMIT_FSIZE, (50_000, resource.RLIM_INFINITY))
+    leaver.terminate()
+    wait_until(lambda: "it stays, because its disk has not saved" in leaver.log(), "the refusal")
+    for other in cluster.servers[1:]:
+        other.kill()
+        put_back(cluster, other.name)
+    resource.prlimit(leaver.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+    assert leaver.wait() == 0
+
+    start(cluster.servers)
+    cluster.wait_settled()
+    assert values(cluster) == {"precious"}
+
+
 def test_a_hung_disk_raises_an_alarm_stalls_nothing_and_catches_up(new_cluster):
     cluster = new_cluster(servers=3)
     with cluster["s1"].thread_stopped("disk"):

@@ -70,11 +70,20 @@ void ServerProcess::Terminate() {
   for (const auto& loop : loops_) loop->Post([&loop = *loop] { loop.shard().AskToLeave(); });
 }
 
-bool ServerProcess::MayExit() {
+bool ServerProcess::MayStop() {
   return running() && std::ranges::all_of(loops_, [](const auto& loop) {
            const std::optional<Departure>& departure = loop->shard().departure();
-           return departure && departure->MayExit();
+           return departure && departure->MayStop();
          });
+}
+
+void ServerProcess::StopToLeave() {
+  world().trace.Note("{} stops", name());
+  for (const auto& loop : loops_) loop->Post([&loop = *loop] { loop.shard().StopToLeave(); });
+  ExitWhenEveryShard([](Shard& shard) {
+    const std::optional<Departure>& departure = shard.departure();
+    return departure && departure->MayExit();
+  });
 }
 
 bool ServerProcess::IsReady() {
@@ -87,17 +96,18 @@ bool ServerProcess::IsReady() {
 void ServerProcess::Stop() {
   world().trace.Note("{} stops", name());
   for (const auto& loop : loops_) loop->Post([&loop = *loop] { loop.shard().Stop(); });
-  ExitWhenSaved();
+  ExitWhenEveryShard([](Shard& shard) {
+    const ShardDisk* disk = shard.disk();
+    return shard.stopped() && (disk == nullptr || disk->IsClosed() || disk->HasGivenUp());
+  });
 }
 
-void ServerProcess::ExitWhenSaved() {
+void ServerProcess::ExitWhenEveryShard(bool (*is_done)(Shard&)) {
   if (!alive()) return;
-  const bool saved = std::ranges::all_of(loops_, [](const auto& loop) {
-    const ShardDisk* disk = loop->shard().disk();
-    return loop->shard().stopped() && (disk == nullptr || disk->IsClosed() || disk->HasGivenUp());
-  });
-  if (saved) return Crash();
-  world().scheduler.After(5ms, [this] { ExitWhenSaved(); });
+  if (std::ranges::all_of(loops_, [&](const auto& loop) { return is_done(loop->shard()); })) {
+    return Crash();
+  }
+  world().scheduler.After(5ms, [this, is_done] { ExitWhenEveryShard(is_done); });
 }
 
 }  // namespace gimbal::sim

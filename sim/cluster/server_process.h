@@ -53,14 +53,16 @@ class ServerProcess : public Process {
   // `options.index` is ignored.
   ServerProcess(World& world, Host host, ShardOptions options, Disk& disk);
 
-  // As on SIGTERM. It goes on serving; whoever calls this calls Stop() once MayExit() holds.
+  // As on SIGTERM. It goes on serving; the caller calls StopToLeave() once MayStop() holds.
   void Terminate();
   bool HasBeenTerminated() const { return terminated_; }
-  bool MayExit();
+  bool MayStop();
+  void StopToLeave();
   // As /readyz says.
   bool IsReady();
 
-  // Seals everything, and exits once that is saved or the disk has been given up on.
+  // As on a second signal: it seals everything, and exits once that is saved or the disk has been
+  // given up on.
   void Stop();
 
   const ServerInfo& info() const { return info_; }
@@ -68,7 +70,7 @@ class ServerProcess : public Process {
   ShardLoop& loop(uint16_t shard) { return *loops_[shard]; }
 
  private:
-  void ExitWhenSaved();
+  void ExitWhenEveryShard(bool (*is_done)(Shard&));
 
   const ServerInfo info_;
   MemoryPool pool_;

@@ -45,13 +45,13 @@ bool Faults::AnyLeaving() {
 
 void Faults::StopWhenItMay(ServerProcess& server) {
   if (!server.alive()) return;
-  if (!server.MayExit()) {
+  if (!server.MayStop()) {
     return world_.scheduler.After(5ms, [this, &server] { StopWhenItMay(server); });
   }
   // A disk keeps the copies, and the end of the run shows whether they came back.
   if (!cluster_.shape().disks) ExpectNoNeededCopy(server);
   NoteOutage(server.host());
-  server.Stop();
+  server.StopToLeave();
   KeepOutageUntilExit(server, outages_.size() - 1);
 }
 

@@ -69,6 +69,46 @@ void WithDisksAWholeClusterStopsOnSigterm(Story& s) {
   s.See("GET k", "precious");
 }
 
+// No coordinator answers the server, so it stops to save its copies. Just then its disk fails.
+void FailTheDiskOfALeaver(Story& s, NodeId leaver) {
+  s.losses = Losses::kBeyondPromise;
+  s.faults.CrashEveryCoordinator();
+  s.RunFor(100ms);
+  s.faults.Terminate(s.ServerOf(leaver));
+  s.RunFor(1s);
+  SetHealth(s.cluster.disk(NumberOf(leaver)), FakeFolder::Health::kHung);
+  s.Await("it to stop serving", [&] { return s.cluster.ShardOf(leaver).stopped(); });
+  SetHealth(s.cluster.disk(NumberOf(leaver)), FakeFolder::Health::kFailing);
+}
+
+void ALeaverStaysUntilItsDiskHasTheLastCopy(Story& s) {
+  s.See("SET k precious", "+OK");
+  const Nodes members = s.tablet().members;
+  const ServerProcess& leaver = s.ServerOf(members[0]);
+  FailTheDiskOfALeaver(s, members[0]);
+  s.Crash(members[1]);
+  s.Crash(members[2]);
+  s.RunFor(10s);
+  SetHealth(s.cluster.disk(NumberOf(members[0])), FakeFolder::Health::kSound);
+  AwaitExit(s, leaver);
+  s.faults.EndAll();
+  s.AwaitSettled();
+  s.See("GET k", "precious");
+}
+
+void ALeaverThatCannotSaveExitsOnceItIsReplaced(Story& s) {
+  s.See("SET k precious", "+OK");
+  const NodeId owner = s.tablet().Owner();
+  const ServerProcess& leaver = s.ServerOf(owner);
+  FailTheDiskOfALeaver(s, owner);
+  s.RunFor(10s);
+  Expect(leaver.alive(), "it exited with a copy that is needed");
+  s.faults.EndAll();
+  AwaitExit(s, leaver);
+  s.See("GET k", "precious");
+  SetHealth(s.cluster.disk(NumberOf(owner)), FakeFolder::Health::kSound);
+}
+
 void ACappedMoveDoesNotHoldALeaver(Story& s) {
   s.See(fmt::format("SET k {}", std::string(100'000, 'x')), "+OK");
   const NodeId source = s.tablet().Owner();
@@ -132,6 +172,12 @@ std::vector<Script> DepartureStories() {
            WithoutDisksNoServerLeavesAStoppingCluster},
           {"with-disks-a-whole-cluster-stops-on-sigterm",
            WithDisksAWholeClusterStopsOnSigterm,
+           {.disks = true}},
+          {"a-leaver-stays-until-its-disk-has-the-last-copy",
+           ALeaverStaysUntilItsDiskHasTheLastCopy,
+           {.disks = true}},
+          {"a-leaver-that-cannot-save-exits-once-it-is-replaced",
+           ALeaverThatCannotSaveExitsOnceItIsReplaced,
            {.disks = true}},
           {"a-capped-move-does-not-hold-a-leaver", ACappedMoveDoesNotHoldALeaver},
           {"a-leaver-is-not-recruited", ALeaverIsNotRecruited},

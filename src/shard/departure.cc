@@ -25,12 +25,19 @@ void Departure::OnCoordinatorHeard(Instant now) {
 }
 
 void Departure::Advance(Instant now) {
-  if (now < next_review_ && !MayExit()) return;
+  if (MayExit() || (now < next_review_ && (!MayStop() || stage_ == Stage::kCannotSave))) return;
   next_review_ = now + kReviewInterval;
-  stage_ = FindStage(now);
+  stage_ = stage_ < Stage::kSaving ? FindServingStage(now) : FindStoppedStage();
 }
 
-Departure::Stage Departure::FindStage(Instant now) {
+Departure::Stage Departure::FindStoppedStage() const {
+  if (disk_ == nullptr || disk_->IsClosed()) return Stage::kMayExit;
+  if (!disk_->HasGivenUp() && stage_ != Stage::kCannotSave) return Stage::kSaving;
+  const bool stays = IsNeeded() && !Planted("departure.exits_without_saving");
+  return stays ? Stage::kCannotSave : Stage::kMayExit;
+}
+
+Departure::Stage Departure::FindServingStage(Instant now) {
   if (!IsNeeded()) return now - needed_at_ >= kLinger ? Stage::kHandedOver : Stage::kHandingOver;
   needed_at_ = now;
 
@@ -55,12 +62,13 @@ bool Departure::IsNeeded() const {
   return std::ranges::any_of(map_.tablets(), is_donor) || HoldsACopy();
 }
 
-// An owner can install this shard in an epoch that its map does not have yet. Any other copy is
-// freed soon after the map stops naming the server, except those that came from the disk.
+// An owner can install this shard in an epoch that its map does not have yet.
 bool Departure::HoldsACopy() const {
   return std::ranges::any_of(kAllSlots.Each(), [this](Slot slot) {
     const Copy* copy = slots_[slot].copy.get();
-    return copy != nullptr && !copy->loaded;
+    if (copy == nullptr || copy->loaded) return false;
+    const Tablet* tablet = map_.FindTablet(slot);
+    return tablet == nullptr || copy->installed >= tablet->settled;
   });
 }
 
@@ -89,6 +97,13 @@ std::string_view Describe(Departure::Stage stage) {
       return "too few other servers are up to take its tablets, so it saves them to its disk";
     case Departure::Stage::kSavesForLackOfCoordinator:
       return "no coordinator answers, so it saves its tablets to its disk";
+    case Departure::Stage::kSaving:
+      return "it has stopped serving";
+    case Departure::Stage::kCannotSave:
+      return "it stays, because its disk has not saved copies that are still needed; it exits when "
+             "the disk works again or other servers have the tablets, or on a second signal";
+    case Departure::Stage::kMayExit:
+      return "no copy would be lost by exiting";
   }
   return "";
 }

@@ -15,7 +15,7 @@ namespace gimbal {
 //
 // A copy is needed for as long as a tablet names the server as a member or a donor, even if the map
 // has the server down. No timeout ever gives up a needed copy. The server exits with one only if
-// nothing can take it, as when the whole cluster is stopped, and only if its disk will keep it.
+// nothing can take it, as when the whole cluster is stopped, and only once its disk has saved it.
 class Departure {
  public:
   enum class Stage : uint8_t {
@@ -23,10 +23,14 @@ class Departure {
     kHandingOver,
     kLacksServers,
     kLacksCoordinator,
-    // It may exit.
+    // It may stop serving.
     kHandedOver,
     kSavesForLackOfServers,
     kSavesForLackOfCoordinator,
+    // It has stopped serving, for good: its disk may already say that it took nothing more.
+    kSaving,
+    kCannotSave,
+    kMayExit,
   };
 
   // `disk` is null on a server without one.
@@ -36,14 +40,18 @@ class Departure {
 
   // The active coordinator answers each report of a server that is leaving.
   void OnCoordinatorHeard(Instant now);
+  // The shard has been sealed, and its disk is closing.
+  void OnStopped() { stage_ = Stage::kSaving; }
   void Advance(Instant now);
 
-  // It can change back, if the server is given a tablet again before it has exited.
-  bool MayExit() const { return stage_ >= Stage::kHandedOver; }
+  // It can change back, if the server is given a tablet again before it has stopped.
+  bool MayStop() const { return stage_ >= Stage::kHandedOver; }
+  bool MayExit() const { return stage_ == Stage::kMayExit; }
   Stage stage() const { return stage_; }
 
  private:
-  Stage FindStage(Instant now);
+  Stage FindServingStage(Instant now);
+  Stage FindStoppedStage() const;
   bool IsNeeded() const;
   bool HoldsACopy() const;
   bool LacksServers() const;

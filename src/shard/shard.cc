@@ -74,8 +74,13 @@ std::unique_ptr<Session> Shard::Connect(ClientLink& link, Role role) {
   return std::make_unique<Session>(services_, link, role);
 }
 
+// A stopped shard needs the map only to learn that the copies which it cannot save are replaced.
+bool Shard::FollowsTheMap() const {
+  return !stopped_ || (departure_ && departure_->stage() == Departure::Stage::kCannotSave);
+}
+
 void Shard::OnMessage(NodeId from, const Message& message) {
-  if (!TakesPart() && (stopped_ || !std::holds_alternative<MapUpdate>(message))) return;
+  if (!TakesPart() && !(FollowsTheMap() && std::holds_alternative<MapUpdate>(message))) return;
   served_a_peer_ |= IsOnBehalfOfAClient(message);
   std::visit(
       [this, from](const auto& body) {
@@ -91,13 +96,12 @@ void Shard::OnMessage(NodeId from, const Message& message) {
 
 void Shard::On(NodeId from, const MapUpdate& update) {
   if (departure_ && from.IsCoordinator()) departure_->OnCoordinatorHeard(context_.clock.Now());
-  if (!map_follower_.Apply(update)) return;
+  if (!map_follower_.Apply(update) || stopped_) return;
   if (!has_seen_full_replication_ && map().IsLive(options_.server.id)) {
     has_seen_full_replication_ = IsFullyReplicated(map()) || Planted("ready.ignores_repairs");
   }
   store_.SetCluster(map().cluster());
-  const ServerInfo* self = map().FindServer(options_.server.id);
-  if (self != nullptr && self->state == ServerState::kStopping) return Stop();
+  if (IsShuttingDown()) return Stop();
   const bool took_part = TakesPart();
   if (disk_ != nullptr) disk_->OnMapChanged();
   if (!TakesPart()) return;
@@ -131,6 +135,16 @@ void Shard::AskToLeave() {
   reporter_.SayLeaving();
   departure_.emplace(options_.server.id, map(), tablets_.slots(), disk_.get(),
                      context_.clock.Now());
+}
+
+void Shard::StopToLeave() {
+  Stop();
+  if (departure_) departure_->OnStopped();
+}
+
+bool Shard::IsShuttingDown() const {
+  const ServerInfo* self = map().FindServer(options_.server.id);
+  return self != nullptr && self->state == ServerState::kStopping;
 }
 
 void Shard::Stop() {

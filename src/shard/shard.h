@@ -67,13 +67,18 @@ class Shard : private TabletEvents, private NodeView {
   void SetUsers(Users users) { commands_.SetUsers(std::move(users)); }
 
   // Asks the coordinator to take the server out of its tablets. The shard goes on serving, and its
-  // departure() tells when the process may exit.
+  // departure() tells when it may stop.
   void AskToLeave();
+  // Stops, once the departures of all the server's shards allow that. They then tell when the
+  // process may exit.
+  void StopToLeave();
   const std::optional<Departure>& departure() const { return departure_; }
   // Seals everything and falls silent to its peers, for good; it also does so when the map says.
   // Turns should go on until the disk, if there is one, is closed.
   void Stop();
   bool stopped() const { return stopped_; }
+  // The map says that the whole cluster is being stopped.
+  bool IsShuttingDown() const;
   // Null without one.
   ShardDisk* disk() { return disk_.get(); }
 
@@ -93,6 +98,7 @@ class Shard : private TabletEvents, private NodeView {
 
  private:
   bool TakesPart() const { return !stopped_ && (disk_ == nullptr || !disk_->AwaitsMap()); }
+  bool FollowsTheMap() const;
   void AddBackgroundTasks();
   void Advance();
 

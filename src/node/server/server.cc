@@ -218,10 +218,16 @@ absl::Status Server::ReloadCredentials() {
 }
 
 void Server::Leave() {
-  for (const auto& shard : shards_) shard->Leave();
+  for (const auto& shard : shards_) shard->AskToLeave();
 }
 
-bool Server::HasLeft() const { return std::ranges::all_of(shards_, &ShardThread::HasLeft); }
+bool Server::HasLeft() {
+  if (!stopped_ && std::ranges::all_of(shards_, &ShardThread::MayStop)) {
+    stopped_ = true;
+    for (const auto& shard : shards_) shard->StopToLeave();
+  }
+  return std::ranges::all_of(shards_, &ShardThread::MayExit);
+}
 
 Server::~Server() {
   http_.reset();

@@ -49,9 +49,10 @@ class Server {
   // See Credentials::Reload(). When it returns, every shard has the new users.
   absl::Status ReloadCredentials();
 
-  // Hands its tablets over. HasLeft() stays false for as long as exiting would lose a copy.
+  // Hands its tablets over. The caller then polls HasLeft(), which stops the shards once they all
+  // may, and stays false for as long as exiting would lose a copy.
   void Leave();
-  bool HasLeft() const;
+  bool HasLeft();
 
  private:
   absl::Status OpenDisks(const std::string& path, std::span<ShardThread::Setup> setups);
@@ -67,6 +68,7 @@ class Server {
   std::vector<std::unique_ptr<ShardThread>> shards_;
   // From then on the HTTP threads may look at `shards_`.
   std::atomic<bool> loaded_ = false;
+  bool stopped_ = false;
   std::unique_ptr<HttpServer> http_;
 };
 

@@ -61,15 +61,24 @@ ShardThread::~ShardThread() {
   thread_.join();
 }
 
-void ShardThread::Leave() {
+void ShardThread::AskToLeave() {
   loop_.Post([this] { shard_.AskToLeave(); });
+}
+
+void ShardThread::StopToLeave() {
+  loop_.Post([this] { shard_.StopToLeave(); });
 }
 
 void ShardThread::FollowDeparture() {
   const Departure& departure = *shard_.departure();
   if (std::exchange(stage_logged_, departure.stage()) == departure.stage()) return;
-  if (shard_.id().shard == 0) spdlog::info("leaving: {}", Describe(departure.stage()));
-  has_left_ = departure.MayExit();
+  if (departure.stage() == Departure::Stage::kCannotSave) {
+    spdlog::error("leaving: shard {}: {}", shard_.id().shard, Describe(departure.stage()));
+  } else if (shard_.id().shard == 0 && departure.stage() < Departure::Stage::kSaving) {
+    spdlog::info("leaving: {}", Describe(departure.stage()));
+  }
+  may_stop_ = departure.MayStop();
+  may_exit_ = departure.MayExit();
 }
 
 void ShardThread::SetUsers(Users users) {
@@ -96,12 +105,12 @@ void ShardThread::Run(uint16_t index) {
        .has_work = [this] { return bulk_.HasWork(clock_, shard_.scheduler().IsPolling()); },
        .run_slice = [this] { bulk_.Work(*this, shard_.store(), clock_); }});
   const CpuWaitClock waits;
-  while (!stopping_ && !shard_.stopped()) {
+  while (!stopping_ && !(shard_.stopped() && shard_.IsShuttingDown())) {
     Turn();
     if (shard_.departure()) FollowDeparture();
     if (shard_.scheduler().WantsCpuWait()) NoteCpuWait(waits.Read());
   }
-  has_left_ = true;
+  may_stop_ = may_exit_ = true;
   if (!stopping_) StopTheProcess();
   shard_.Stop();
   if (disk_ != nullptr) CloseDisk();

@@ -40,9 +40,11 @@ class ShardThread final : private Mesh::Node, private Outbox {
   ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay);
   ~ShardThread() override;
 
-  // It goes on serving, while it asks to be taken out of its tablets. Both are thread-safe.
-  void Leave();
-  bool HasLeft() const { return has_left_; }
+  // The steps of a departure, as in Shard. All are thread-safe.
+  void AskToLeave();
+  bool MayStop() const { return may_stop_; }
+  void StopToLeave();
+  bool MayExit() const { return may_exit_; }
 
   // Thread-safe.
   void SetUsers(Users users);
@@ -82,7 +84,8 @@ class ShardThread final : private Mesh::Node, private Outbox {
   MapVersion map_version_ = 0;
   std::optional<Departure::Stage> stage_logged_;
   bool warned_of_contention_ = false;
-  std::atomic<bool> has_left_ = false;
+  std::atomic<bool> may_stop_ = false;
+  std::atomic<bool> may_exit_ = false;
   bool stopping_ = false;
   std::thread thread_;
 };
