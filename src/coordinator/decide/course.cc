@@ -128,11 +128,13 @@ void Course::Cancel() {
 
 std::vector<LoadSharing::Share> LoadSharing::Give(const Tablet& tablet, SlotRange slots,
                                                   Nodes candidates) {
-  std::ranges::stable_sort(candidates, {}, [&](NodeId shard) { return LoadOf(shard); });
+  std::ranges::stable_sort(candidates, {}, [&](NodeId shard) { return DemandOf(shard).Sum(); });
   const NodeId idlest = candidates.front();
   const double cost = CostOf(tablet, slots);
   const double for_the_next =
-      candidates.size() == 1 ? 0 : (cost - (LoadOf(candidates[1]) - LoadOf(idlest))) / 2;
+      candidates.size() == 1
+          ? 0
+          : (cost - (DemandOf(candidates[1]).Sum() - DemandOf(idlest).Sum())) / 2;
   if (for_the_next >= kLoadWorthASplit && context_.map().tablets().size() < kTabletsMax * 7 / 8) {
     const auto requests = [&](SlotRange range) {
       const Traffic traffic = context_.load.Of(range).traffic;
@@ -157,21 +159,21 @@ std::vector<LoadSharing::Share> LoadSharing::Give(const Tablet& tablet, SlotRang
   return {{slots, idlest}};
 }
 
-double LoadSharing::LoadOf(NodeId shard) {
-  const auto [entry, is_new] = loads_.emplace(shard, 0);
-  double& load = entry->second;
-  if (!is_new) return load;
+Demand& LoadSharing::DemandOf(NodeId shard) {
+  const auto [entry, is_new] = demands_.try_emplace(shard);
+  Demand& demand = entry->second;
+  if (!is_new) return demand;
   const Instant since = context_.clock.Now() - Latencies::kKeptFor;
-  load = context_.latencies.OfShard(shard, since).load;
+  demand.load = context_.latencies.OfShard(shard, since).load;
   for (const Tablet& tablet : context_.map().tablets()) {
     if (tablet.move == MoveId{}) continue;
     const NodeId owner = horizon_ == Horizon::kNow ? tablet.Owner() : FinalMembers(tablet).front();
     if (owner == shard &&
         context_.latencies.OfSlots(tablet.slots, {&shard, 1}, since).requests == 0) {
-      load += CostOf(tablet, tablet.slots);
+      demand.added += CostOf(tablet, tablet.slots);
     }
   }
-  return load;
+  return demand;
 }
 
 double LoadSharing::CostOf(const Tablet& tablet, SlotRange slots) const {
@@ -189,7 +191,9 @@ double LoadSharing::CostOf(const Tablet& tablet, SlotRange slots) const {
 }
 
 void LoadSharing::Charge(NodeId shard, double cost) {
-  highest_ = std::max(highest_, loads_[shard] = LoadOf(shard) + cost);
+  Demand& demand = DemandOf(shard);
+  demand.added += cost;
+  if (demand.Predicted() >= highest_.Predicted()) highest_ = demand;
 }
 
 Nodes CompleteBackups(const Tablet& tablet, const Leg& leg) {

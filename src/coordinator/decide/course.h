@@ -14,6 +14,7 @@
 
 #include "coordinator/admin.h"
 #include "coordinator/decide/context.h"
+#include "coordinator/decide/way_choice.h"
 
 namespace gimbal::coordination {
 
@@ -69,9 +70,9 @@ class LoadSharing {
 
   // `slots` are some of `tablet`'s. Gives one share or two, in slot order.
   std::vector<Share> Give(const Tablet& tablet, SlotRange slots, Nodes candidates);
-  double LoadOf(NodeId shard);
-  // The highest load of the shards that have been given anything.
-  double highest() const { return highest_; }
+  Demand& DemandOf(NodeId shard);
+  // Of the busiest shard that has been given anything.
+  Demand highest() const { return highest_; }
 
  private:
   // The load that those slots have lately put on the shards that served them.
@@ -80,8 +81,8 @@ class LoadSharing {
 
   const Context& context_;
   const Horizon horizon_;
-  std::map<NodeId, double> loads_;
-  double highest_ = 0;
+  std::map<NodeId, Demand> demands_;
+  Demand highest_;
 };
 
 // The leg's backups that could own its slots now: they are in `tablet`'s log, and complete.

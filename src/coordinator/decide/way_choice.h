@@ -14,8 +14,20 @@ namespace gimbal::coordination {
 // During a move, p99 is to stay within this many times the reference.
 inline constexpr double kLatencyBound = 1.5;
 
-// What is known of a range and its shards. A load is the share of its time that a shard spends on
-// requests. Where a role has several shards, the figure is the worst one's.
+// A shard's load, which is the share of its time that it spends on requests, with some more of
+// them.
+struct Demand {
+  double load = 0;
+  // The share of their time that the shards which serve those requests now spend on them.
+  double added = 0;
+
+  double Sum() const { return load + added; }
+  // Less than the sum on a busy shard, which handles more requests with each system call.
+  double Predicted() const;
+};
+
+// What is known of a range and its shards. Where a role has several shards, the figure is the
+// busiest one's.
 struct Outlook {
   double requests_per_second = 0;
   // The share of those that would wait for a pull at an owner that lacked the key.
@@ -25,17 +37,18 @@ struct Outlook {
   // The owner has a complete copy. It does not if the range is in the middle of another move.
   bool source_is_complete = true;
 
-  // The round trip between servers: with no queueing, and as slow as a pull will often find it.
+  // The round trip between servers: the usual one, which stands for a client's too, and a slow one.
   Duration network{};
   Duration pull{};
 
   // Of their reads, inside the servers.
+  Duration source_median{};
   Duration source_p99{};
   Duration target_p99{};
   double source_load = 0;
-  double target_load = 0;
-  // What the loads would be if these shards owned the range.
-  double target_load_with_range = 0;
+  // With the range added.
+  Demand target;
+  // The predicted load if they owned the range. Nothing if they cannot.
   std::optional<double> backup_load_with_range;
 };
 
@@ -46,7 +59,7 @@ struct WayChoice {
 };
 
 // The p99 of the range's reads, as a client sees it, that the bound applies to. It is the present
-// one, unless the source is saturated or the move leaves the target busier than the source was;
+// one, unless the source is overloaded or the move leaves the target busier than the source was;
 // then it is the one predicted for after the move.
 Duration ReferenceOf(const Outlook& outlook);
 
@@ -62,7 +75,7 @@ struct Observation {
   double misses = 0;
   // Of the shards that own the range now.
   double owner_load = 0;
-  // What the loads would be if these shards owned it instead. Nothing if they cannot.
+  // The predicted loads if these shards owned it instead. Nothing if they cannot.
   std::optional<double> source_load_with_range;
   std::optional<double> backup_load_with_range;
 };

@@ -14,12 +14,21 @@ namespace {
 constexpr double kCopyRateAssumed = 200e6;
 // The fewest requests that a p99 is judged by.
 constexpr double kWindowRequestsMin = 200;
-// One stall of a machine, or the handover's own pause, spoils one window or two.
-constexpr int kStrikesForAChange = 3;
+// A window over the bound adds one to the evidence for a change, or two if it is far over, and any
+// other window takes one away. One stall of a machine, or the handover's own pause, spoils no more
+// than two windows.
+constexpr int kEvidenceForAChange = 6;
+constexpr double kFarOver = 2 * kLatencyBound;
+// Has one report of a shard that is not moving anything.
+constexpr Duration kOverloadWindow = 300ms;
 // How long the latency after a move is measured for.
 constexpr Duration kAfterWindow = 2s;
 
 Duration P99(const LatencyCounts& counts) { return counts.Quantile(0.99); }
+
+double RatioOf(const LatencyCounts& reads, const Course& course) {
+  return Seconds(course.network + P99(reads)) / Seconds(std::max(course.reference, 1ns));
+}
 
 double ShareOf(double part, const Sample& sample) {
   return sample.requests > 0 ? part / sample.requests : 0;
@@ -35,12 +44,11 @@ Sample SampleOf(const Context& context, const std::vector<Leg>& legs, Instant si
   return sum;
 }
 
-// The highest load among those that `candidates(tablet, leg)` names, if they shared the legs'
-// slots. Nothing if it names nobody for some of them.
+// Of the busiest shard that `candidates(tablet, leg)` names, if they shared the legs' slots.
+// Nothing if it names none for some of them.
 template <typename Candidates>
-std::optional<double> LoadWithRange(const Context& context, const std::vector<Leg>& legs,
-                                    Candidates candidates,
-                                    LoadSharing::Horizon horizon = LoadSharing::Horizon::kNow) {
+std::optional<Demand> DemandWithRange(const Context& context, const std::vector<Leg>& legs,
+                                      Candidates candidates, LoadSharing::Horizon horizon) {
   LoadSharing sharing(context, horizon);
   for (const Leg& leg : legs) {
     for (const Tablet& tablet : context.map().Overlapping(leg.slots)) {
@@ -52,12 +60,20 @@ std::optional<double> LoadWithRange(const Context& context, const std::vector<Le
   return sharing.highest();
 }
 
+template <typename Candidates>
+std::optional<double> LoadWithRange(const Context& context, const std::vector<Leg>& legs,
+                                    Candidates candidates) {
+  const auto demand = DemandWithRange(context, legs, candidates, LoadSharing::Horizon::kNow);
+  return demand ? std::optional(demand->Predicted()) : std::nullopt;
+}
+
 Outlook Survey(const Context& context, const std::vector<Leg>& legs, const Sample& range,
                uint64_t rate_max) {
   Outlook outlook{.requests_per_second = range.requests_per_second,
                   .exposed = ShareOf(range.exposed, range),
                   .source_p99 = P99(range.reads)};
-  const Instant since = context.clock.Now() - Latencies::kKeptFor;
+  const Instant now = context.clock.Now();
+  const Instant since = now - Latencies::kKeptFor;
   LatencyCounts round_trips;
   LatencyCounts at_target;
   double bytes = 0;
@@ -71,19 +87,20 @@ Outlook Survey(const Context& context, const std::vector<Leg>& legs, const Sampl
     const ShardSample source = context.latencies.OfShard(tablet.Owner(), since);
     const ShardSample target = context.latencies.OfShard(owner, since);
     outlook.source_load = std::max(outlook.source_load, source.load);
-    outlook.target_load = std::max(outlook.target_load, target.load);
+    const Sample latest = context.latencies.OfShard(tablet.Owner(), now - kOverloadWindow).requests;
+    outlook.source_median = std::max(outlook.source_median, latest.reads.Quantile(0.5));
     at_target.Add(target.requests.reads);
     round_trips.Add(target.round_trips.Count() > 0 ? target.round_trips : source.round_trips);
   }
   const double rate =
       rate_max > 0 ? std::min<double>(rate_max, kCopyRateAssumed) : kCopyRateAssumed;
   outlook.copy_time = std::chrono::ceil<Duration>(std::min(bytes / rate, 1e6) * 1.0s);
-  outlook.network = round_trips.Quantile(0.1);
+  outlook.network = round_trips.Quantile(0.5);
   outlook.pull = round_trips.Quantile(0.75);
   outlook.target_p99 = P99(at_target);
   const auto target = [](const Tablet&, const Leg& leg) { return Nodes{leg.to.front()}; };
-  outlook.target_load_with_range =
-      LoadWithRange(context, legs, target, LoadSharing::Horizon::kEndOfMoves).value_or(0);
+  outlook.target =
+      DemandWithRange(context, legs, target, LoadSharing::Horizon::kEndOfMoves).value_or(Demand{});
   outlook.backup_load_with_range = LoadWithRange(context, legs, CompleteBackups);
   return outlook;
 }
@@ -120,11 +137,18 @@ bool WayReview::ReviewDuring(const Context& context, MoveId id, Course& course) 
   window_.Add(sample);
   if (window_.requests < kWindowRequestsMin) return false;
   std::optional<WayChoice> choice = Judge(context, id, course);
-  window_ = {};
-  strikes_ = choice ? strikes_ + 1 : 0;
-  if (!choice || strikes_ < kStrikesForAChange) return false;
+  const LatencyCounts reads = std::exchange(window_, {}).reads;
+  reads_on_this_way_.Add(reads);
+  const int weight = !choice ? -1 : RatioOf(reads, course) > kFarOver ? 2 : 1;
+  evidence_ = std::clamp(evidence_ + weight, 0, kEvidenceForAChange);
+  // A bad spell is no reason to change a way that keeps the bound on the whole.
+  if (!choice || evidence_ < kEvidenceForAChange ||
+      RatioOf(reads_on_this_way_, course) <= kLatencyBound) {
+    return false;
+  }
   Mark("move.corrected_its_way");
-  strikes_ = 0;
+  evidence_ = 0;
+  reads_on_this_way_ = {};
   course.TurnTo(choice->way, std::move(choice->why));
   return true;
 }
@@ -132,8 +156,7 @@ bool WayReview::ReviewDuring(const Context& context, MoveId id, Course& course) 
 std::optional<WayChoice> WayReview::Judge(const Context& context, MoveId id, const Course& course) {
   LoadSharing present(context);
   Observation seen{.way = course.way,
-                   .ratio = Seconds(course.network + P99(window_.reads)) /
-                            Seconds(std::max(course.reference, 1ns)),
+                   .ratio = RatioOf(window_.reads, course),
                    .exposed = ShareOf(window_.exposed, window_),
                    .misses = ShareOf(window_.misses, window_)};
   if (seen.ratio <= kLatencyBound) return std::nullopt;
@@ -142,7 +165,7 @@ std::optional<WayChoice> WayReview::Judge(const Context& context, MoveId id, con
     for (const Tablet& tablet : context.map().Overlapping(leg.slots)) {
       if (tablet.move != id || !Includes(tablet.filling, leg.to.front())) continue;
       unfinished.push_back({tablet.slots, leg.from, leg.to});
-      seen.owner_load = std::max(seen.owner_load, present.LoadOf(tablet.Owner()));
+      seen.owner_load = std::max(seen.owner_load, present.DemandOf(tablet.Owner()).Predicted());
     }
   }
   if (unfinished.empty()) return std::nullopt;

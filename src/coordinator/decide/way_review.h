@@ -39,8 +39,9 @@ class WayReview {
   LatencyCounts after_;
   // The requests that are yet to be judged.
   Sample window_;
-  // How many windows in a row have called for a change.
-  int strikes_ = 0;
+  LatencyCounts reads_on_this_way_;
+  // For a change of way, from the latest windows.
+  int evidence_ = 0;
 };
 
 }  // namespace gimbal::coordination

@@ -75,9 +75,10 @@ TEST_F(Ways, ASourceThatCanWaitKeepsTheRangeAndTheTabletMovesUntilTheEnd) {
   EXPECT_EQ(TabletAt(0).backups, before_.backups);
 }
 
-TEST_F(Ways, ASaturatedSourceSharesTheRangeAmongItsBackupsAtOnce) {
+TEST_F(Ways, AnOverloadedSourceSharesTheRangeAmongItsBackupsAtOnce) {
   FormAtLoad(0.5);
   server(before_.owner).load = 0.5;
+  server(before_.owner).read_latency = 30ms;
   Run(1s);
   const MoveId id = Start();
   EXPECT_EQ(Progress(id).way, Way::kThroughBackups);
