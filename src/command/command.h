@@ -35,6 +35,8 @@ struct ClientState {
   bool read_only = false;
   // It has said that it sends no reads to a member that is filling.
   bool skips_filling = false;
+  // It has sent GIMBAL MULTIPLEX.
+  bool multiplexed = false;
   Rights rights = Rights::kReadWrite;
   uint8_t wrong_passwords = 0;
   // Whom it has logged in as, if anyone, and which list of users that was last checked against.

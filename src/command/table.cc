@@ -272,10 +272,15 @@ constexpr Command kCluster[] = {
     Node("cluster|keyslot key", 3, h::ClusterKeySlot, "Returns the key's slot."),
     Family("gimbal", "Serves Gimbal's own client and tests."),
     Node("gimbal|map", 2, h::GimbalMap,
-         "Returns [version, [[first, last, epoch, [[host, port, filling]...], reached]...]], with "
-         "live "
-         "members only and the owner first. `reached` is a version that the log has come to, or 0 "
-         "while the tablet changes hands.",
+         "Returns [version, [[first, last, epoch, [[host, port, filling]...], reached]...], "
+         "[[host, first port, shards]...]]. The tablets list live members only, the owner first. "
+         "`reached` is a version that the log has come to, or 0 while the tablet changes hands. "
+         "The last list has the live servers.",
+         kOwn),
+    Node("gimbal|multiplex", 2, h::GimbalMultiplex,
+         "Lets the connection reach every shard of the server. Later requests have no order, and "
+         "each reply follows an integer: the number of its request, counted from 0. Only commands "
+         "on keys (not WATCH), PING and GIMBAL MAP are allowed after it.",
          kOwn),
     Node("gimbal|scan cursor [MATCH pattern] [COUNT n] [TYPE type]", -3, h::GimbalScan,
          "As SCAN, but it passes over no slot, so one cursor covers the whole cluster, also during "

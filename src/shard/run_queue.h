@@ -68,6 +68,8 @@ class RunQueue {
 
   // For new input, unless it is offered inside RunSlice(). False if the turn's budget is spent.
   bool BeginSlice();
+  // The same, for input that comes from no connection of this shard, and so passes no other check.
+  bool MayBeginSlice() { return !memory_.IsExceeded() && BeginSlice(); }
   bool SliceIsSpent() const { return used_ - slice_began_ >= Scheduler::kTurnBudget; }
   // What a request that is run now may use.
   WorkBudget RequestBudget() const {

@@ -52,10 +52,12 @@ Session::~Session() {
   }
   services_.waitlist.AddBytes(-static_cast<ptrdiff_t>(counted_bytes_));
   services_.run_queue.Remove(*this);
-  --services_.sessions;
+  if (client_.id != 0) --services_.sessions;
 }
 
 bool Session::Ready() const {
+  // Numbered replies must not pass the ordered ones from before the switch.
+  if (multiplexer_ && (!replies_.empty() || multiplexer_->IsFull())) return false;
   return !client_.quit && !client_.procedure && !yielded_ &&
          replies_.replies() < kQueuedRequestsMax &&
          replies_.bytes() + link_.Output().size() < kBufferedBytesMax;
@@ -116,6 +118,7 @@ void Session::Settle() {
 
 void Session::Dispatch(Args args) {
   if (args.empty()) return services_.run_queue.Charge({});
+  if (multiplexer_) return multiplexer_->Dispatch(args, client_);
   ++services_.requests;
   std::string& out = replies_.Tail(link_.Output());
   Reply reply(out, client_.protocol);
@@ -129,6 +132,20 @@ void Session::Dispatch(Args args) {
   if (!client_.procedure) return NoteAnsweredAtOnce();
   procedure_deadline_ = deadlines_.ForNewRequest(services_.clock.Now());
   AdvanceProcedure();
+}
+
+void Session::RunForwarded(const ForwardedRequest& forwarded) {
+  ++services_.requests;
+  client_.protocol = forwarded.call.protocol;
+  forwarded_ = &forwarded;
+  if (Start(forwarded.call, forwarded.args.args(), link_.Output())) NoteAnsweredAtOnce();
+  forwarded_ = nullptr;
+  Settle();
+}
+
+void Session::OnLateReply() {
+  Settle();
+  link_.Wake();
 }
 
 bool Session::Start(const Call& call, Args args, std::string& out) {
@@ -169,7 +186,7 @@ void Session::Queue(const Call& call, Args args, const Executor::Result& result,
   ++held_;
   const Instant now = services_.clock.Now();
   request.arrived = services_.meters.input_arrived.value_or(now);
-  services_.waitlist.Enter(request, is_step ? procedure_deadline_ : deadlines_.ForNewRequest(now));
+  services_.waitlist.Enter(request, forwarded_ != nullptr ? forwarded_->deadline : is_step ? procedure_deadline_ : deadlines_.ForNewRequest(now));
   Advance(request, result);
 }
 
@@ -187,6 +204,10 @@ Executor::Result Session::RunOnNode(const Call& call, Args args, bool may_wait, 
   const MeteredRun run =
       services_.commands.RunOnNode(*call.route.command, args, client_, out, budget);
   services_.run_queue.Charge(run.work);
+  if (client_.multiplexed && !multiplexer_) {
+    multiplexer_ =
+        std::make_unique<Multiplexer>(services_, static_cast<Multiplexer::Owner&>(*this), deadlines_);
+  }
   if (run.stopped && !may_wait) return Executor::ReplyOverloaded(reply);
   return {.costly = run.stopped};
 }
@@ -194,7 +215,7 @@ Executor::Result Session::RunOnNode(const Call& call, Args args, bool may_wait, 
 // Other connections cannot fill the waitlist so far that one small request at a time is refused.
 bool Session::MayWait(Args args) const {
   if (!services_.waitlist.IsFull()) return true;
-  if (!replies_.empty()) return false;
+  if (forwarded_ != nullptr ? !forwarded_->is_alone : !replies_.empty()) return false;
   size_t bytes = 0;
   for (const std::string_view arg : args) bytes += sizeof arg + arg.size();
   return bytes <= kSmallRequestBytes;

@@ -1,13 +1,16 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 #include <string>
 #include <string_view>
 
 #include "command/command.h"
 #include "shard/executor.h"
+#include "shard/forwarded_request.h"
 #include "shard/lookahead.h"
 #include "shard/meters.h"
+#include "shard/multiplexer.h"
 #include "shard/reply_queue.h"
 #include "shard/request.h"
 #include "shard/request_deadlines.h"
@@ -32,14 +35,19 @@ class ClientLink {
   virtual void Reoffer() = 0;
 };
 
+class SessionPool;
+
 // What the sessions of one shard share.
 struct SessionServices {
+  NodeId self;
   const Clock& clock;
+  const ClusterMap& map;
   Commands& commands;
   Executor& executor;
   Waitlist& waitlist;
   RunQueue& run_queue;
   Meters& meters;
+  SessionPool& pool;
   Lookahead lookahead;
   size_t sessions = 0;
   uint64_t sessions_opened = 0;
@@ -50,10 +58,13 @@ struct SessionServices {
 //
 // Replies go out in order, but a request that must wait does not stop later ones from running, so
 // a pipeline's misses are pulled together. Two requests run in the order sent if they may share a
-// key, or if they are for one slot and either of them writes.
-class Session final : private Waiter, private RunQueue::Task {
+// key, or if they are for one slot and either of them writes. After GIMBAL MULTIPLEX the session
+// only reads the requests, and its Multiplexer does the rest.
+class Session final : private Waiter, private RunQueue::Task, private Multiplexer::Owner {
  public:
   Session(SessionServices& services, ClientLink& link, Role role);
+  // One for the SessionPool, which is not counted as a connection.
+  Session(SessionServices& services, ClientLink& link) : services_(services), link_(link) {}
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session() override;
@@ -61,6 +72,9 @@ class Session final : private Waiter, private RunQueue::Task {
   // Runs the whole requests at the front of `input`, while Ready(), and returns how many bytes they
   // took. The transport keeps the rest, and offers it again with what follows.
   size_t Receive(std::string_view input);
+
+  // Runs a request that a multiplexed connection has sent. The session must be idle.
+  void RunForwarded(const ForwardedRequest& forwarded);
 
   // A hint that this will soon be given to Receive().
   void Expect(std::string_view input) { services_.lookahead.Note(input); }
@@ -72,7 +86,9 @@ class Session final : private Waiter, private RunQueue::Task {
   bool Authenticated() const { return client_.rights != Rights::kNone; }
 
   // Every request received has its reply in the output.
-  bool Idle() const { return replies_.empty() && !client_.procedure; }
+  bool Idle() const {
+    return replies_.empty() && !client_.procedure && (!multiplexer_ || multiplexer_->IsIdle());
+  }
 
   // More replies are due within a round trip to the backups or to a donor.
   bool ExpectsRepliesSoon() const {
@@ -85,7 +101,8 @@ class Session final : private Waiter, private RunQueue::Task {
 
   // All that it has allocated, but for the link's output.
   size_t MemoryBytes() const {
-    return parser_.MemoryBytes() + client_.MemoryBytes() + replies_.MemoryBytes();
+    return parser_.MemoryBytes() + client_.MemoryBytes() + replies_.MemoryBytes() +
+           (multiplexer_ ? multiplexer_->MemoryBytes() : 0);
   }
   void ReleaseSpareMemory() { parser_.ReleaseMemory(); }
   bool HasOpenTransaction() const { return client_.multi.bytes > 0; }
@@ -95,6 +112,8 @@ class Session final : private Waiter, private RunQueue::Task {
 
   void OnWaitEnded(Request& request, End end) override;
   void RunSlice() override;
+  std::string& Output() override { return link_.Output(); }
+  void OnLateReply() override;
   // Reads no more input until the run queue gives it a slice.
   void Yield(Lane lane);
   void PaceLargeRequest(size_t bytes);
@@ -132,6 +151,9 @@ class Session final : private Waiter, private RunQueue::Task {
   ClientState client_;
   ReplyQueue replies_;
   RequestDeadlines deadlines_;
+  std::unique_ptr<Multiplexer> multiplexer_;
+  // Set during RunForwarded().
+  const ForwardedRequest* forwarded_ = nullptr;
   // A procedure's steps share one deadline, so that it is answered as soon as any request is.
   Instant procedure_deadline_;
   Procedure::RoundOutcome round_;

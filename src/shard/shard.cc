@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/marks.h"
+
 namespace gimbal {
 namespace {
 
@@ -18,6 +19,7 @@ bool IsOnBehalfOfAClient(const Message& message) {
 Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPool& pool,
              const ShardDisk::Setup* disk)
     : options_(options),
+      group_(options.group ? options.group : std::make_shared<ShardGroup>(options.server.shards)),
       started_at_(clock.Now()),
       map_follower_(clock, outbox, options.coordinators),
       store_(pool),
@@ -35,13 +37,9 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       expirer_(context_, tablets_),
       commands_(*this, options.users),
       executor_(context_, tablets_, map_follower_),
-      services_{clock,
-                commands_,
-                executor_,
-                waitlist_,
-                run_queue_,
-                meters_,
-                Lookahead(tablets_.slots())} {
+      services_{context_.self, clock,      map(),   commands_, executor_,
+                waitlist_,     run_queue_, meters_, pool_,     Lookahead(tablets_.slots())},
+      pool_(services_, *group_, options.index) {
   AddBackgroundTasks();
 }
 
@@ -162,6 +160,7 @@ bool Shard::RunQueuedRequests() {
 void Shard::FinishTurn(std::optional<Instant> input_found_at, absl::FunctionRef<void()> send) {
   if (found_queued_at_) input_found_at = std::exchange(found_queued_at_, std::nullopt);
   scheduler_.BeginTurn(input_found_at);
+  pool_.Receive();
   Advance();
   send();
   const Instant now = context_.clock.Now();
@@ -191,6 +190,7 @@ void Shard::Advance() {
   reporter_.Advance(now);
   expirer_.Advance(now);
   if (departure_) departure_->Advance(now);
+  pool_.Flush();
 }
 
 // Requests time out on the tablets' ticks, which are frequent enough.

@@ -20,6 +20,8 @@
 #include "shard/reporter.h"
 #include "shard/run_queue.h"
 #include "shard/session.h"
+#include "shard/session_pool.h"
+#include "shard/shard_group.h"
 #include "shard/vitals.h"
 #include "shard/waitlist.h"
 #include "store/memory/memory_pool.h"
@@ -38,6 +40,8 @@ struct ShardOptions {
   size_t chunk_bytes = 32 * 1024;
   Users users;
   BusyPoll busy_poll = BusyPoll::kOff;
+  // The same for all the shards of a server. If null, the shard can reach no other.
+  std::shared_ptr<ShardGroup> group;
 };
 
 // Everything that one thread of a server does, without the I/O. A turn of its loop is
@@ -62,6 +66,8 @@ class Shard : private TabletEvents, private NodeView {
   // replies. `input_found_at` is as for Scheduler::BeginTurn().
   void FinishTurn(std::optional<Instant> input_found_at, absl::FunctionRef<void()> send);
   Instant NextDeadline() const;
+  // What other shards have forwarded. The driver opens it, and must not sleep while it has mail.
+  Inbox& inbox() { return group_->inbox(options_.index); }
   Scheduler& scheduler() { return scheduler_; }
 
   void SetUsers(Users users) { commands_.SetUsers(std::move(users)); }
@@ -121,6 +127,7 @@ class Shard : private TabletEvents, private NodeView {
   void OnScan() override { reporter_.OnScan(); }
 
   ShardOptions options_;
+  const std::shared_ptr<ShardGroup> group_;
   Instant started_at_;
   MapFollower map_follower_;
   Store store_;
@@ -137,6 +144,7 @@ class Shard : private TabletEvents, private NodeView {
   Commands commands_;
   Executor executor_;
   SessionServices services_;
+  SessionPool pool_;
   uint64_t requests_noted_ = 0;
   std::optional<Departure> departure_;
   // See Vitals::ready.

@@ -173,6 +173,11 @@ void ClientCapa(NodeCall& call) {
   call.reply.Ok();
 }
 
+void GimbalMultiplex(NodeCall& call) {
+  call.client.multiplexed = true;
+  call.reply.Ok();
+}
+
 void ClientInfo(NodeCall& call) {
   const ClientState& client = call.client;
   call.reply.Text(fmt::format("id={} name={} flags={} db=0 resp={} lib-name={} lib-ver={}\n",

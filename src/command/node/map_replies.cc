@@ -173,7 +173,7 @@ void WriteInfo(const NodeView& node, Reply& reply) {
 
 void WriteGimbalMap(const NodeView& node, Reply& reply) {
   const ClusterMap& map = node.Map();
-  reply.Array(2);
+  reply.Array(3);
   reply.Integer(static_cast<int64_t>(map.version()));
   reply.Array(map.tablets().size());
   for (const Tablet& tablet : map.tablets()) {
@@ -188,6 +188,14 @@ void WriteGimbalMap(const NodeView& node, Reply& reply) {
       reply.Integer(Includes(tablet.filling, member.id) ? 1 : 0);
     }
     reply.Integer(static_cast<int64_t>(tablet.Reached()));
+  }
+  reply.Array(std::ranges::count_if(map.servers(),
+                                    [&](const auto& entry) { return map.IsLive(entry.first); }));
+  for (const auto& [id, server] : map.servers()) {
+    if (!map.IsLive(id)) continue;
+    reply.Array(3);
+    WriteAddress({{id, 0}, &server}, reply);
+    reply.Integer(server.shards);
   }
 }
 

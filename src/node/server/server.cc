@@ -120,9 +120,11 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   // Every port is taken before any shard speaks: a second copy of a running server must fail
   // without the coordinator taking it for a restart.
   std::vector<ShardThread::Setup> setups;
+  const auto group = std::make_shared<ShardGroup>(info.shards);
   for (uint16_t index = 0; index < info.shards; ++index) {
     auto setup = PrepareShard(options, info, index);
     if (!setup.ok()) return setup.status();
+    setup->shard.group = group;
     // Shards that polled on every core would leave none for the threads that fault memory in.
     const bool must_sleep = options.busy_poll == BusyPoll::kAuto && spare == SpareCore::kNone;
     setup->shard.busy_poll = must_sleep ? BusyPoll::kOff : options.busy_poll;

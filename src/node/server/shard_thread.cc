@@ -104,12 +104,14 @@ void ShardThread::Run(uint16_t index) {
       {.shares = kBulkShares,
        .has_work = [this] { return bulk_.HasWork(clock_, shard_.scheduler().IsPolling()); },
        .run_slice = [this] { bulk_.Work(*this, shard_.store(), clock_); }});
+  shard_.inbox().Open([this] { loop_.Post([] {}); });
   const CpuWaitClock waits;
   while (!stopping_ && !(shard_.stopped() && shard_.IsShuttingDown())) {
     Turn();
     if (shard_.departure()) FollowDeparture();
     if (shard_.scheduler().WantsCpuWait()) NoteCpuWait(waits.Read());
   }
+  shard_.inbox().Close();
   may_stop_ = may_exit_ = true;
   if (!stopping_) StopTheProcess();
   shard_.Stop();
@@ -128,10 +130,12 @@ void ShardThread::Turn() {
   const bool had_queued = shard_.RunQueuedRequests();
   const bool has_input = had_queued || mesh_.HasOwn() || clients_.CanResume();
   const bool has_output = mesh_.HasUnflushed() || clients_.HasGathered();
-  const bool stays_awake = has_input || has_output || shard_.scheduler().StaysAwake();
+  const bool stays_awake =
+      has_input || has_output || shard_.scheduler().StaysAwake() || !shard_.inbox().BeginSleep();
   const bool found_input =
       loop_.Poll(stays_awake ? Instant{} : shard_.NextDeadline(), Scheduler::kTurnBudget);
-  const bool idle = !found_input && !has_input;
+  shard_.inbox().EndSleep();
+  const bool idle = !found_input && !has_input && !shard_.inbox().HasMail();
   if (idle && stays_awake && !has_output && !shard_.scheduler().HasWork()) PauseBetweenPolls();
   mesh_.DeliverOwn();
   clients_.Resume();

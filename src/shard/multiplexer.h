@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/time.h"
+#include "command/command.h"
+#include "shard/forwarded_request.h"
+#include "shard/request_deadlines.h"
+
+namespace gimbal {
+
+struct SessionServices;
+
+// The part of a session that serves it after GIMBAL MULTIPLEX. Each request goes to whichever shard
+// of this server holds its slot, and each reply is preceded by its request's number, counted from
+// zero. See journal/one-connection-to-a-server.md.
+//
+// - Requests are independent and have no order, so one that waits holds up no other.
+// - Each gets exactly one reply, within the same time as on an ordinary connection.
+// - No request changes the connection's state: those that would are refused.
+class Multiplexer {
+ public:
+  class Owner {
+   public:
+    virtual std::string& Output() = 0;
+    // A reply was appended outside Dispatch().
+    virtual void OnLateReply() = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  Multiplexer(SessionServices& services, Owner& owner, RequestDeadlines& deadlines);
+  Multiplexer(const Multiplexer&) = delete;
+  Multiplexer& operator=(const Multiplexer&) = delete;
+  ~Multiplexer();
+
+  void Dispatch(Args args, ClientState& client);
+  void OnAnswered(const ForwardedRequest& request);
+
+  // While it is, no more requests may be dispatched.
+  bool IsFull() const { return unanswered_ >= kUnansweredMax || bytes_ >= kUnansweredBytesMax; }
+  bool IsIdle() const { return unanswered_ == 0; }
+  size_t MemoryBytes() const { return sizeof(Multiplexer) + sizeof(ReturnAddress) + bytes_; }
+
+ private:
+  // The writes that a busy client sends one server during a failover. Only beyond these do held
+  // requests keep the connection's other requests waiting.
+  static constexpr size_t kUnansweredMax = 4096;
+  static constexpr size_t kUnansweredBytesMax = size_t{8} * 1024 * 1024;
+
+  uint16_t ShardFor(const Route& route) const;
+  void Forward(uint16_t shard, uint64_t number, const Call& call, Args args);
+
+  SessionServices& services_;
+  Owner& owner_;
+  RequestDeadlines& deadlines_;
+  const std::shared_ptr<ReturnAddress> address_;
+  uint64_t next_number_ = 0;
+  // The requests that were forwarded, and the memory that they take at their shards.
+  size_t unanswered_ = 0;
+  size_t bytes_ = 0;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "shard/forwarded_request.h"
+
+namespace gimbal {
+
+// Requests and replies that other threads have sent to one shard. It holds no more requests than
+// their connections are allowed, and SessionPool bounds the bytes of the replies.
+class alignas(64) Inbox {
+ public:
+  using Batch = std::vector<std::unique_ptr<ForwardedRequest>>;
+
+  // For any thread. Takes the whole batch, or returns false if the shard is not running.
+  bool Post(Batch& batch);
+  // Tells the shard that a connection has closed with requests unanswered.
+  void PostClosing();
+  size_t reply_bytes() const { return reply_bytes_.load(std::memory_order_relaxed); }
+
+  // The rest is for the shard's own thread. `wake` must end its sleep, from any thread.
+  void Open(std::function<void()> wake);
+  void Close() { Open(nullptr); }
+  bool HasMail() const { return has_mail_.load(std::memory_order_relaxed); }
+  // Returns false if there is mail. Otherwise the next mail before EndSleep() wakes the thread.
+  bool BeginSleep();
+  void EndSleep() { sleeping_.store(false, std::memory_order_relaxed); }
+  // `batch` must be empty. Returns whether PostClosing() was called since the last time.
+  bool Take(Batch& batch);
+
+ private:
+  void Ring();
+
+  std::mutex mutex_;
+  std::function<void()> wake_;
+  Batch mail_;
+  bool has_closing_ = false;
+  std::atomic<size_t> reply_bytes_ = 0;
+  std::atomic<bool> has_mail_ = false;
+  std::atomic<bool> sleeping_ = false;
+};
+
+// What the shards of one server share, so that a connection to any of them can reach them all.
+class ShardGroup {
+ public:
+  explicit ShardGroup(size_t shards) : inboxes_(shards) {}
+
+  size_t size() const { return inboxes_.size(); }
+  Inbox& inbox(uint16_t shard) { return inboxes_[shard]; }
+
+ private:
+  std::deque<Inbox> inboxes_;
+};
+
+}  // namespace gimbal
