@@ -72,8 +72,9 @@ struct Request {
 
   Verb verb = Verb::kGet;
   Slot slot = 0;
-  bool hot = false;
-  // Requests of one batch share a connection to each shard, and so its system calls.
+  // It must go on an ordinary connection to the shard itself, as a transaction must.
+  bool in_order = false;
+  // Requests of one batch share a connection to each remote, and so its system calls.
   uint64_t batch = 0;
   Instant deadline;
 

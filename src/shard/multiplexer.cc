@@ -27,7 +27,8 @@ void AppendNumber(uint64_t number, std::string& out) {
 
 Multiplexer::Multiplexer(SessionServices& services, Owner& owner, RequestDeadlines& deadlines)
     : services_(services),
-      owner_(owner), deadlines_(deadlines),
+      owner_(owner),
+      deadlines_(deadlines),
       address_(std::make_shared<ReturnAddress>(services.self.shard, *this)) {}
 
 Multiplexer::~Multiplexer() {

@@ -205,8 +205,8 @@ Executor::Result Session::RunOnNode(const Call& call, Args args, bool may_wait, 
       services_.commands.RunOnNode(*call.route.command, args, client_, out, budget);
   services_.run_queue.Charge(run.work);
   if (client_.multiplexed && !multiplexer_) {
-    multiplexer_ =
-        std::make_unique<Multiplexer>(services_, static_cast<Multiplexer::Owner&>(*this), deadlines_);
+    multiplexer_ = std::make_unique<Multiplexer>(services_, static_cast<Multiplexer::Owner&>(*this),
+                                                 deadlines_);
   }
   if (run.stopped && !may_wait) return Executor::ReplyOverloaded(reply);
   return {.costly = run.stopped};

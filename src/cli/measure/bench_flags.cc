@@ -55,10 +55,8 @@ void BenchPlanFlags::DefineClient(CLI::App& app) {
   app.add_option("--hedge-share", plan_.client.hedge_share,
                  "The share of reads that Gimbal's client may send twice")
       ->check(kFraction);
-  app.add_flag("!--no-hot-keys", plan_.client.spread_hot_keys,
-               "Keep Gimbal's client from spreading hot keys over the backups");
   app.add_flag("!--no-gather", plan_.client.gather,
-               "Keep Gimbal's client from gathering requests for a shard that has a queue");
+               "Keep Gimbal's client from gathering requests for a server that has a queue");
 }
 
 void BenchPlanFlags::DefineWorkload(CLI::App& app) {

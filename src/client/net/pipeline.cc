@@ -4,15 +4,45 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <chrono>
+#include <cstring>
 #include <utility>
 
 #include "client/net/remote.h"
 
 namespace gimbal::client {
+namespace {
 
-Pipeline::Pipeline(Reactor& reactor, Remote& remote)
-    : reactor_(reactor), remote_(remote), window_opens_(reactor, [this] { FlushSoon(); }) {}
+constexpr std::string_view kPing = "*1\r\n$4\r\nPING\r\n";
+constexpr std::string_view kMultiplex = "*2\r\n$6\r\nGIMBAL\r\n$9\r\nMULTIPLEX\r\n";
+
+// As recv(). `age` is how long the input has waited in the kernel, which is the caller's delay and
+// not the server's; it is zero unless the socket stamps its input.
+ssize_t Receive(int socket, std::span<char> buffer, Duration& age) {
+  iovec piece{buffer.data(), buffer.size()};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(timespec))];
+  msghdr message{
+      .msg_iov = &piece, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+  const ssize_t size = recvmsg(socket, &message, 0);
+  age = {};
+  if (const cmsghdr* header = size > 0 ? CMSG_FIRSTHDR(&message) : nullptr) {
+    timespec stamp{};
+    std::memcpy(&stamp, CMSG_DATA(header), sizeof stamp);
+    age = std::max<Duration>(
+        std::chrono::system_clock::now().time_since_epoch() - FromTimespec(stamp), 0ns);
+  }
+  return size;
+}
+
+}  // namespace
+
+Pipeline::Pipeline(Reactor& reactor, Remote& remote, size_t index)
+    : reactor_(reactor),
+      remote_(remote),
+      index_(index),
+      window_opens_(reactor, [this] { FlushSoon(); }) {}
 
 Pipeline::~Pipeline() {
   if (socket_ >= 0) close(socket_);
@@ -20,19 +50,33 @@ Pipeline::~Pipeline() {
 
 void Pipeline::Open() {
   if (std::exchange(opened_, true)) return;
-  for (const std::string& command : remote_.greeting()) SendAside(command, Reactor::Now());
+  const Instant now = Reactor::Now();
+  for (const std::string& command : remote_.greeting()) SendAside(command, now);
+  if (remote_.IsWholeServer()) Queue(nullptr, Kind::kMultiplex, kMultiplex, now);
   FlushSoon();
 }
 
-void Pipeline::Send(Request& request, Instant now) { Queue(&request, request.encoded, now); }
+void Pipeline::CloseIfIdle() {
+  if (unanswered_ == 0) Reset();
+}
 
-void Pipeline::SendAside(std::string_view encoded, Instant now) { Queue(nullptr, encoded, now); }
+void Pipeline::Send(Request& request, Instant now) {
+  Queue(&request, request.IsRead() ? Kind::kRead : Kind::kOther, request.encoded, now);
+}
 
-void Pipeline::Queue(Request* request, std::string_view encoded, Instant now) {
+void Pipeline::SendAside(std::string_view encoded, Instant now) {
+  Queue(nullptr, Kind::kOther, encoded, now);
+}
+
+void Pipeline::SendPing(Instant now) { Queue(nullptr, Kind::kPing, kPing, now); }
+
+void Pipeline::Queue(Request* request, Kind kind, std::string_view encoded, Instant now) {
   Open();
   gathered_ += encoded;
   ++gathered_count_;
-  awaited_.push_back({request, now});
+  ++unanswered_;
+  reads_queued_ += kind == Kind::kRead;
+  awaited_.push_back({request, kind, now, reads_queued_});
   FlushSoon();
 }
 
@@ -44,7 +88,7 @@ void Pipeline::Flush() {
   flush_due_ = false;
   if (!opened_) return;
   if (socket_ < 0) {
-    const std::optional<int> socket = remote_.Connect();
+    const std::optional<int> socket = remote_.Connect(index_);
     if (!socket) return;
     socket_ = *socket;
     tls_ = remote_.StartTls();
@@ -54,17 +98,18 @@ void Pipeline::Flush() {
   if (!Write()) Fail();
 }
 
-Instant Pipeline::GathersUntil() const {
-  if (!remote_.gathers()) return Instant::min();
-  return window_.ClosedUntil(awaited_.size() - gathered_count_, gathered_.size());
-}
-
 void Pipeline::Release() {
-  const Instant now = Reactor::Now();
-  if (IsGathering(now)) return window_opens_.SetNoLaterThan(GathersUntil());
-  window_opens_.Cancel();
-  window_.NoteSent(now);
-  awaited_.back().left = now;
+  if (remote_.gathers()) {
+    const Instant now = Reactor::Now();
+    const Instant until = window_.ClosedUntil(reads_released_ - reads_passed_, gathered_.size());
+    if (now < until) return window_opens_.SetNoLaterThan(until);
+    window_opens_.Cancel();
+    if (std::exchange(reads_released_, reads_queued_) < reads_queued_) {
+      window_.NoteSent(now);
+      std::ranges::find(awaited_.rbegin(), awaited_.rend(), Kind::kRead, &Attempt::kind)->left =
+          now;
+    }
+  }
   gathered_count_ = 0;
   if (output_.empty()) return output_.swap(gathered_);
   output_ += gathered_;
@@ -92,67 +137,124 @@ bool Pipeline::Write() {
 bool Pipeline::Read(bool until_closed) {
   const std::span<char> buffer = reactor_.read_buffer();
   while (true) {
-    const ssize_t size = recv(socket_, buffer.data(), buffer.size(), 0);
+    Duration age{};
+    const ssize_t size = remote_.is_timed() ? Receive(socket_, buffer, age)
+                                            : recv(socket_, buffer.data(), buffer.size(), 0);
     if (size <= 0) return size < 0 && errno == EAGAIN;
-    if (!Take({buffer.data(), static_cast<size_t>(size)})) return false;
+    if (!Take({buffer.data(), static_cast<size_t>(size)}, age)) return false;
     // A short read emptied the socket, which saves the call that would only say so.
     if (static_cast<size_t>(size) < buffer.size() && !until_closed) return true;
   }
 }
 
-bool Pipeline::Take(std::string_view input) {
+bool Pipeline::Take(std::string_view input, Duration age) {
   if (tls_ != nullptr) {
     if (!tls_->Decrypt(input, [this](std::string_view plain) { partial_reply_ += plain; }))
       return false;
   } else if (partial_reply_.empty()) {
-    if (!Deliver(input)) return false;
+    if (!Deliver(input, age)) return false;
     partial_reply_ = input;
     return true;
   } else {
     partial_reply_ += input;
   }
   input = partial_reply_;
-  if (!Deliver(input)) return false;
+  if (!Deliver(input, age)) return false;
   partial_reply_.erase(0, partial_reply_.size() - input.size());
   return true;
 }
 
-bool Pipeline::Deliver(std::string_view& input) {
+bool Pipeline::Deliver(std::string_view& input, Duration age) {
   const Instant now = Reactor::Now();
+  // Reads that left together and return together are one measurement.
+  std::optional<Instant> timed_sent;
   while (!input.empty()) {
-    const RespRead read = ReadResp(input, reply_);
-    if (read.status == RespRead::Status::kIncomplete) break;
-    if (read.status == RespRead::Status::kMalformed || depth() == gathered_count_) return false;
-    input.remove_prefix(read.size);
-    const auto [request, sent, left] = awaited_.front();
-    awaited_.pop_front();
-    if (left) window_.NoteAnswered(now - *left);
-    if (request == nullptr) {
-      remote_.NoteAsideAnswered(sent);
-      continue;
-    }
-    if (!request->IsWrite()) remote_.NoteHeard();
-    request->owner.OnReply(*request, remote_, reply_, now - sent);
+    size_t index = 0;
+    const RespRead::Status status = ReadReply(input, index);
+    if (status == RespRead::Status::kMalformed) return false;
+    if (status == RespRead::Status::kIncomplete) break;
+    const Attempt& attempt = awaited_[index];
+    if (index >= overtaken_ && attempt.IsTimed() && !timed_sent) timed_sent = attempt.sent;
+    OnAnswered(index, now);
   }
+  if (timed_sent) remote_.speed().NoteRoundTrip(std::max(now - age - *timed_sent, 0ns), now);
+  remote_.speed().NoteWaitingSince(WaitingSince());
   return true;
 }
 
-void Pipeline::Fail() {
+RespRead::Status Pipeline::ReadReply(std::string_view& input, size_t& index) {
+  size_t number_bytes = 0;
+  if (first_number_) {
+    const RespRead read = ReadResp(input, reply_);
+    if (read.status != RespRead::Status::kComplete) return read.status;
+    if (reply_.type != RespValue::Type::kInteger) return RespRead::Status::kMalformed;
+    index = static_cast<uint64_t>(reply_.integer) - *first_number_;
+    number_bytes = read.size;
+  }
+  const RespRead read = ReadResp(input.substr(number_bytes), reply_);
+  if (read.status != RespRead::Status::kComplete) return read.status;
+  if (index >= awaited_.size() - gathered_count_ || awaited_[index].kind == Kind::kAnswered) {
+    return RespRead::Status::kMalformed;
+  }
+  input.remove_prefix(number_bytes + read.size);
+  return RespRead::Status::kComplete;
+}
+
+void Pipeline::OnAnswered(size_t index, Instant now) {
+  const Attempt attempt = awaited_[index];
+  awaited_[index].kind = Kind::kAnswered;
+  --unanswered_;
+  if (index >= overtaken_) {
+    overtaken_ = index + 1;
+    reads_passed_ = attempt.reads;
+    if (attempt.left) window_.NoteAnswered(now - *attempt.left);
+  }
+  for (; !awaited_.empty() && awaited_.front().kind == Kind::kAnswered; --overtaken_) {
+    awaited_.pop_front();
+    if (first_number_) ++*first_number_;
+  }
+  if (attempt.kind == Kind::kPing) remote_.speed().NoteProbeAnswered();
+  if (attempt.kind == Kind::kRead) remote_.speed().NoteReadEnded();
+  if (attempt.kind == Kind::kMultiplex) {
+    if (reply_.type == RespValue::Type::kStatus) first_number_ = 0;
+    remote_.NoteMultiplexed(first_number_.has_value());
+  }
+  if (attempt.request != nullptr) {
+    attempt.request->owner.OnReply(*attempt.request, remote_, reply_, now - attempt.sent);
+  }
+}
+
+// Writes wait for their backups, so only reads and pings are expected back at once.
+Instant Pipeline::WaitingSince() const {
+  const auto first = std::find_if(awaited_.begin() + static_cast<ptrdiff_t>(overtaken_),
+                                  awaited_.end(), [](const Attempt& one) { return one.IsTimed(); });
+  return first == awaited_.end() ? Instant::max() : first->sent;
+}
+
+void Pipeline::Reset() {
   if (socket_ >= 0) close(socket_);
   socket_ = -1;
-  opened_ = false;
+  opened_ = wrote_ = false;
+  tls_.reset();
   window_ = {};
   gathered_.clear();
-  gathered_count_ = 0;
   output_.clear();
   encrypted_.clear();
   partial_reply_.clear();
-  const bool sent = std::exchange(wrote_, false);
+  first_number_.reset();
+  gathered_count_ = unanswered_ = overtaken_ = 0;
+  reads_queued_ = reads_released_ = reads_passed_ = 0;
+}
+
+void Pipeline::Fail() {
+  const bool sent = wrote_;
   remote_.NoteBroken(tls_ == nullptr ? "" : tls_->error());
-  tls_.reset();
+  Reset();
   for (const Attempt& attempt : std::exchange(awaited_, {})) {
-    if (attempt.request != nullptr)
+    if (attempt.kind == Kind::kRead) remote_.speed().NoteReadEnded();
+    if (attempt.request != nullptr && attempt.kind != Kind::kAnswered) {
       attempt.request->owner.OnBroken(*attempt.request, remote_, sent);
+    }
   }
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdint>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -12,50 +14,67 @@
 
 namespace gimbal::client {
 
-// One connection, with its requests in the order in which their replies will come. It connects
-// when it first has something to send, and again after a failure. It never calls a request's owner
-// from inside Send(), only from the reactor.
+// One connection, with its unanswered requests. It connects when it first has something to send,
+// and again after a failure. It never calls a request's owner from inside Send(), only from the
+// reactor.
+//
+// Replies come in order, unless the remote is a whole server and has agreed to GIMBAL MULTIPLEX.
+// Then each comes after the number of its request. A read that a later request has overtaken is
+// waiting for something other than the server, such as a failover, so it says nothing of the
+// server's speed.
 class Pipeline final : Reactor::Socket {
  public:
-  Pipeline(Reactor& reactor, Remote& remote);
+  Pipeline(Reactor& reactor, Remote& remote, size_t index);
   Pipeline(const Pipeline&) = delete;
   ~Pipeline();
 
   // Connects ahead of need.
   void Open();
+  void CloseIfIdle();
   void Send(Request& request, Instant now);
   // A command whose reply is of no interest.
   void SendAside(std::string_view encoded, Instant now);
+  void SendPing(Instant now);
   void FlushSoon();
 
-  // Whether a request would now wait for others to leave with.
-  bool IsGathering(Instant now) const { return now < GathersUntil(); }
-  size_t depth() const { return awaited_.size(); }
+  size_t depth() const { return unanswered_; }
   // When the oldest unanswered command was sent; the end of time if there is none.
   Instant busy_since() const { return awaited_.empty() ? Instant::max() : awaited_.front().sent; }
 
  private:
+  enum class Kind : uint8_t { kRead, kPing, kMultiplex, kOther, kAnswered };
+
   struct Attempt {
     Request* request;  // Null for an aside.
+    Kind kind;
     Instant sent;
-    // When it went to the socket; only for the last of those that went together.
+    // How many reads the connection had been given, including this one.
+    uint64_t reads;
+    // When it went to the socket; only for the last read of those that went together.
     std::optional<Instant> left;
+
+    bool IsTimed() const { return kind == Kind::kRead || kind == Kind::kPing; }
   };
 
   void OnReady(uint32_t epoll_events) override;
   void Flush() override;
 
-  void Queue(Request* request, std::string_view encoded, Instant now);
-  Instant GathersUntil() const;
+  void Queue(Request* request, Kind kind, std::string_view encoded, Instant now);
   void Release();
   bool Write();
   bool Read(bool until_closed);
-  bool Take(std::string_view input);
-  bool Deliver(std::string_view& input);
+  bool Take(std::string_view input, Duration age);
+  bool Deliver(std::string_view& input, Duration age);
+  // Takes the next reply off the input into `reply_`, with its request's place in `awaited_`.
+  RespRead::Status ReadReply(std::string_view& input, size_t& index);
+  void OnAnswered(size_t index, Instant now);
+  Instant WaitingSince() const;
+  void Reset();
   void Fail();
 
   Reactor& reactor_;
   Remote& remote_;
+  const size_t index_;
   int socket_ = -1;
   bool opened_ = false;
   bool wrote_ = false;
@@ -70,7 +89,17 @@ class Pipeline final : Reactor::Socket {
   std::string encrypted_;
   std::string partial_reply_;
   RespValue reply_;
+  // From the oldest that is unanswered, in the order sent.
   std::deque<Attempt> awaited_;
+  size_t unanswered_ = 0;
+  // The number of the first of them, once replies are numbered.
+  std::optional<uint64_t> first_number_;
+  // How many of them were sent no later than the latest one that has been answered.
+  size_t overtaken_ = 0;
+  // Running counts of reads: queued, given to the socket, and answered or overtaken.
+  uint64_t reads_queued_ = 0;
+  uint64_t reads_released_ = 0;
+  uint64_t reads_passed_ = 0;
 };
 
 }  // namespace gimbal::client

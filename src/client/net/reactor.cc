@@ -46,13 +46,13 @@ void Reactor::Poll(Duration wait) {
   Flush();
   if (wait > 0ns) Sleep(std::min(wait, NextTimeout()));
   // Taken before the sockets are read, so that a reply which has arrived is never called late.
-  const Instant now = Now();
+  polled_at_ = Now();
   epoll_event events[kEventsPerTurn];
   const int count = epoll_wait(epoll_, events, kEventsPerTurn, 0);
   for (int i = 0; i < count; ++i) {
     static_cast<Socket*>(events[i].data.ptr)->OnReady(events[i].events);
   }
-  RingAlarms(now);
+  RingAlarms(polled_at_);
   Flush();
 }
 

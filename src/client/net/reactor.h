@@ -62,6 +62,8 @@ class Reactor {
   // So that all that one turn queues for a socket leaves in one system call.
   void FlushSoon(Socket& socket) { unflushed_.push_back(&socket); }
 
+  // When the sockets were last looked at. A reply may have been waiting unseen since then.
+  Instant polled_at() const { return polled_at_; }
   int descriptor() const { return epoll_; }
   // Shared by all sockets, so that thousands of them cost little memory and cache.
   std::span<char> read_buffer() { return read_buffer_; }
@@ -71,6 +73,7 @@ class Reactor {
   void RingAlarms(Instant now);
 
   int epoll_;
+  Instant polled_at_;
   Alarm::Queue alarms_;
   std::vector<Socket*> unflushed_;
   std::vector<char> read_buffer_;

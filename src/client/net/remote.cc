@@ -5,6 +5,8 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <random>
 #include <utility>
@@ -15,8 +17,6 @@ namespace {
 // A paused server holds on to what it was sent; this bounds what that costs the client.
 constexpr size_t kPipelineDepthMax = 16 * 1024;
 constexpr size_t kPipelinesComparedMax = 64;
-// Each held read ties one up. Thousands of clients open theirs at once, so they must be few.
-constexpr size_t kSpareConnectionsMax = 4;
 // A connect() takes tens of microseconds. Dozens in a row would hold up the caller's requests.
 constexpr Duration kOpeningInterval = 1ms;
 constexpr Duration kReconnectPause = 50ms;
@@ -26,14 +26,15 @@ constexpr Duration kLookUpPatience = 50ms;
 // A host that vanished sends no reset; the kernel gives its connections up after this long.
 constexpr int kUnacknowledgedMsMax = 10'000;
 constexpr int kKeepAliveSeconds = 10;
-constexpr std::string_view kPing = "*1\r\n$4\r\nPING\r\n";
+// No server has more threads. A map that says so must not make the client allocate without end.
+constexpr int64_t kShardsMax = 1024;
 constexpr std::string_view kAsking = "*1\r\n$6\r\nASKING\r\n";
 
 void SetOption(int socket, int level, int option, int value) {
   setsockopt(socket, level, option, &value, sizeof value);
 }
 
-int ConnectTo(const Address& address) {
+int ConnectTo(const Address& address, bool stamps_input) {
   const int descriptor =
       socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (descriptor < 0) return -1;
@@ -42,6 +43,7 @@ int ConnectTo(const Address& address) {
   SetOption(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveSeconds);
   SetOption(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveSeconds);
   SetOption(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+  if (stamps_input) SetOption(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   if (connect(descriptor, address.get(), address.size) == 0 || errno == EINPROGRESS) {
     return descriptor;
   }
@@ -49,120 +51,134 @@ int ConnectTo(const Address& address) {
   return -1;
 }
 
+// The clients of one process take a server's threads in turn, and processes start at random.
+size_t NextFirstChoice() {
+  static std::atomic<size_t> next = std::random_device()();
+  return next++;
+}
+
 }  // namespace
 
-Remote::Remote(Reactor& reactor, const RemoteSettings& settings, Resolver& resolver,
-               Endpoint endpoint)
-    : reactor_(reactor),
+Remote::Remote(Reactor& reactor, const RemoteSettings& settings, Resolver& resolver, Place place,
+               uint32_t id)
+    : id_(id),
+      reactor_(reactor),
       settings_(settings),
       resolver_(resolver),
-      endpoint_(std::move(endpoint)),
-      look_up_alarm_(reactor, [this] { FlushAllSoon(); }),
-      opening_(reactor, [this] { OpenNext(); }) {
-  const size_t wanted = std::max<size_t>(settings.connections, 1);
-  const size_t for_writes = settings.writes_apart ? (wanted + 3) / 4 : 0;
-  const size_t for_reads = std::max<size_t>(wanted - for_writes, 1);
-  for (size_t i = 0; i < for_reads + for_writes; ++i) {
-    lanes_[i >= for_reads].pipelines.emplace_back(reactor, *this);
+      place_(std::move(place)),
+      look_up_alarm_(reactor,
+                     [this] {
+                       for (const auto& pipeline : pipelines_) pipeline->FlushSoon();
+                     }),
+      opening_(reactor, [this] { OpenNext(); }),
+      closing_(reactor, [this] {
+        for (const auto& pipeline : pipelines_) pipeline->CloseIfIdle();
+      }) {}
+
+void Remote::SetServer(Remote& server) {
+  if (std::exchange(server_, &server) != nullptr || pipelines_.empty()) return;
+  opening_.Cancel();
+  opened_ = pipelines_.size();
+  // Later, since the map that names the server may be a reply on one of them.
+  closing_.Set(Reactor::Now());
+}
+
+void Remote::Open() {
+  if (!pipelines_.empty()) return;
+  for (size_t i = 0; i < std::max<size_t>(settings_.connections, 1); ++i) {
+    pipelines_.push_back(std::make_unique<Pipeline>(reactor_, *this, i));
   }
-  // Later, every shard gets requests from a move or a hedge, when a handshake would hurt most.
   OpenNext();
 }
 
 void Remote::OpenNext() {
-  size_t index = opened_++;
-  for (Lane& lane : lanes_) {
-    if (index < lane.pipelines.size()) {
-      lane.pipelines[index].Open();
-      return opening_.Set(Reactor::Now() + kOpeningInterval);
-    }
-    index -= lane.pipelines.size();
-  }
+  pipelines_[opened_++]->Open();
+  if (opened_ < pipelines_.size()) opening_.Set(Reactor::Now() + kOpeningInterval);
 }
 
 bool Remote::Send(Request& request, bool asking, Instant now) {
   if (now < down_until_) return false;
-  Lane& lane = lanes_[settings_.writes_apart && request.IsWrite()];
-  const bool same_batch = std::exchange(lane.batch, request.batch) == request.batch;
-  Pipeline& current = lane.pipelines[lane.current];
-  // Spare connections are for getting round a held read. In a queue they would only add packets.
-  const bool stays = same_batch || (lane.has_spares && current.IsGathering(now));
-  Pipeline& pipeline = stays ? current : lane.PickLeastStuck();
+  Open();
+  const bool same_batch = std::exchange(batch_, request.batch) == request.batch;
+  Pipeline& pipeline = same_batch ? *pipelines_[current_] : PickLeastStuck();
   if (pipeline.depth() >= kPipelineDepthMax) return false;
   if (asking) pipeline.SendAside(kAsking, now);
   pipeline.Send(request, now);
-  if (!request.IsWrite()) asked_at_ = std::min(asked_at_, now);
+  if (request.IsRead()) speed_.NoteReadSent(now);
   return true;
 }
 
 void Remote::Probe(Instant now) {
-  if (now < down_until_ || std::exchange(probed_, true)) return;
-  Lane& lane = lanes_[0];
-  if (lane.PickLeastStuck().depth() > 0) {
-    if (lane.pipelines.size() >= settings_.connections + kSpareConnectionsMax) return;
-    lane.has_spares = true;
-    lane.current = lane.pipelines.size();
-    lane.pipelines.emplace_back(reactor_, *this);
-  }
-  lane.pipelines[lane.current].SendAside(kPing, now);
+  if (now < down_until_) return;
+  Open();
+  pipelines_[current_]->SendPing(now);
+  speed_.NoteProbeSent(now);
 }
 
 // The next one that is idle, or else the one that has waited least.
-Pipeline& Remote::Lane::PickLeastStuck() {
-  const size_t start = current;
-  for (size_t step = 1; step <= std::min(pipelines.size(), kPipelinesComparedMax); ++step) {
-    const size_t index = (start + step) % pipelines.size();
-    if (pipelines[index].busy_since() >= pipelines[current].busy_since()) current = index;
-    if (pipelines[index].depth() == 0) break;
+Pipeline& Remote::PickLeastStuck() {
+  const size_t start = current_;
+  for (size_t step = 1; step <= std::min(pipelines_.size() - 1, kPipelinesComparedMax); ++step) {
+    const size_t index = (start + step) % pipelines_.size();
+    if (pipelines_[index]->busy_since() >= pipelines_[current_]->busy_since()) current_ = index;
+    if (pipelines_[index]->depth() == 0) break;
   }
-  return pipelines[current];
+  return *pipelines_[current_];
 }
 
-std::optional<int> Remote::Connect() {
-  const bool known = resolver_.Find(endpoint_).has_value();
-  const std::optional<Duration> waited = resolver_.LookingUpFor(endpoint_);
+std::optional<int> Remote::Connect(size_t pipeline) {
+  Endpoint endpoint = place_.endpoint;
+  if (IsWholeServer()) endpoint.port += (place_.first_choice + pipeline) % place_.ports;
+  const bool known = resolver_.Find(endpoint).has_value();
+  const std::optional<Duration> waited = resolver_.LookingUpFor(endpoint);
   if (waited && (!known || *waited < kLookUpPatience)) {
     look_up_alarm_.SetNoLaterThan(Reactor::Now() + kLookUpPoll);
     return std::nullopt;
   }
   // Again, since the look-up may have ended in between.
-  const std::optional<Address> address = resolver_.Find(endpoint_);
-  return address ? ConnectTo(*address) : -1;
-}
-
-void Remote::FlushAllSoon() {
-  for (Lane& lane : lanes_) {
-    for (Pipeline& pipeline : lane.pipelines) pipeline.FlushSoon();
-  }
-}
-
-void Remote::NoteHeard() {
-  asked_at_ = Instant::max();
-  probed_ = false;
-}
-
-// The answer to an earlier greeting may have left before the silence began.
-void Remote::NoteAsideAnswered(Instant sent) {
-  if (sent >= asked_at_) NoteHeard();
+  const std::optional<Address> address = resolver_.Find(endpoint);
+  return address ? ConnectTo(*address, settings_.is_timed) : -1;
 }
 
 void Remote::NoteBroken(std::string tls_error) {
+  const Instant now = Reactor::Now();
   tls_error_ = std::move(tls_error);
-  NoteHeard();
-  down_until_ = Reactor::Now() + kReconnectPause;
+  speed_.NoteBroken(now);
+  down_until_ = now + kReconnectPause;
+  multiplexes_ = true;
 }
 
 Remotes::Remotes(Reactor& reactor, RemoteSettings settings)
-    : reactor_(reactor), settings_(std::move(settings)), turn_(std::random_device()()) {}
+    : reactor_(reactor),
+      settings_(std::move(settings)),
+      first_choice_(NextFirstChoice()),
+      turn_(std::random_device()()) {}
 
 Remote* Remotes::Find(std::optional<HostAndPort> address) {
-  if (!address || address->host.empty()) return nullptr;
-  const auto [host, port] = *address;
-  Remote*& remote = by_address_[{port, std::string(host)}];
-  if (remote == nullptr) {
-    remote = &all_.emplace_back(reactor_, settings_, resolver_, Endpoint{std::string(host), port});
+  return !address || address->host.empty() ? nullptr : &FindOrAdd(*address, 0);
+}
+
+bool Remotes::AddServer(std::optional<HostAndPort> first, int64_t shards) {
+  if (Find(first) == nullptr || shards < 1 || shards > kShardsMax ||
+      first->port + shards - 1 > UINT16_MAX) {
+    return false;
   }
-  return remote;
+  Remote& server = FindOrAdd(*first, static_cast<uint16_t>(shards));
+  for (int64_t i = 0; i < shards; ++i) {
+    FindOrAdd({first->host, static_cast<uint16_t>(first->port + i)}, 0).SetServer(server);
+  }
+  return true;
+}
+
+Remote& Remotes::FindOrAdd(HostAndPort address, uint16_t ports) {
+  Remote*& remote = by_place_[{address.port, ports, std::string(address.host)}];
+  if (remote == nullptr) {
+    Remote::Place place{{std::string(address.host), address.port}, ports, first_choice_};
+    remote = &all_.emplace_back(reactor_, settings_, resolver_, std::move(place),
+                                static_cast<uint32_t>(all_.size()));
+    if (ports == 0) shards_.push_back(remote);
+  }
+  return *remote;
 }
 
 }  // namespace gimbal::client

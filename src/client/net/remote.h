@@ -1,16 +1,18 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "client/cluster_replies.h"
 #include "client/net/pipeline.h"
+#include "client/net/speed.h"
 #include "io/net/resolver.h"
 
 namespace gimbal::client {
@@ -19,86 +21,116 @@ struct RemoteSettings {
   std::vector<std::string> greeting;  // Commands that start every connection.
   TlsContext tls;
   size_t connections = 1;
-  // Replies come in order, and a write waits for its backups: no read should queue behind one.
-  bool writes_apart = false;
+  // Whether Speed is worth the cost of having the kernel stamp the replies.
+  bool is_timed = false;
   // See SendWindow.
   bool gathers = false;
 };
 
-// What a client knows of one shard: its address, the connections to it, and whether it answers.
+// Somewhere that a client sends requests, with its connections and its speed. It is either one
+// shard, whose connections keep requests in order, or a whole server, whose connections are
+// multiplexed.
 class Remote {
  public:
-  Remote(Reactor& reactor, const RemoteSettings& settings, Resolver& resolver, Endpoint endpoint);
+  // A whole server has `ports` from the endpoint's up, and its first connection goes to the one at
+  // `first_choice`. For a shard, `ports` is 0.
+  struct Place {
+    Endpoint endpoint;
+    uint16_t ports = 0;
+    size_t first_choice = 0;
+  };
+
+  Remote(Reactor& reactor, const RemoteSettings& settings, Resolver& resolver, Place place,
+         uint32_t id);
+
+  // Small, and different for each remote of a client.
+  uint32_t id() const { return id_; }
+  bool IsWholeServer() const { return place_.ports > 0; }
+  // Where to send requests for this shard that need no order: to its server, if that is known and
+  // can multiplex.
+  Remote& Preferred() { return server_ != nullptr && server_->multiplexes_ ? *server_ : *this; }
+  // Also closes the connections that were made to the shard before its server was known.
+  void SetServer(Remote& server);
+  // Connects ahead of need, since a handshake would hurt most during a move or a failure.
+  void Open();
 
   // Requests of one batch share a connection; others take an idle one if there is any. Returns
   // false if the remote has just failed or is far behind.
   bool Send(Request& request, bool asking, Instant now);
-
-  // Whether it has just failed, or has said nothing for this long since it was sent a read.
-  bool Unresponsive(Instant now, Duration patience) const {
-    return now < down_until_ || asked_at_ < now - patience;
-  }
-  // Silence may only mean that one read is held, with all behind it. This asks on another
-  // connection, which then takes the new reads.
   void Probe(Instant now);
+
+  Speed& speed() { return speed_; }
+  // Whether it has just failed, or has left a read unanswered for this long.
+  bool Unresponsive(Instant now, Duration patience) const {
+    return now < down_until_ || speed_.Silence(now) > patience;
+  }
 
   // For its pipelines. Connect() returns a socket that is connecting, or -1; or nothing while
   // the host's name is being looked up, and then has them flushed again.
-  std::optional<int> Connect();
+  std::optional<int> Connect(size_t pipeline);
   const std::vector<std::string>& greeting() const { return settings_.greeting; }
   bool gathers() const { return settings_.gathers; }
-  void NoteHeard();
-  void NoteAsideAnswered(Instant sent);
+  bool is_timed() const { return settings_.is_timed; }
+  void NoteMultiplexed(bool agreed) { multiplexes_ = agreed; }
   void NoteBroken(std::string tls_error);
-  std::unique_ptr<TlsSession> StartTls() const { return settings_.tls.Dial(endpoint_.host); }
+  std::unique_ptr<TlsSession> StartTls() const { return settings_.tls.Dial(place_.endpoint.host); }
   // Of the connection that broke last.
   const std::string& tls_error() const { return tls_error_; }
 
  private:
-  struct Lane {
-    std::deque<Pipeline> pipelines;
-    size_t current = 0;
-    uint64_t batch = 0;
-    bool has_spares = false;
-
-    Pipeline& PickLeastStuck();
-  };
-
+  Pipeline& PickLeastStuck();
   void OpenNext();
-  void FlushAllSoon();
+
+  // What choosing among remotes reads comes first, to share a cache line.
+  Speed speed_;
+  Instant down_until_;
+  const uint32_t id_;
+  // False after it has refused, as a server of an older release does, until its connection breaks.
+  bool multiplexes_ = true;
+  Remote* server_ = nullptr;
 
   Reactor& reactor_;
   const RemoteSettings& settings_;
   Resolver& resolver_;
-  Endpoint endpoint_;
+  const Place place_;
+  std::vector<std::unique_ptr<Pipeline>> pipelines_;
+  size_t current_ = 0;
+  uint64_t batch_ = 0;
+  size_t opened_ = 0;
   Reactor::Alarm look_up_alarm_;
   Reactor::Alarm opening_;
-  size_t opened_ = 0;
-  std::array<Lane, 2> lanes_;          // The second is for writes, if they go apart.
-  Instant asked_at_ = Instant::max();  // The first read since it was last heard.
-  bool probed_ = false;
-  Instant down_until_;
+  Reactor::Alarm closing_;
   std::string tls_error_;
 };
 
-// Every shard that a client has heard of. They are never forgotten, so pointers to them last.
+// Every shard and server that a client has heard of. They are never forgotten, so pointers to them
+// last.
 class Remotes {
  public:
   Remotes(Reactor& reactor, RemoteSettings settings);
 
-  // Null if the address cannot be one.
+  // The shard at this address; null if the address cannot be one.
   Remote* Find(std::optional<HostAndPort> address);
+  // Notes that a server's shards listen on `shards` ports, from this one up. Returns false if that
+  // cannot be.
+  bool AddServer(std::optional<HostAndPort> first, int64_t shards);
 
-  // Each in turn; null if there are none.
-  Remote* Next() { return all_.empty() ? nullptr : &all_[turn_++ % all_.size()]; }
-  size_t size() const { return all_.size(); }
+  // Each shard's Preferred() in turn; null if there are none.
+  Remote* Next() {
+    return shards_.empty() ? nullptr : &shards_[turn_++ % shards_.size()]->Preferred();
+  }
+  size_t size() const { return shards_.size(); }
 
  private:
+  Remote& FindOrAdd(HostAndPort address, uint16_t ports);
+
   Reactor& reactor_;
   RemoteSettings settings_;
   Resolver resolver_;
   std::deque<Remote> all_;
-  std::map<std::pair<uint16_t, std::string>, Remote*> by_address_;
+  std::vector<Remote*> shards_;
+  std::map<std::tuple<uint16_t, uint16_t, std::string>, Remote*> by_place_;
+  const size_t first_choice_;
   size_t turn_;  // Starts at random, so that clients do not all ask the same shard for the map.
 };
 

@@ -7,7 +7,7 @@
 
 namespace gimbal::client {
 
-// Says how long a connection's new requests should wait for the answers to earlier ones, so as to
+// Says how long a connection's new requests should wait for the answers to earlier reads, so as to
 // leave together. A packet costs both ends many times what a request does, and in a large cluster
 // few of a client's requests go to the same shard at the same moment. So the slower a shard is to
 // answer, the fewer and fuller are its packets. See journal/fuller-packets.md.

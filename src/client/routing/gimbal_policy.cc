@@ -1,11 +1,13 @@
-// Any member of a tablet gives linearizable reads, so a read goes to one that will not have to
-// wait: one that is complete and has been answering. Writes go to the owner, under a name.
+// Any member of a tablet gives linearizable reads, so reads go to few servers, and to those that
+// will not make them wait. Writes go to the owner, under a name.
 
+#include <algorithm>
 #include <random>
+#include <vector>
 
 #include "client/resp_writer.h"
+#include "client/routing/copy_chooser.h"
 #include "client/routing/hedging.h"
-#include "client/routing/hot_keys.h"
 #include "client/routing/policy.h"
 
 namespace gimbal::client {
@@ -20,33 +22,36 @@ constexpr Duration kBackoffMax = 20ms;
 constexpr Duration kMapLifetimeWhileFilling = 400ms;
 constexpr Duration kMapLifetimeWhileChanging = 20ms;
 constexpr Duration kMapLifetime = 10s;
-// A remote is avoided once it has been silent for this many hedging delays.
-constexpr int kDelaysUntilAvoided = 2;
-// Longer than the queue of a shard that is merely busy.
-constexpr Duration kSilenceUntilStranded = 2500us;
+// A read is looked at again after each hedging delay, this many times, and then ever more rarely.
+constexpr int kPromptLooks = 2;
+// Differences in speed below this are not worth another message.
+constexpr Duration kUsualRoundTripMin = 500us;
+// A slow server gets a ping from each client this often, or up to half as long again.
+constexpr Duration kProbeInterval = 150ms;
 
 class GimbalPolicy final : public RoutingPolicy {
  public:
-  explicit GimbalPolicy(const Options& options)
-      : spread_hot_keys_(options.spread_hot_keys),
+  GimbalPolicy(const Reactor& reactor, const Options& options)
+      : reactor_(reactor),
         gather_(options.gather),
-        hedging_(options.hedge_share) {
+        hedging_(options.hedge_share),
+        chooser_(std::random_device()()) {
     std::random_device entropy;
     last_write_.client = std::uniform_int_distribution<uint64_t>()(entropy);
     random_.seed(entropy());
+    probe_interval_ = Jittered(kProbeInterval);
   }
 
   void Configure(RemoteSettings& settings) const override {
     AppendCommand({"READONLY"}, settings.greeting.emplace_back());
     // This tells a move that it can pass ownership first without making reads wait.
     AppendCommand({"CLIENT", "CAPA", "SKIP-FILLING"}, settings.greeting.emplace_back());
-    settings.writes_apart = true;
+    settings.is_timed = true;
     settings.gathers = gather_;
   }
 
   void Prepare(const Operation& operation, const SlotRoutes& routes, Request& request) override {
     if (operation.verb == Verb::kLoadMap) return AppendCommand({"GIMBAL", "MAP"}, request.encoded);
-    request.hot = request.IsRead() && spread_hot_keys_ && hot_keys_.Note(operation.key);
     last_write_.sequence += request.IsWrite();
     last_write_.since = routes.filling() ? routes.ReachedBy(request.slot) : 0;
     EncodeOperation(operation, last_write_, request.encoded);
@@ -65,14 +70,28 @@ class GimbalPolicy final : public RoutingPolicy {
     if (request.IsWrite()) return OwnerUnlessAwaited(request, route);
     const RouteMember* reader = BestReader(request, route, now);
     if (reader == nullptr) return nullptr;
-    if (request.awaited.empty()) return reader->remote;
-    // One that owes an answer as old as this one has a queue too, and more would only lengthen it.
-    if (reader->remote->Unresponsive(now, hedging_.delay())) return nullptr;
-    // Leaving a silent server adds no load to those that work, so it needs no credit.
-    const bool stranded = std::ranges::all_of(request.awaited, [&](Remote* remote) {
-      return Avoided(*remote, now) && remote->Unresponsive(now, kSilenceUntilStranded);
+    Remote* remote = reader->RemoteFor(request);
+    // Leaving slow servers for a much quicker one adds no load in all, so it needs no credit.
+    const Duration expected = Expected(*remote);
+    const bool leaves = std::ranges::all_of(request.awaited, [&](Remote* asked) {
+      return IsSlow(*asked) && Expected(*asked) > 2 * expected;
     });
-    return stranded || hedging_.TakeCredit() ? reader->remote : nullptr;
+    // More reads would only lengthen the queue of one that is late itself.
+    return leaves || (expected <= Usual() && hedging_.TakeCredit()) ? remote : nullptr;
+  }
+
+  bool chooses_together() const override { return true; }
+
+  std::span<Remote* const> ChooseTogether(std::span<Request* const> reads, SlotRoutes& routes,
+                                          Instant now) override {
+    for (const Request* read : reads) AddRead(*read, routes.Of(read->slot), now);
+    const std::span<const uint32_t> servers = chooser_.Choose();
+    chosen_.clear();
+    for (size_t i = 0; i < reads.size(); ++i) {
+      const RouteMember* member = MemberAt(servers[i], *reads[i], routes.Of(reads[i]->slot));
+      chosen_.push_back(member == nullptr ? nullptr : member->remote);
+    }
+    return chosen_;
   }
 
   // The new owner is probably filling, and the old backups probably stay: until the new map
@@ -80,16 +99,16 @@ class GimbalPolicy final : public RoutingPolicy {
   Remote* Follow(const Request& request, Remote& from, Remote& owner, SlotRoutes& routes,
                  Instant now) override {
     const std::span<RouteMember> route = routes.Of(request.slot);
-    for (RouteMember& member : route) member.complete &= member.remote != &from;
-    if (request.IsWrite()) return &owner;
-    const RouteMember* reader = BestReader(request, route, now);
-    const bool usable = reader != nullptr && reader->complete && !Avoided(*reader->remote, now);
-    return usable ? reader->remote : &owner;
+    for (RouteMember& member : route) member.complete &= member.RemoteFor(request) != &from;
+    const RouteMember* reader = request.IsRead() ? BestReader(request, route, now) : nullptr;
+    if (reader != nullptr && reader->complete && !IsSlow(*reader->RemoteFor(request))) {
+      return reader->RemoteFor(request);
+    }
+    return request.in_order ? &owner : &owner.Preferred();
   }
 
   Duration Patience(const Request& request) const override {
-    // The first few delays are not doubled: they are what finds a silent server out.
-    const int doublings = std::max(request.progress.times_late - kDelaysUntilAvoided, 0);
+    const int doublings = std::max(request.progress.times_late - kPromptLooks, 0);
     return Doubled(request.IsRead() ? hedging_.delay() : kWritePatience, doublings, kPatienceMax);
   }
 
@@ -104,31 +123,43 @@ class GimbalPolicy final : public RoutingPolicy {
   bool names_writes() const override { return true; }
 
  private:
-  bool Avoided(Remote& remote, Instant now) const {
-    const bool silent = remote.Unresponsive(now, hedging_.delay() * kDelaysUntilAvoided);
-    if (silent) remote.Probe(now);
-    return silent;
+  Duration Usual() const { return std::max(hedging_.delay(), kUsualRoundTripMin); }
+  Duration Expected(Remote& remote) const { return remote.speed().Expected(reactor_.polled_at()); }
+  bool IsSlow(Remote& remote) const { return CopyChooser::IsSlow(Expected(remote), Usual()); }
+
+  // Gives the chooser the members that the read may go to, and pings those that are in doubt.
+  void AddRead(const Request& read, std::span<const RouteMember> route, Instant now) {
+    const Duration usual = Usual();
+    copies_.clear();
+    for (const RouteMember& member : route) {
+      Remote& remote = *member.RemoteFor(read);
+      if (remote.speed().WantsProbe(reactor_.polled_at(), usual, probe_interval_)) {
+        remote.Probe(now);
+        probe_interval_ = Jittered(kProbeInterval);
+      }
+      if (read.Awaits(&remote)) continue;
+      const Duration expected = Expected(remote);
+      copies_.push_back(
+          {.server = remote.id(),
+           .cost = CopyChooser::CostOf(expected, remote.speed().reads_in_flight(), usual),
+           .is_slow = CopyChooser::IsSlow(expected, usual) || &remote == read.progress.failed_at,
+           .is_complete = member.complete,
+           .is_owner = &member == route.data()});
+    }
+    chooser_.AddRead(copies_);
   }
 
-  // Among equals the owner wins, since it never waits for a write to commit, unless the key is
-  // hot; the others take turns.
-  const RouteMember* BestReader(const Request& request, std::span<RouteMember> route, Instant now) {
-    const RouteMember* best = nullptr;
-    uint64_t best_rank = 0;
-    for (const RouteMember& member : route) {
-      if (request.Awaits(member.remote)) continue;
-      const bool answering =
-          !Avoided(*member.remote, now) && member.remote != request.progress.failed_at;
-      const bool preferred = &member == route.data() && !request.hot;
-      if (answering && member.complete && preferred) return &member;
-      const uint64_t merit = answering * 4 + member.complete * 2 + preferred;
-      const uint64_t rank = merit << 32 | random_();
-      if (rank > best_rank) {
-        best = &member;
-        best_rank = rank;
-      }
-    }
-    return best;
+  static const RouteMember* MemberAt(uint32_t server, const Request& read,
+                                     std::span<const RouteMember> route) {
+    const auto found = std::ranges::find(
+        route, server, [&](const RouteMember& member) { return member.RemoteFor(read)->id(); });
+    return found == route.end() ? nullptr : &*found;
+  }
+
+  const RouteMember* BestReader(const Request& read, std::span<const RouteMember> route,
+                                Instant now) {
+    AddRead(read, route, now);
+    return MemberAt(chooser_.Choose().front(), read, route);
   }
 
   // Up to half as long again, so that clients which saw the same event do not act together.
@@ -136,18 +167,21 @@ class GimbalPolicy final : public RoutingPolicy {
     return duration + duration * static_cast<int>(random_() % 512) / 1024;
   }
 
-  bool spread_hot_keys_;
+  const Reactor& reactor_;
   bool gather_;
   Hedging hedging_;
-  HotKeys hot_keys_;
+  CopyChooser chooser_;
+  Duration probe_interval_{};
+  std::vector<CopyChooser::Copy> copies_;
+  std::vector<Remote*> chosen_;
   WriteName last_write_{};
   std::minstd_rand random_;
 };
 
 }  // namespace
 
-std::unique_ptr<RoutingPolicy> MakeGimbalPolicy(const Options& options) {
-  return std::make_unique<GimbalPolicy>(options);
+std::unique_ptr<RoutingPolicy> MakeGimbalPolicy(const Reactor& reactor, const Options& options) {
+  return std::make_unique<GimbalPolicy>(reactor, options);
 }
 
 }  // namespace gimbal::client

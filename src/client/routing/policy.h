@@ -24,6 +24,14 @@ class RoutingPolicy {
 
   // Whom to ask now, if anyone, beside those that the request already awaits.
   virtual Remote* Choose(const Request& request, std::span<RouteMember> route, Instant now) = 0;
+  // If true, new reads wait until the next flush, and then go to ChooseTogether() instead.
+  virtual bool chooses_together() const { return false; }
+  // For at most CopyChooser::kReadsMax reads that await nobody. The result lasts until the next
+  // call.
+  virtual std::span<Remote* const> ChooseTogether(std::span<Request* const> /*reads*/,
+                                                  SlotRoutes& /*routes*/, Instant /*now*/) {
+    return {};
+  }
   // Whom to ask after `from` answered that the slot belongs to `owner`.
   virtual Remote* Follow(const Request& request, Remote& from, Remote& owner, SlotRoutes& routes,
                          Instant now) = 0;
@@ -38,7 +46,7 @@ class RoutingPolicy {
 };
 
 std::unique_ptr<RoutingPolicy> MakeStockPolicy();
-std::unique_ptr<RoutingPolicy> MakeGimbalPolicy(const Options& options);
+std::unique_ptr<RoutingPolicy> MakeGimbalPolicy(const Reactor& reactor, const Options& options);
 
 // `first`, doubled `times` times, up to `most`.
 inline Duration Doubled(Duration first, int times, Duration most) {
@@ -46,7 +54,8 @@ inline Duration Doubled(Duration first, int times, Duration most) {
 }
 
 inline Remote* OwnerUnlessAwaited(const Request& request, std::span<RouteMember> route) {
-  return route.empty() || request.Awaits(route[0].remote) ? nullptr : route[0].remote;
+  Remote* owner = route.empty() ? nullptr : route[0].RemoteFor(request);
+  return request.Awaits(owner) ? nullptr : owner;
 }
 
 }  // namespace gimbal::client

@@ -1,9 +1,12 @@
 #include "client/routing/router.h"
 
+#include <algorithm>
+#include <span>
 #include <utility>
 
 #include "client/login.h"
 #include "client/resp_writer.h"
+#include "client/routing/copy_chooser.h"
 
 namespace gimbal::client {
 namespace {
@@ -34,7 +37,8 @@ RemoteSettings SettingsFor(const Options& options, const RoutingPolicy& policy) 
 Router::Router(Reactor& reactor, Options options)
     : reactor_(reactor),
       options_(std::move(options)),
-      policy_(options_.policy == Policy::kStock ? MakeStockPolicy() : MakeGimbalPolicy(options_)),
+      policy_(options_.policy == Policy::kStock ? MakeStockPolicy()
+                                                : MakeGimbalPolicy(reactor, options_)),
       remotes_(reactor, SettingsFor(options_, *policy_)),
       map_alarm_(reactor, [this] { LoadMap(); }) {
   for (const std::string& seed : options_.seeds) remotes_.Find(ReadAddress(seed));
@@ -47,8 +51,28 @@ bool Router::Submit(const Operation& operation, Client::Callback done) {
   const Instant now = Reactor::Now();
   Request& request = Start(operation, now);
   request.done = std::move(done);
+  if (policy_->chooses_together() && ready()) {
+    // Also for a write, so that the reads are placed before its connection is flushed.
+    if (!std::exchange(flush_due_, true)) reactor_.FlushSoon(*this);
+    if (request.IsRead() && !request.in_order) {
+      new_reads_.push_back(&request);
+      return true;
+    }
+  }
   Dispatch(request, now);
   return true;
+}
+
+void Router::Flush() {
+  flush_due_ = false;
+  const Instant now = Reactor::Now();
+  for (std::span<Request* const> left = new_reads_; !left.empty();) {
+    const auto reads = left.first(std::min(left.size(), CopyChooser::kReadsMax));
+    const auto remotes = policy_->ChooseTogether(reads, routes_, now);
+    for (size_t i = 0; i < reads.size(); ++i) SendTo(*reads[i], remotes[i], false, now);
+    left = left.subspan(reads.size());
+  }
+  new_reads_.clear();
 }
 
 Request& Router::Start(const Operation& operation, Instant now) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "client/net/reactor.h"
 #include "client/net/remote.h"
@@ -14,7 +15,7 @@ namespace gimbal::client {
 
 // Sees each request through redirects, retries and second attempts until it has an outcome, and
 // keeps the map up to date. It has its own map and connections, like one client process.
-class Router final : Request::Owner {
+class Router final : Request::Owner, Reactor::Socket {
  public:
   Router(Reactor& reactor, Options options);
 
@@ -35,6 +36,9 @@ class Router final : Request::Owner {
   void OnReply(Request& request, Remote& from, const RespValue& reply,
                Duration round_trip) override;
   void OnBroken(Request& request, Remote& from, bool sent) override;
+  // Sends the new reads.
+  void Flush() override;
+  void OnReady(uint32_t /*epoll_events*/) override {}
 
   Request& Start(const Operation& operation, Instant now);
   void Dispatch(Request& request, Instant now);
@@ -55,6 +59,9 @@ class Router final : Request::Owner {
   Remotes remotes_;
   SlotRoutes routes_;
   ObjectPool<Request> requests_;
+  // Submitted since the last flush, for the policy to place together.
+  std::vector<Request*> new_reads_;
+  bool flush_due_ = false;
   size_t unfinished_ = 0;
   uint64_t batch_ = 1;
   Counters counters_;

@@ -18,16 +18,26 @@ bool SlotRoutes::LoadClusterSlots(const RespValue& reply, Remotes& remotes) {
   for (const auto& [slots, nodes] : ReadClusterSlots(reply)) {
     Remote* owner = remotes.Find(nodes.front());
     if (owner == nullptr) return false;
-    entries.push_back({slots, {{owner, true}}});
+    owner->Open();
+    entries.push_back({slots, {{owner, owner, true}}});
   }
   return Replace(std::move(entries));
 }
 
-// [version, [[first, last, epoch, [[host, port, filling], ...], reached], ...]]
+// [version, [[first, last, epoch, [[host, port, filling], ...], reached], ...],
+//  [[host, first port, shards], ...]]. Older servers leave out the last list.
 bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Remotes& remotes) {
   if (reply.elements.size() < 2) return false;
   const int64_t version = reply.elements[0].integer;
   if (version < version_ && ++older_in_a_row_ <= kOlderMapsIgnoredMax) return false;
+  if (reply.elements.size() > 2) {
+    for (const RespValue& server : reply.elements[2].elements) {
+      if (server.elements.size() < 3 ||
+          !remotes.AddServer(ReadAddress(server), server.elements[2].integer)) {
+        return false;
+      }
+    }
+  }
   std::vector<Entry> entries;
   bool filling = false;
   bool changing = false;
@@ -41,9 +51,10 @@ bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Remotes& remotes) {
       changing |= entry.reached == 0;
     }
     for (const RespValue& member : fields[3].elements) {
-      Remote* remote = member.elements.size() < 3 ? nullptr : remotes.Find(ReadAddress(member));
-      if (remote == nullptr) return false;
-      entry.route.push_back({remote, member.elements[2].integer == 0});
+      Remote* shard = member.elements.size() < 3 ? nullptr : remotes.Find(ReadAddress(member));
+      if (shard == nullptr) return false;
+      shard->Preferred().Open();
+      entry.route.push_back({shard, &shard->Preferred(), member.elements[2].integer == 0});
       filling |= !entry.route.back().complete;
     }
   }
@@ -77,7 +88,7 @@ void SlotRoutes::SetOwner(Slot slot, Remote& owner) {
   auto route = std::ranges::find_if(routes_, [&](const Route& candidate) {
     return candidate.size() == 1 && candidate[0].remote == &owner;
   });
-  if (route == routes_.end()) route = routes_.insert(route, {{&owner, true}});
+  if (route == routes_.end()) route = routes_.insert(route, {{&owner, &owner, true}});
   route_of_slot_[slot] = static_cast<uint16_t>(route - routes_.begin());
 }
 

@@ -12,8 +12,12 @@
 namespace gimbal::client {
 
 struct RouteMember {
+  Remote* shard;
+  // The shard's Preferred(), as it was when the map was loaded.
   Remote* remote;
   bool complete;  // It can answer a read without asking another server.
+
+  Remote* RemoteFor(const Request& request) const { return request.in_order ? shard : remote; }
 };
 
 // A client's view of the cluster: who holds each slot, the owner first.

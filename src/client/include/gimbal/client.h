@@ -38,15 +38,14 @@ struct Options {
   Policy policy = Policy::kGimbal;
   // For a request with all its retries. At most 50 s, as servers remember a write for 60.
   std::chrono::nanoseconds timeout = std::chrono::seconds(3);
-  // To each shard. Requests are pipelined, so one is usually best. Gimbal's policy adds one for
-  // writes, and up to four to get round reads that a server is holding.
+  // To each server, or with Policy::kStock to each shard. Requests are pipelined, so one is best
+  // unless a single client needs more than one of a server's threads.
   size_t connections = 1;
   // Further requests are turned away, so that an outage cannot exhaust the caller's memory.
   size_t requests_max = 100'000;
   // How many reads may be sent a second time because they are late, as a share of all reads.
   double hedge_share = 0.05;
-  bool spread_hot_keys = true;
-  // While a shard has a queue, requests for it wait for its last answers and then leave in one
+  // While a server has a queue, requests for it wait for its last answers and then leave in one
   // packet. Only with Gimbal's policy.
   bool gather = true;
 };
