@@ -23,6 +23,11 @@ Wait ForCommit(Slot slot, Version version) {
   return {Wait::For::kCommit, slot, static_cast<uint64_t>(version)};
 }
 
+bool Serves(const Replica* replica, const Call& call) {
+  return replica != nullptr &&
+         (replica->IsOwner() || (call.backups_may_read && !call.route.writes));
+}
+
 bool HasNotRun(const Wait& wait) {
   return wait.what == Wait::For::kChange || wait.what == Wait::For::kKey;
 }
@@ -61,15 +66,24 @@ Executor::Result Executor::Run(const Call& call, Args args, const Attempt& attem
   const Replica* replica = tablets_.slots()[*call.route.slot].replica;
   const size_t begin = out.size();
   Reply reply(out, call.protocol);
-  const bool serves =
-      replica != nullptr && (replica->IsOwner() || (call.backups_may_read && !call.route.writes));
   // Returning one named result lets it be built in place. Copying it was 2% of a GET.
-  Result result = serves ? RunAtMember(call, args, attempt, out) : Redirect(call, reply);
+  Result result =
+      Serves(replica, call) ? RunAtMember(call, args, attempt, out) : Redirect(call, reply);
   if (result.IsAnswered() || result.ordered) return result;
 
   if (HasNotRun(result.wait) || !attempt.may_wait) out.resize(begin);
   if (!attempt.may_wait) result = ReplyOverloaded(reply);
   return result;
+}
+
+bool Executor::TryRead(const Call& call, Args args, WorkBudget budget, std::string& out) {
+  work_ = {};
+  const SlotState& state = tablets_.slots()[*call.route.slot];
+  if (!Serves(state.replica, call) || !state.copy->IsComplete()) return false;
+  const size_t begin = out.size();
+  if (RunAtMember(call, args, {.budget = budget, .may_wait = false}, out).IsAnswered()) return true;
+  out.resize(begin);
+  return false;
 }
 
 bool Executor::Execute(const Call& call, Args args, View view, const WorkBudget& budget,
@@ -120,7 +134,7 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
   }
   // A sweep makes one shard after another look hot, and the balancer must not chase it.
   if (call.route.procedure == nullptr) Count(call, state);
-  if (!transaction_.wrote()) return FinishRead(replica, slot);
+  if (!transaction_.wrote()) return FinishRead(replica, slot, attempt.may_wait);
 
   if (!replica.IsOwner()) {
     Mark("read.sent_to_owner_to_expire");
@@ -170,7 +184,7 @@ Executor::Result Executor::Order(Owner& owner, Slot slot) {
 }
 
 // Whatever shows state without committing anything is a read, a failed condition too.
-Executor::Result Executor::FinishRead(Replica& replica, Slot slot) {
+Executor::Result Executor::FinishRead(Replica& replica, Slot slot, bool may_wait) {
   // After the value was read: the process may have been paused at any point before.
   if (!replica.promises().HoldsAll(context_.clock.Now()) && !Planted("read.needs_no_promise")) {
     Mark("read.lacked_a_promise");
@@ -178,7 +192,7 @@ Executor::Result Executor::FinishRead(Replica& replica, Slot slot) {
   }
   if (transaction_.depends_on() == Version{} || Planted("read.shows_pending_entries")) return {};
   Mark("read.waited_for_a_pending_entry");
-  if (!replica.IsOwner()) {
+  if (may_wait && !replica.IsOwner()) {
     static_cast<Backup&>(replica).AskForCommit();
     tablets_.replicas().Touch(replica);
   }

@@ -46,7 +46,12 @@ class Executor {
   // Appends the reply to `out`, unless the request is to be held and run again.
   Result Run(const Call& call, Args args, const Attempt& attempt, std::string& out);
 
-  // An estimate for the last Run().
+  // The same for a read, but only if this shard has a complete copy and nothing must be waited for.
+  // Otherwise it returns false and appends nothing. It sends no message and leaves the shard no
+  // work to do, so any thread that holds the shard's lock may call it.
+  bool TryRead(const Call& call, Args args, WorkBudget budget, std::string& out);
+
+  // An estimate for the last of either.
   Duration work() const { return work_; }
 
   static Result ReplyOverloaded(Reply& reply);
@@ -61,7 +66,7 @@ class Executor {
   Admission::Verdict Admit(Owner& owner, const Attempt& attempt);
   Result PullMissedKeys(const Route& route, const Attempt& attempt, Reply& reply);
   Result Order(Owner& owner, Slot slot);
-  Result FinishRead(Replica& replica, Slot slot);
+  Result FinishRead(Replica& replica, Slot slot, bool may_wait);
   Result ReplyLost(Slot slot, Instant noticed_at, Reply& reply);
   Result Redirect(const Call& call, Reply& reply);
   Result RedirectTo(NodeId owner, Slot slot, Reply& reply) const;

@@ -51,9 +51,9 @@ void Multiplexer::Dispatch(Args args, ClientState& client) {
                             NameOf(*call.route.command)));
   } else if (deadlines_.HavePassed(services_.clock)) {
     ReplyTryAgain(reply, "earlier requests on this connection have timed out");
-  } else {
+  } else if (const uint16_t shard = ShardFor(call.route); !TryRead(shard, call, args, out)) {
     out.resize(begin);
-    Forward(ShardFor(call.route), number, call, args);
+    Forward(shard, number, call, args);
     return services_.run_queue.Charge({});
   }
   services_.run_queue.Charge({});
@@ -66,10 +66,23 @@ void Multiplexer::Dispatch(Args args, ClientState& client) {
 uint16_t Multiplexer::ShardFor(const Route& route) const {
   if (const Tablet* tablet = route.slot ? services_.map.FindTablet(*route.slot) : nullptr) {
     for (const NodeId member : tablet->members) {
-      if (member.server == services_.self.server) return member.shard;
+      if (member.server == services_.self.server && member.shard < services_.group.size()) {
+        return member.shard;
+      }
     }
   }
   return services_.self.shard;
+}
+
+bool Multiplexer::TryRead(uint16_t shard, const Call& call, Args args, std::string& out) {
+  if (!call.route.slot || call.route.writes) return false;
+  Duration work{};
+  const ShardGroup::Visit visit = services_.group.TryRead(
+      shard, {services_.self.shard, call, args, {.time = Scheduler::kTurnBudget}, spins_}, out,
+      work);
+  services_.run_queue.Charge(work);
+  spins_ &= visit != ShardGroup::Visit::kBusy;
+  return visit == ShardGroup::Visit::kAnswered;
 }
 
 void Multiplexer::Forward(uint16_t shard, uint64_t number, const Call& call, Args args) {

@@ -16,7 +16,8 @@ struct SessionServices;
 
 // The part of a session that serves it after GIMBAL MULTIPLEX. Each request goes to whichever shard
 // of this server holds its slot, and each reply is preceded by its request's number, counted from
-// zero. See journal/one-connection-to-a-server.md.
+// zero. A read runs on this thread if it can, and anything else is forwarded to the shard's own.
+// See journal/one-connection-to-a-server.md.
 //
 // - Requests are independent and have no order, so one that waits holds up no other.
 // - Each gets exactly one reply, within the same time as on an ordinary connection.
@@ -38,6 +39,7 @@ class Multiplexer {
   Multiplexer& operator=(const Multiplexer&) = delete;
   ~Multiplexer();
 
+  void BeginInput() { spins_ = true; }
   void Dispatch(Args args, ClientState& client);
   void OnAnswered(const ForwardedRequest& request);
 
@@ -53,6 +55,8 @@ class Multiplexer {
   static constexpr size_t kUnansweredBytesMax = size_t{8} * 1024 * 1024;
 
   uint16_t ShardFor(const Route& route) const;
+  // Returns whether it has appended the reply.
+  bool TryRead(uint16_t shard, const Call& call, Args args, std::string& out);
   void Forward(uint16_t shard, uint64_t number, const Call& call, Args args);
 
   SessionServices& services_;
@@ -60,6 +64,8 @@ class Multiplexer {
   RequestDeadlines& deadlines_;
   const std::shared_ptr<ReturnAddress> address_;
   uint64_t next_number_ = 0;
+  // False once this input has waited in vain for a shard's lock.
+  bool spins_ = true;
   // The requests that were forwarded, and the memory that they take at their shards.
   size_t unanswered_ = 0;
   size_t bytes_ = 0;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <mutex>
 #include <utility>
 
 #include "base/marks.h"
@@ -64,6 +65,9 @@ bool Session::Ready() const {
 }
 
 size_t Session::Receive(std::string_view input) {
+  // A multiplexer locks a shard for each read, so that two threads can read each other's records.
+  std::unique_lock lock(services_.group.lock(services_.self.shard), std::defer_lock);
+  multiplexer_ ? multiplexer_->BeginInput() : lock.lock();
   const size_t offered = input.size();
   size_t unforeseen = offered;
   if (Ready() && !services_.run_queue.BeginSlice()) Yield(Lane::kReady);

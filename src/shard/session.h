@@ -15,6 +15,7 @@
 #include "shard/request.h"
 #include "shard/request_deadlines.h"
 #include "shard/run_queue.h"
+#include "shard/shard_group.h"
 #include "shard/waitlist.h"
 
 namespace gimbal {
@@ -48,6 +49,7 @@ struct SessionServices {
   RunQueue& run_queue;
   Meters& meters;
   SessionPool& pool;
+  ShardGroup& group;
   Lookahead lookahead;
   size_t sessions = 0;
   uint64_t sessions_opened = 0;

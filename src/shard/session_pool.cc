@@ -81,7 +81,7 @@ SessionPool::SessionPool(SessionServices& services, ShardGroup& group, uint16_t 
 SessionPool::~SessionPool() = default;
 
 void SessionPool::Send(uint16_t shard, std::unique_ptr<ForwardedRequest> request) {
-  outgoing_[shard < outgoing_.size() ? shard : shard_].push_back(std::move(request));
+  outgoing_[shard].push_back(std::move(request));
   has_outgoing_ = true;
 }
 

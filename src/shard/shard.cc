@@ -37,10 +37,20 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       expirer_(context_, tablets_),
       commands_(*this, options.users),
       executor_(context_, tablets_, map_follower_),
-      services_{context_.self, clock,      map(),   commands_, executor_,
-                waitlist_,     run_queue_, meters_, pool_,     Lookahead(tablets_.slots())},
+      services_{context_.self,
+                clock,
+                map(),
+                commands_,
+                executor_,
+                waitlist_,
+                run_queue_,
+                meters_,
+                pool_,
+                *group_,
+                Lookahead(tablets_.slots())},
       pool_(services_, *group_, options.index) {
   AddBackgroundTasks();
+  group_->SetExecutor(options.index, &executor_);
 }
 
 // Whatever gives memory back has the largest shares, since writes and moves may be waiting for it.
@@ -78,6 +88,7 @@ bool Shard::FollowsTheMap() const {
 }
 
 void Shard::OnMessage(NodeId from, const Message& message) {
+  const auto lock = Lock();
   if (!TakesPart() && !(FollowsTheMap() && std::holds_alternative<MapUpdate>(message))) return;
   served_a_peer_ |= IsOnBehalfOfAClient(message);
   std::visit(
@@ -146,6 +157,7 @@ bool Shard::IsShuttingDown() const {
 }
 
 void Shard::Stop() {
+  const auto lock = Lock();
   if (std::exchange(stopped_, true)) return;
   tablets_.SealAll();
   if (disk_ != nullptr) disk_->Close();
@@ -153,6 +165,7 @@ void Shard::Stop() {
 
 bool Shard::RunQueuedRequests() {
   if (run_queue_.HasAny()) found_queued_at_ = context_.clock.Now();
+  const auto lock = Lock();
   run_queue_.BeginTurn();
   return found_queued_at_.has_value();
 }
@@ -160,7 +173,6 @@ bool Shard::RunQueuedRequests() {
 void Shard::FinishTurn(std::optional<Instant> input_found_at, absl::FunctionRef<void()> send) {
   if (found_queued_at_) input_found_at = std::exchange(found_queued_at_, std::nullopt);
   scheduler_.BeginTurn(input_found_at);
-  pool_.Receive();
   Advance();
   send();
   const Instant now = context_.clock.Now();
@@ -169,7 +181,10 @@ void Shard::FinishTurn(std::optional<Instant> input_found_at, absl::FunctionRef<
       std::exchange(requests_noted_, services_.requests) != services_.requests;
   scheduler_.EndForeground(now, std::exchange(served_a_peer_, false) || had_requests);
 
-  const std::optional<Duration> worked = scheduler_.RunBackground();
+  const std::optional<Duration> worked = [this] {
+    const auto lock = Lock();
+    return scheduler_.RunBackground();
+  }();
   if (!worked) return;
   meters_.NoteSlice(*worked);
   Advance();
@@ -177,6 +192,8 @@ void Shard::FinishTurn(std::optional<Instant> input_found_at, absl::FunctionRef<
 }
 
 void Shard::Advance() {
+  const auto lock = Lock();
+  pool_.Receive();
   const Instant now = context_.clock.Now();
   tablets_.flow().Advance(now, services_.requests, meters_.recent, scheduler_.IsOverloaded());
   if (!stopped_) tablets_.Advance(now);

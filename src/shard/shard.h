@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <utility>
 
@@ -47,12 +48,15 @@ struct ShardOptions {
 // Everything that one thread of a server does, without the I/O. A turn of its loop is
 // RunQueuedRequests(), any number of OnMessage() and Session::Receive() calls, and FinishTurn().
 // Unless the scheduler stays awake, the thread may then sleep until there is input, or until
-// NextDeadline().
+// NextDeadline(). Between those calls, other threads may read its records: see ShardLock.
 class Shard : private TabletEvents, private NodeView {
  public:
   // With a disk, this loads it.
   Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPool& pool,
         const ShardDisk::Setup* disk = nullptr);
+  Shard(const Shard&) = delete;
+  Shard& operator=(const Shard&) = delete;
+  ~Shard() override { group_->SetExecutor(options_.index, nullptr); }
 
   // The session must not outlive the shard.
   std::unique_ptr<Session> Connect(ClientLink& link, Role role = Role::kPrimary);
@@ -105,6 +109,9 @@ class Shard : private TabletEvents, private NodeView {
  private:
   bool TakesPart() const { return !stopped_ && (disk_ == nullptr || !disk_->AwaitsMap()); }
   bool FollowsTheMap() const;
+  [[nodiscard]] std::lock_guard<ShardLock> Lock() const {
+    return std::lock_guard(group_->lock(options_.index));
+  }
   void AddBackgroundTasks();
   void Advance();
 

@@ -48,4 +48,28 @@ bool Inbox::Take(Batch& batch) {
   return std::exchange(has_closing_, false);
 }
 
+void ShardGroup::SetExecutor(uint16_t shard, Executor* executor) {
+  const std::lock_guard lock(members_[shard].lock);
+  members_[shard].executor = executor;
+}
+
+ShardGroup::Visit ShardGroup::TryRead(uint16_t shard, const Read& read, std::string& out,
+                                      Duration& work) {
+  Member& member = members_[shard];
+  const auto run = [&] {
+    if (member.executor == nullptr) return Visit::kMustWait;
+    const bool answered = member.executor->TryRead(read.call, read.args, read.budget, out);
+    work = member.executor->work();
+    return answered ? Visit::kAnswered : Visit::kMustWait;
+  };
+  if (shard == read.from) {
+    const std::lock_guard lock(member.lock);
+    return run();
+  }
+  if (!member.lock.TryVisit(read.spins)) return Visit::kBusy;
+  const Visit visit = run();
+  member.lock.EndVisit();
+  return visit;
+}
+
 }  // namespace gimbal

@@ -7,9 +7,12 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <string>
 #include <vector>
 
+#include "shard/executor.h"
 #include "shard/forwarded_request.h"
+#include "shard/shard_lock.h"
 
 namespace gimbal {
 
@@ -50,13 +53,37 @@ class alignas(64) Inbox {
 // What the shards of one server share, so that a connection to any of them can reach them all.
 class ShardGroup {
  public:
-  explicit ShardGroup(size_t shards) : inboxes_(shards) {}
+  explicit ShardGroup(size_t shards) : members_(shards) {}
 
-  size_t size() const { return inboxes_.size(); }
-  Inbox& inbox(uint16_t shard) { return inboxes_[shard]; }
+  size_t size() const { return members_.size(); }
+  Inbox& inbox(uint16_t shard) { return members_[shard].inbox; }
+  ShardLock& lock(uint16_t shard) { return members_[shard].lock; }
+
+  // For the shard's own thread. It must be set to null again before the executor is destroyed.
+  void SetExecutor(uint16_t shard, Executor* executor);
+
+  enum class Visit : uint8_t { kAnswered, kMustWait, kBusy };
+  // Runs a read at any shard, on the thread of the shard `from`, if that can be done at once. It
+  // then appends the reply to `out`. `work` gets an estimate of the time that it took.
+  struct Read {
+    uint16_t from;
+    const Call& call;
+    Args args;
+    WorkBudget budget;
+    // Whether to try for a few microseconds if the shard is busy.
+    bool spins;
+  };
+  Visit TryRead(uint16_t shard, const Read& read, std::string& out, Duration& work);
 
  private:
-  std::deque<Inbox> inboxes_;
+  struct Member {
+    ShardLock lock;
+    // Under the lock.
+    Executor* executor = nullptr;
+    Inbox inbox;
+  };
+
+  std::deque<Member> members_;
 };
 
 }  // namespace gimbal

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <mutex>
 
+#include "base/cpu_pause.h"
 #include "node/server/cpus.h"
 #include "wire/timing.h"
 
@@ -22,13 +23,7 @@ constexpr int kBulkShares = 4;
 void PauseBetweenPolls() {
   constexpr int kPauses = 48;
   std::this_thread::yield();
-  for (int i = 0; i < kPauses; ++i) {
-#if defined(__x86_64__)
-    __builtin_ia32_pause();
-#elif defined(__aarch64__)
-    asm volatile("isb");
-#endif
-  }
+  PauseCpu(kPauses);
 }
 
 // Each shard hears of a shutdown, but a second signal would mean to stop at once.
