@@ -11,8 +11,8 @@ import shutil
 import sys
 from pathlib import Path
 
-from . import (broken_move, bulk, connections, crowd, day, disk, failover, grow, handover, hostile, memory, move,
-               move_report, priority_pulls, saturation, share, steady, tls)
+from . import (auctions, broken_move, bulk, connections, crowd, day, disk, failover, grow, handover, hostile, memory,
+               move, move_report, priority_pulls, saturation, share, steady, tls)
 from .rig import table
 from .rig.generator import GENERATOR
 
@@ -32,6 +32,7 @@ BENCHMARKS = {
     "day": day,
     "grow": grow,
     "crowd": crowd,
+    "auctions": auctions,
     "memory": memory,
     "disk": disk,
     "priority-pulls": priority_pulls,

@@ -57,6 +57,8 @@ class Generator:
         self.connections = max(1, connections // args.threads)
         self.command = [GENERATOR, "bench", "--servers", address, *cores.generator_flags, *flags]
         self.overrides = shlex.split(args.bench_flags)
+        # Of the latest run.
+        self.pid = None
 
     def command_for(self, *flags):
         return list(map(str, [*self.command, "--connections", self.connections, *flags, *self.overrides]))
@@ -70,6 +72,7 @@ class Generator:
         summary = self.folder / f"{name}.json"
         command = self.command_for("--summary", summary, "--svg", summary.with_suffix(".svg"), *flags)
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+            self.pid = process.pid
             yield process
             process.stdin.close()
             text = process.stdout.read()
@@ -83,6 +86,10 @@ class Generator:
         """Returns the summary."""
         with self._running(name, ["--connections", connections or self.connections, *flags], quiet):
             pass
+        return self.summary(name)
+
+    def summary(self, name):
+        """Of a run that has ended."""
         return _read_summary((self.folder / f"{name}.json").read_text())
 
     @contextlib.contextmanager
