@@ -48,7 +48,8 @@ class ClientMemory {
     // All that it holds beyond the fixed bytes. Until it is admitted, that is everything.
     void SetBuffered(size_t bytes) {
       memory_.buffered_bytes_ += bytes - buffered_bytes_;
-      memory_.freed_bytes_ += buffered_bytes_ - std::min(buffered_bytes_, bytes);
+      // A buffer that grew has freed about as much on the way.
+      memory_.freed_bytes_ += std::max(buffered_bytes_, bytes) - std::min(buffered_bytes_, bytes);
       buffered_bytes_ = bytes;
     }
     size_t buffered_bytes() const { return buffered_bytes_; }
