@@ -27,6 +27,7 @@ ATTACKS = {
     "unread large replies": (40, encode("MGET", *[KEY] * 7) * 2),
     "replies larger than the limit": (10, encode("MGET", *[KEY] * 60)),
     "unread pipelines": (10, encode("GET", KEY) * 20 + encode("ECHO", LARGE) * 25),
+    "unread multiplexed replies": (40, encode("GIMBAL", "MULTIPLEX") + encode("MGET", *[KEY] * 7) * 100),
 }
 
 

@@ -12,7 +12,6 @@
 #include "client/net/reactor.h"
 #include "client/net/send_window.h"
 #include "client/routing/hedging.h"
-#include "client/routing/hot_keys.h"
 
 namespace {
 
@@ -40,7 +39,8 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::MatchesRegex;
 
-// Shards 0 to 3 each answer reads with their own number. One tablet holds every slot.
+// Shards 0 to 3, each a server of its own, answer reads with their own number. One tablet holds
+// every slot.
 class ClientTest : public testing::Test {
  protected:
   struct Answer {
@@ -55,13 +55,16 @@ class ClientTest : public testing::Test {
   }
 
   void SetMembers(std::vector<int> members, int filling = -1, int reached = 1) {
-    map_ = fmt::format("*2\r\n:{}\r\n*1\r\n*5\r\n:0\r\n:16383\r\n:1\r\n*{}\r\n", ++map_version_,
+    map_ = fmt::format("*3\r\n:{}\r\n*1\r\n*5\r\n:0\r\n:16383\r\n:1\r\n*{}\r\n", ++map_version_,
                        members.size());
     for (const int member : members) {
       map_ += fmt::format("*3\r\n$9\r\n127.0.0.1\r\n:{}\r\n:{:d}\r\n", shards_[member].port(),
                           member == filling);
     }
-    map_ += fmt::format(":{}\r\n", reached);
+    map_ += fmt::format(":{}\r\n*{}\r\n", reached, shards_.size());
+    for (const FakeShard& shard : shards_) {
+      map_ += fmt::format("*3\r\n$9\r\n127.0.0.1\r\n:{}\r\n:1\r\n", shard.port());
+    }
   }
 
   void SetStockOwner(int owner) {
@@ -197,11 +200,35 @@ TEST_F(ClientTest, ReadsSurviveTwoDeadMembers) {
   EXPECT_EQ(Get(), "2");
 }
 
-TEST_F(ClientTest, AHotKeyIsSpreadOverEveryMember) {
+TEST_F(ClientTest, ReadsAndWritesShareOneConnectionToEachServer) {
   SetMembers({0, 1, 2});
   Connect();
-  for (int i = 0; i < 600; ++i) Get();
-  for (int i = 0; i < 3; ++i) EXPECT_GT(shards_[i].received.size(), 100);
+  shards_[0].script = {":1\r\n"};
+  EXPECT_EQ(Set().version, 1);
+  Get();
+  RunUntil([&] {
+    return shards_[0].connections() == 1 && shards_[1].connections() == 1 &&
+           shards_[2].connections() == 1;
+  });
+}
+
+TEST_F(ClientTest, AWriteThatWaitsHoldsUpNoRead) {
+  SetMembers({0});
+  Connect();
+  shards_[0].script = {std::string(FakeShard::kHold)};
+  ASSERT_TRUE(client_->Set("held", "v", [](const Result&) { FAIL(); }));
+  RunUntil([&] { return shards_[0].script.empty(); });
+  EXPECT_EQ(Get(), "0");
+}
+
+TEST_F(ClientTest, AServerThatCannotMultiplexIsAskedAtItsShardsPorts) {
+  for (FakeShard& shard : shards_) shard.multiplexes = false;
+  SetMembers({1});
+  Connect();
+  shards_[1].script = {Redirect("MOVED", 1)};
+  EXPECT_EQ(Get(), "1");
+  EXPECT_EQ(Get(), "1");
+  EXPECT_EQ(shards_[1].connections(), 2);
 }
 
 TEST_F(ClientTest, AWriteKeepsItsNameThroughEveryKindOfRetry) {
@@ -309,20 +336,19 @@ TEST_F(ClientTest, StockSendsALostWriteAgainAndSaysSo) {
   EXPECT_THAT(shards_[0].received, ElementsAre("SET k v", "SET k v"));
 }
 
-// After its slow answers, the shard gets the first two at once, and the rest when it answers those
+// After its slow answers, the server gets the first two at once, and the rest when it answers those
 // or the wait is over.
-TEST_F(ClientTest, RequestsForAShardWithAQueueLeaveTogether) {
+TEST_F(ClientTest, ReadsForAServerWithAQueueLeaveTogether) {
   SetMembers({0});
   Connect();
-  shards_[0].usual = ":1\r\n";
   int unfinished = 0;
-  const auto write = [&] {
+  const auto read = [&] {
     ++unfinished;
-    ASSERT_TRUE(client_->Set("k", "v", [&](const Result&) { --unfinished; }));
+    ASSERT_TRUE(client_->Get("k", [&](const Result&) { --unfinished; }));
     client_->Poll();
   };
   for (const Duration delay : {0ms, 0ms, 0ms, 500ms}) {
-    write();
+    read();
     std::this_thread::sleep_for(delay);
     RunUntil([&] { return unfinished == 0; });
   }
@@ -330,7 +356,7 @@ TEST_F(ClientTest, RequestsForAShardWithAQueueLeaveTogether) {
   shards_[0].paused = true;
   shards_[0].received.clear();
   const Instant began = Reactor::Now();
-  for (int i = 0; i < 10; ++i) write();
+  for (int i = 0; i < 10; ++i) read();
   RunUntil([&] { return shards_[0].received.size() == 10; });
   EXPECT_GT(Reactor::Now() - began, 20ms);
   shards_[0].paused = false;
@@ -372,16 +398,6 @@ TEST(Hedging, FindsThe99thPercentileAndKeepsToItsShare) {
   }
   EXPECT_NEAR(hedging.delay() / 1us, 1980, 200);
   EXPECT_NEAR(hedges, 5000, 110);
-}
-
-TEST(HotKeys, NoticesOneKeyInFiftyAndNoOther) {
-  HotKeys hot_keys;
-  bool hot = false;
-  for (int i = 0; i < 50'000; ++i) {
-    ASSERT_FALSE(hot_keys.Note(std::to_string(i % 10'000)));
-    if (i % 50 == 0) hot = hot_keys.Note("hot");
-  }
-  EXPECT_TRUE(hot);
 }
 
 }  // namespace

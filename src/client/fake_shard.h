@@ -7,7 +7,9 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <deque>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -21,7 +23,7 @@ class FakeShard {
  public:
   // In `script`: close the connection instead of answering.
   static constexpr std::string_view kHangUp = "hang up";
-  // In `script`: a reply that never ends, and so holds up all behind it.
+  // In `script`: no reply. Unless the connection is multiplexed, that holds up all behind it.
   static constexpr std::string_view kHold = "$999999\r\n";
 
   FakeShard() : listener_(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0)) {
@@ -38,6 +40,10 @@ class FakeShard {
   uint16_t port() const { return port_; }
   std::string address() const { return fmt::format("127.0.0.1:{}", port_); }
 
+  size_t connections() const {
+    return std::ranges::count(connections_, false, &Connection::closed);
+  }
+
   void Kill() {
     for (const Connection& connection : std::exchange(connections_, {})) close(connection.socket);
     close(std::exchange(listener_, -1));
@@ -50,11 +56,13 @@ class FakeShard {
     }
     for (Connection& connection : connections_) {
       char buffer[4096];
-      for (ssize_t size; (size = recv(connection.socket, buffer, sizeof buffer, 0)) > 0;) {
-        connection.input.append(buffer, static_cast<size_t>(size));
+      ssize_t read = 0;
+      while ((read = recv(connection.socket, buffer, sizeof buffer, 0)) > 0) {
+        connection.input.append(buffer, static_cast<size_t>(read));
       }
+      connection.closed |= read == 0;
       for (RespValue words; const size_t size = ReadResp(connection.input, words).size;) {
-        connection.output += Answer(words, map);
+        Answer(connection, words, map);
         connection.input.erase(0, size);
       }
       if (connection.output.ends_with(kHangUp)) {
@@ -71,6 +79,8 @@ class FakeShard {
   std::deque<std::string> script;
   std::string usual;
   bool paused = false;
+  // If not, it is a server of an older release.
+  bool multiplexes = true;
   // Data commands and ASKING, with spaces between the words.
   std::vector<std::string> received;
 
@@ -79,9 +89,26 @@ class FakeShard {
     int socket;
     std::string input;
     std::string output;
+    bool closed = false;
+    // Of the next request, once it is multiplexed.
+    std::optional<int> number;
   };
 
-  std::string Answer(const RespValue& words, const std::string& map) {
+  void Answer(Connection& connection, const RespValue& words, const std::string& map) {
+    if (words.elements.back().text == "MULTIPLEX") {
+      connection.output += multiplexes ? "+OK\r\n" : "-ERR unknown subcommand\r\n";
+      if (multiplexes) connection.number = 0;
+      return;
+    }
+    const std::string reply = ReplyTo(words, map);
+    if (!connection.number) {
+      connection.output += reply;
+    } else if (const int number = (*connection.number)++; reply != kHold) {
+      connection.output += fmt::format(":{}\r\n{}", number, reply);
+    }
+  }
+
+  std::string ReplyTo(const RespValue& words, const std::string& map) {
     const std::string_view name = words.elements[0].text;
     if (name == "CLUSTER" || name == "GIMBAL") return map;
     if (name == "READONLY" || name == "CLIENT" || name == "PING") return "+OK\r\n";

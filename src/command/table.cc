@@ -271,12 +271,13 @@ constexpr Command kCluster[] = {
     Node("cluster|myid", 2, h::ClusterMyId, "Returns this node's id.", "It changes at each start."),
     Node("cluster|keyslot key", 3, h::ClusterKeySlot, "Returns the key's slot."),
     Family("gimbal", "Serves Gimbal's own client and tests."),
-    Node("gimbal|map", 2, h::GimbalMap,
-         "Returns [version, [[first, last, epoch, [[host, port, filling]...], reached]...], "
-         "[[host, first port, shards]...]]. The tablets list live members only, the owner first. "
-         "`reached` is a version that the log has come to, or 0 while the tablet changes hands. "
-         "The last list has the live servers.",
-         kOwn),
+    Node(
+        "gimbal|map [known]", -2, h::GimbalMap,
+        "Returns [version, [[first, last, epoch, [[host, port, filling]...], reached]...], "
+        "[[host, first port, shards]...]]. The tablets list live members only, the owner first. "
+        "`reached` is a version that the log has come to, or 0 while the tablet changes hands. "
+        "The last list has the live servers. If the version is `known`, it returns only [version].",
+        kOwn),
     Node("gimbal|multiplex", 2, h::GimbalMultiplex,
          "Lets the connection reach every shard of the server. Later requests have no order, and "
          "each reply follows an integer: the number of its request, counted from 0. Only commands "

@@ -76,14 +76,15 @@ Executor::Result Executor::Run(const Call& call, Args args, const Attempt& attem
   return result;
 }
 
-bool Executor::TryRead(const Call& call, Args args, WorkBudget budget, std::string& out) {
+Executor::Result Executor::TryRead(const Call& call, Args args, WorkBudget budget,
+                                   std::string& out) {
   work_ = {};
   const SlotState& state = tablets_.slots()[*call.route.slot];
-  if (!Serves(state.replica, call) || !state.copy->IsComplete()) return false;
+  if (!Serves(state.replica, call) || !state.copy->IsComplete()) return Hold(*call.route.slot);
   const size_t begin = out.size();
-  if (RunAtMember(call, args, {.budget = budget, .may_wait = false}, out).IsAnswered()) return true;
-  out.resize(begin);
-  return false;
+  const Result result = RunAtMember(call, args, {.budget = budget, .may_wait = false}, out);
+  if (!result.IsAnswered()) out.resize(begin);
+  return result;
 }
 
 bool Executor::Execute(const Call& call, Args args, View view, const WorkBudget& budget,

@@ -47,9 +47,9 @@ class Executor {
   Result Run(const Call& call, Args args, const Attempt& attempt, std::string& out);
 
   // The same for a read, but only if this shard has a complete copy and nothing must be waited for.
-  // Otherwise it returns false and appends nothing. It sends no message and leaves the shard no
-  // work to do, so any thread that holds the shard's lock may call it.
-  bool TryRead(const Call& call, Args args, WorkBudget budget, std::string& out);
+  // Otherwise it appends nothing, and the result is not IsAnswered(). It sends no message and
+  // leaves the shard no work to do, so any thread that holds the shard's lock may call it.
+  Result TryRead(const Call& call, Args args, WorkBudget budget, std::string& out);
 
   // An estimate for the last of either.
   Duration work() const { return work_; }

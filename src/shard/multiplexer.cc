@@ -4,7 +4,6 @@
 
 #include <utility>
 
-#include "base/marks.h"
 #include "shard/session.h"
 #include "shard/session_pool.h"
 
@@ -13,6 +12,10 @@ namespace {
 
 // A request that waits has a session to itself.
 constexpr size_t kForwardedBytes = sizeof(ForwardedRequest) + sizeof(Session) + sizeof(Request);
+
+// Such a reply's buffer becomes the connection's. A copy would take the memory twice, and the heap
+// would keep the half that no account had shown.
+constexpr size_t kLongReplyBytes = size_t{64} * 1024;
 
 // Other commands without keys either change the connection, or speak of one shard.
 bool IsAllowed(const Route& route) {
@@ -51,7 +54,8 @@ void Multiplexer::Dispatch(Args args, ClientState& client) {
                             NameOf(*call.route.command)));
   } else if (deadlines_.HavePassed(services_.clock)) {
     ReplyTryAgain(reply, "earlier requests on this connection have timed out");
-  } else if (const uint16_t shard = ShardFor(call.route); !TryRead(shard, call, args, out)) {
+  } else if (const uint16_t shard = ShardFor(call.route);
+             !TryRead(shard, number, call, args, out)) {
     out.resize(begin);
     Forward(shard, number, call, args);
     return services_.run_queue.Charge({});
@@ -74,7 +78,8 @@ uint16_t Multiplexer::ShardFor(const Route& route) const {
   return services_.self.shard;
 }
 
-bool Multiplexer::TryRead(uint16_t shard, const Call& call, Args args, std::string& out) {
+bool Multiplexer::TryRead(uint16_t shard, uint64_t number, const Call& call, Args args,
+                          std::string& out) {
   if (!call.route.slot || call.route.writes) return false;
   Duration work{};
   const ShardGroup::Visit visit = services_.group.TryRead(
@@ -82,11 +87,11 @@ bool Multiplexer::TryRead(uint16_t shard, const Call& call, Args args, std::stri
       work);
   services_.run_queue.Charge(work);
   spins_ &= visit != ShardGroup::Visit::kBusy;
+  if (visit == ShardGroup::Visit::kCostly) costly_ = number;
   return visit == ShardGroup::Visit::kAnswered;
 }
 
 void Multiplexer::Forward(uint16_t shard, uint64_t number, const Call& call, Args args) {
-  Mark("request.forwarded");
   const Instant now = services_.clock.Now();
   auto request = std::make_unique<ForwardedRequest>();
   request->from = address_;
@@ -103,17 +108,22 @@ void Multiplexer::Forward(uint16_t shard, uint64_t number, const Call& call, Arg
   services_.pool.Send(shard, std::move(request));
 }
 
-void Multiplexer::OnAnswered(const ForwardedRequest& request) {
+void Multiplexer::OnAnswered(ForwardedRequest& request) {
   --unanswered_;
+  if (costly_ == request.number) costly_.reset();
   bytes_ -= request.bytes;
   if (request.reply.starts_with('-') && services_.clock.Now() >= request.deadline) {
     deadlines_.NoteTimeOut();
   }
   std::string& out = owner_.Output();
   AppendNumber(request.number, out);
-  out += request.reply;
-  address_->bytes_unsent.store(out.size(), std::memory_order_relaxed);
   address_->bytes_on_the_way.fetch_sub(request.reply.size(), std::memory_order_relaxed);
+  if (request.reply.size() >= kLongReplyBytes && request.reply.capacity() > out.capacity()) {
+    out.swap(request.reply.insert(0, out));
+  } else {
+    out += request.reply;
+  }
+  address_->bytes_unsent.store(out.size(), std::memory_order_relaxed);
   owner_.OnLateReply();
 }
 

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/time.h"
@@ -41,10 +42,12 @@ class Multiplexer {
 
   void BeginInput() { spins_ = true; }
   void Dispatch(Args args, ClientState& client);
-  void OnAnswered(const ForwardedRequest& request);
+  void OnAnswered(ForwardedRequest& request);
 
   // While it is, no more requests may be dispatched.
-  bool IsFull() const { return unanswered_ >= kUnansweredMax || bytes_ >= kUnansweredBytesMax; }
+  bool IsFull() const {
+    return costly_ || unanswered_ >= kUnansweredMax || bytes_ >= kUnansweredBytesMax;
+  }
   bool IsIdle() const { return unanswered_ == 0; }
   size_t MemoryBytes() const { return sizeof(Multiplexer) + sizeof(ReturnAddress) + bytes_; }
 
@@ -56,7 +59,7 @@ class Multiplexer {
 
   uint16_t ShardFor(const Route& route) const;
   // Returns whether it has appended the reply.
-  bool TryRead(uint16_t shard, const Call& call, Args args, std::string& out);
+  bool TryRead(uint16_t shard, uint64_t number, const Call& call, Args args, std::string& out);
   void Forward(uint16_t shard, uint64_t number, const Call& call, Args args);
 
   SessionServices& services_;
@@ -69,6 +72,9 @@ class Multiplexer {
   // The requests that were forwarded, and the memory that they take at their shards.
   size_t unanswered_ = 0;
   size_t bytes_ = 0;
+  // The number of a read that needs more than a turn's budget, until it is answered. A connection
+  // has one at a time, as an ordinary one does, so that large replies are made as they are sent.
+  std::optional<uint64_t> costly_;
 };
 
 }  // namespace gimbal

@@ -155,7 +155,8 @@ void Reporter::SendLatency(Instant now) {
     const Tablet* tablet = context_.map.FindTablet(traffic.slots.first);
     if (tablet != nullptr && tablet->move != MoveId{}) moving_until_ = now + kAfterAMove;
   }
-  if (report.requests.Count() > 0) Broadcast(std::move(report));
+  // Reads that other shards ran here are timed there, and counted here.
+  if (report.requests.Count() > 0 || !report.tablets.empty()) Broadcast(std::move(report));
 }
 
 void Reporter::Broadcast(const Message& message) {

@@ -8,7 +8,9 @@
 #include <algorithm>
 #include <deque>
 #include <memory>
+#include <mutex>
 #include <string>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -17,6 +19,7 @@
 namespace gimbal {
 namespace {
 
+using testing::HasSubstr;
 using testing::StartsWith;
 
 std::string Encode(const std::vector<std::string>& words) {
@@ -31,6 +34,13 @@ std::string Repeat(std::string_view text, size_t times) {
   std::string all;
   while (times-- > 0) all += text;
   return all;
+}
+
+size_t Count(std::string_view part, std::string_view text) {
+  size_t count = 0;
+  for (size_t at = text.find(part); at != std::string_view::npos; at = text.find(part, at + 1))
+    ++count;
+  return count;
 }
 
 class Client final : private ClientLink {
@@ -56,7 +66,7 @@ class Client final : private ClientLink {
 };
 
 // The owner of every slot, with a hash `h` that is costly to read. Its backups answer in the next
-// turn.
+// turn. Its server has a second shard, which holds nothing and takes the multiplexed connections.
 class ServingTest : public testing::Test, Clock, Outbox {
  protected:
   static constexpr size_t kFields = 20'000;
@@ -66,6 +76,8 @@ class ServingTest : public testing::Test, Clock, Outbox {
     MapUpdate map{.cluster = 1, .to = 1, .tablets = {{kAllSlots, Epoch{1}, members}}};
     for (const NodeId member : members) map.servers.push_back({.id = member.server});
     shard_.OnMessage(NodeId::Coordinator(0), map);
+    neighbour_.OnMessage(NodeId::Coordinator(0), map);
+    for (Shard* shard : {&shard_, &neighbour_}) shard->inbox().Open([] {});
     std::vector<std::string> words{"HSET", "h"};
     for (size_t i = 0; i < kFields; ++i) words.insert(words.end(), {fmt::format("{:020}", i), "0"});
     EXPECT_EQ(Ask(Encode(words)), fmt::format(":{}\r\n", kFields));
@@ -74,6 +86,22 @@ class ServingTest : public testing::Test, Clock, Outbox {
   Client& Connect(std::string_view requests) {
     clients_.emplace_back(shard_).Send(requests);
     return clients_.back();
+  }
+
+  Client& Multiplex(std::string_view requests) {
+    Client& client = clients_.emplace_back(neighbour_);
+    client.Send("GIMBAL MULTIPLEX\r\n");
+    EXPECT_EQ(std::exchange(client.output, {}), "+OK\r\n");
+    client.Send(requests);
+    return client;
+  }
+
+  void CloseAll() { clients_.clear(); }
+  void Wait(Duration time) { now_ += time; }
+  size_t RequestsWaiting() const { return shard_.TakeVitals().requests_waiting; }
+  void SendWhileTheOwnerIsBusy(Client& client, std::string_view requests) {
+    const std::lock_guard lock(group_->lock(0));
+    std::jthread([&] { client.Send(requests); }).join();
   }
 
   std::string Ask(std::string_view request) {
@@ -91,6 +119,8 @@ class ServingTest : public testing::Test, Clock, Outbox {
     }
     shard_.FinishTurn(Now(), [] {});
     shard_.RunQueuedRequests();
+    neighbour_.FinishTurn(Now(), [] {});
+    neighbour_.RunQueuedRequests();
   }
 
   void Turns(int count, Duration each = {}) {
@@ -135,7 +165,10 @@ class ServingTest : public testing::Test, Clock, Outbox {
   std::vector<std::pair<NodeId, Message>> answers_;
   std::vector<std::pair<NodeId, Ack>> acks_;
   MemoryPool pool_{1024 * kMiB, MemoryPool::Backing::kHeap};
-  Shard shard_{{.server = {.id = ServerId{1}}}, *this, *this, pool_};
+  std::shared_ptr<ShardGroup> group_ = std::make_shared<ShardGroup>(2);
+  Shard shard_{{.server = {.id = ServerId{1}}, .group = group_}, *this, *this, pool_};
+  Shard neighbour_{
+      {.server = {.id = ServerId{1}}, .index = 1, .group = group_}, *this, *this, pool_};
   std::deque<Client> clients_;
 };
 
@@ -258,6 +291,106 @@ TEST_F(ServingTest, ADigestYields) {
   EXPECT_EQ(client.output, "");
   Turns(100);
   EXPECT_THAT(client.output, StartsWith("*1\r\n$16\r\n"));
+}
+
+TEST_F(ServingTest, AMultiplexedReadNeedsNoTurnOfItsShardUnlessThatIsBusy) {
+  ASSERT_EQ(Ask("SET k v\r\n"), "+OK\r\n");
+  Client& client = Multiplex("GET k\r\nGET absent\r\n");
+  EXPECT_EQ(std::exchange(client.output, {}), ":0\r\n$1\r\nv\r\n:1\r\n$-1\r\n");
+  SendWhileTheOwnerIsBusy(client, "GET k\r\n");
+  EXPECT_EQ(client.output, "");
+  Turns(2);
+  EXPECT_EQ(client.output, ":2\r\n$1\r\nv\r\n");
+}
+
+TEST_F(ServingTest, AMultiplexedReadWaitsForPromisesAsAnyOtherDoes) {
+  Wait(2 * kPromise);
+  const Client& client = Multiplex("GET k\r\n");
+  EXPECT_EQ(client.output, "");
+  Turns(10, 10ms);
+  EXPECT_EQ(client.output, ":0\r\n$-1\r\n");
+}
+
+TEST_F(ServingTest, MultiplexedRequestsPassThoseThatWait) {
+  backups_acknowledge_ = false;
+  Client& client = Multiplex("SET k v\r\nHLEN h\r\n");
+  Turns(5);
+  client.Send("GET k\r\n");
+  EXPECT_EQ(std::exchange(client.output, {}), ":1\r\n:20000\r\n:2\r\n$-1\r\n");
+  backups_acknowledge_ = true;
+  Turns(2);
+  EXPECT_EQ(client.output, ":0\r\n+OK\r\n");
+}
+
+TEST_F(ServingTest, NumberedRepliesComeAfterThoseFromBeforeTheSwitch) {
+  Client& client = Connect("SET k v\r\nGIMBAL MULTIPLEX\r\nGET k\r\n");
+  EXPECT_EQ(client.output, "");
+  Turns(2);
+  client.Send("");
+  EXPECT_EQ(client.output, "+OK\r\n+OK\r\n:0\r\n$1\r\nv\r\n");
+}
+
+TEST_F(ServingTest, AMultiplexedConnectionRefusesCommandsThatWouldChangeIt) {
+  const Client& client = Multiplex("MULTI\r\nWATCH k\r\nHELLO 3\r\nFLUSHALL\r\nGET k\r\n");
+  EXPECT_EQ(Count("is not allowed on a multiplexed connection", client.output), 4);
+  EXPECT_THAT(client.output, HasSubstr(":4\r\n$-1\r\n"));
+}
+
+TEST_F(ServingTest, ADeepMultiplexedPipelineThatCannotCommitIsAnsweredInTime) {
+  constexpr size_t kWrites = 20'000;
+  backups_acknowledge_ = false;
+  Client& client = Multiplex(Repeat("SET k v\r\n", kWrites));
+  std::string replies;
+  for (int turn = 0; turn < 1950; ++turn) {
+    Turns(1, 1ms);
+    replies += std::exchange(client.output, {});
+    client.Send("");
+    ASSERT_LE(RequestsWaiting(), 4096);
+  }
+  EXPECT_EQ(Count("\n-UNCERTAIN", replies) + Count("\n-TRYAGAIN", replies), kWrites);
+}
+
+TEST_F(ServingTest, OneMultiplexedBacklogDoesNotHoldUpAnotherConnection) {
+  ASSERT_EQ(Ask(Encode({"SET", "large", std::string(100'000, 'v')})), "+OK\r\n");
+  const Client& hog = Multiplex(Repeat("SETRANGE large 1 x\r\n", 1000));
+  const Client& other = Multiplex("SET k v\r\n");
+  Turns(6);
+  EXPECT_EQ(other.output, ":0\r\n+OK\r\n");
+  EXPECT_LT(Count(":100000", hog.output), 500);
+}
+
+TEST_F(ServingTest, ClosingAMultiplexedConnectionDropsItsWaitingRequests) {
+  backups_acknowledge_ = false;
+  Multiplex(Repeat("SET k v\r\n", 100));
+  Turns(5);
+  ASSERT_EQ(RequestsWaiting(), 100);
+  CloseAll();
+  Turn();
+  EXPECT_EQ(RequestsWaiting(), 0);
+}
+
+TEST_F(ServingTest, CostlyMultiplexedReadsRunOnlyAsTheirRepliesAreTaken) {
+  Client& client = Multiplex(Repeat("HGETALL h\r\n", 30));
+  size_t answered = 0;
+  for (int round = 0; round < 30; ++round) {
+    for (int turn = 0; turn < 20; ++turn) {
+      Turn();
+      client.Send("");
+    }
+    ASSERT_LT(client.output.size(), 2 * kMiB);
+    answered += Count("*40000", std::exchange(client.output, {}));
+  }
+  EXPECT_EQ(answered, 30);
+}
+
+TEST_F(ServingTest, ForwardedReadsMakeNoMoreRepliesThanAConnectionMayHold) {
+  ASSERT_EQ(Ask(Encode({"SET", "large", std::string(kMiB, 'v')})), "+OK\r\n");
+  Client& client = Multiplex("");
+  SendWhileTheOwnerIsBusy(client, Repeat("GET large\r\n", 100));
+  Turns(300, 1ms);
+  EXPECT_GT(client.output.size(), kMiB);
+  EXPECT_LT(client.output.size(), 6 * kMiB);
+  EXPECT_THAT(client.output.substr(client.output.size() - 100), HasSubstr("TRYAGAIN"));
 }
 
 }  // namespace

@@ -190,7 +190,8 @@ void Session::Queue(const Call& call, Args args, const Executor::Result& result,
   ++held_;
   const Instant now = services_.clock.Now();
   request.arrived = services_.meters.input_arrived.value_or(now);
-  services_.waitlist.Enter(request, forwarded_ != nullptr ? forwarded_->deadline : is_step ? procedure_deadline_ : deadlines_.ForNewRequest(now));
+  const Instant deadline = is_step ? procedure_deadline_ : deadlines_.ForNewRequest(now);
+  services_.waitlist.Enter(request, forwarded_ != nullptr ? forwarded_->deadline : deadline);
   Advance(request, result);
 }
 

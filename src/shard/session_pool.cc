@@ -5,7 +5,6 @@
 #include <string_view>
 #include <utility>
 
-#include "base/marks.h"
 #include "shard/multiplexer.h"
 #include "shard/session.h"
 
@@ -15,10 +14,13 @@ namespace {
 // More than a busy shard has waiting for its backups.
 constexpr size_t kIdleWorkersMax = 128;
 
+// Well above what makes a connection stop reading requests.
+constexpr size_t kUnreadBytesMax = size_t{4} * 1024 * 1024;
+
 // A reply this short takes about the memory that its request was charged for.
 constexpr size_t kShortReplyBytes = 1024;
 
-void Deliver(const ForwardedRequest& request) {
+void Deliver(ForwardedRequest& request) {
   if (!request.from->closed) request.from->multiplexer.OnAnswered(request);
 }
 
@@ -127,7 +129,9 @@ void SessionPool::Run(std::unique_ptr<ForwardedRequest> request) {
   worker.session.RunForwarded(*worker.request);
   services_.meters.EndInput();
   worker.request->args.Clear();
-  if (worker.session.Idle()) Finish(worker);
+  if (worker.session.Idle()) return Finish(worker);
+  // A run that was stopped may have grown it, and nothing would count that while it waits.
+  worker.request->reply.shrink_to_fit();
 }
 
 void SessionPool::Finish(Worker& worker) {
@@ -138,8 +142,7 @@ void SessionPool::Finish(Worker& worker) {
   const ReturnAddress& from = *request->from;
   if (!request->call.route.writes && request->reply.size() > kShortReplyBytes &&
       from.bytes_on_the_way + from.bytes_unsent + group_.inbox(from.shard).reply_bytes() >
-          kReplyBytesMax) {
-    Mark("request.forwarded_reply_refused");
+          kUnreadBytesMax) {
     return Refuse(std::move(request), "too many replies are unread");
   }
   Return(std::move(request));

@@ -58,9 +58,11 @@ ShardGroup::Visit ShardGroup::TryRead(uint16_t shard, const Read& read, std::str
   Member& member = members_[shard];
   const auto run = [&] {
     if (member.executor == nullptr) return Visit::kMustWait;
-    const bool answered = member.executor->TryRead(read.call, read.args, read.budget, out);
+    const Executor::Result result =
+        member.executor->TryRead(read.call, read.args, read.budget, out);
     work = member.executor->work();
-    return answered ? Visit::kAnswered : Visit::kMustWait;
+    if (result.costly) return Visit::kCostly;
+    return result.IsAnswered() ? Visit::kAnswered : Visit::kMustWait;
   };
   if (shard == read.from) {
     const std::lock_guard lock(member.lock);

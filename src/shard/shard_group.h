@@ -62,7 +62,7 @@ class ShardGroup {
   // For the shard's own thread. It must be set to null again before the executor is destroyed.
   void SetExecutor(uint16_t shard, Executor* executor);
 
-  enum class Visit : uint8_t { kAnswered, kMustWait, kBusy };
+  enum class Visit : uint8_t { kAnswered, kMustWait, kCostly, kBusy };
   // Runs a read at any shard, on the thread of the shard `from`, if that can be done at once. It
   // then appends the reply to `out`. `work` gets an estimate of the time that it took.
   struct Read {

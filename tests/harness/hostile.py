@@ -30,6 +30,7 @@ TARGETS = {
     FLOAT: encode("SET", FLOAT, "1e4900"),
     LONGEST: encode("SET", LONGEST, "a" * VALUE_BYTES_MAX),
 }
+MULTIPLEX = encode("GIMBAL", "MULTIPLEX")
 
 # For the arguments that are not keys: a number that is a valid count, cursor and offset; the longest value; a pattern
 # that backtracks; and a name that a server describes at length.
@@ -188,6 +189,10 @@ def attack(port, connections=200):
         ("many connections, largest", crowd(slowest), 0),
         ("slow readers", crowd([encode("GET", STRING) * 20, encode("MGET", *[STRING] * 15) * 4,
                                 encode("HGETALL", HASH) * 20]), 2),
+        ("multiplexed", crowd(MULTIPLEX + _copies(request, 20) for request in slowest_short + slowest_reads), 0),
+        ("multiplexed, largest", crowd(MULTIPLEX + request for request in slowest), 0),
+        ("multiplexed, slow readers", crowd(MULTIPLEX + request * 200 for request in [
+            encode("GET", STRING), encode("MGET", *[STRING] * 15), encode("HGETALL", HASH)]), 2),
     ]:
         store(*TARGETS)
         yield manner, "all"

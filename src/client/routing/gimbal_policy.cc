@@ -51,10 +51,20 @@ class GimbalPolicy final : public RoutingPolicy {
   }
 
   void Prepare(const Operation& operation, const SlotRoutes& routes, Request& request) override {
-    if (operation.verb == Verb::kLoadMap) return AppendCommand({"GIMBAL", "MAP"}, request.encoded);
     last_write_.sequence += request.IsWrite();
     last_write_.since = routes.filling() ? routes.ReachedBy(request.slot) : 0;
     EncodeOperation(operation, last_write_, request.encoded);
+  }
+
+  // A large cluster's map takes milliseconds to read, and in an outage it is asked for often. Only
+  // servers that can multiplex understand the version.
+  void AskForMap(const Remote* source, const SlotRoutes& routes, std::string& out) const override {
+    const std::optional<int64_t> known = routes.exact_version();
+    if (known && source != nullptr && source->IsWholeServer()) {
+      AppendCommand({"GIMBAL", "MAP", std::to_string(*known)}, out);
+    } else {
+      AppendCommand({"GIMBAL", "MAP"}, out);
+    }
   }
 
   bool LoadMap(const RespValue& reply, Remotes& remotes, SlotRoutes& routes) const override {
@@ -99,7 +109,7 @@ class GimbalPolicy final : public RoutingPolicy {
   Remote* Follow(const Request& request, Remote& from, Remote& owner, SlotRoutes& routes,
                  Instant now) override {
     const std::span<RouteMember> route = routes.Of(request.slot);
-    for (RouteMember& member : route) member.complete &= member.RemoteFor(request) != &from;
+    routes.Doubt(request, from);
     const RouteMember* reader = request.IsRead() ? BestReader(request, route, now) : nullptr;
     if (reader != nullptr && reader->complete && !IsSlow(*reader->RemoteFor(request))) {
       return reader->RemoteFor(request);

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 
 #include "client/net/remote.h"
 #include "client/request.h"
@@ -18,6 +19,9 @@ class RoutingPolicy {
   virtual void Configure(RemoteSettings& settings) const = 0;
   // Encodes a new request.
   virtual void Prepare(const Operation& operation, const SlotRoutes& routes, Request& request) = 0;
+  // Encodes a request for the map, for `source`, which may be null.
+  virtual void AskForMap(const Remote* source, const SlotRoutes& routes,
+                         std::string& out) const = 0;
   virtual bool LoadMap(const RespValue& reply, Remotes& remotes, SlotRoutes& routes) const = 0;
   // How soon to load the map again though nothing went wrong.
   virtual Duration MapLifetime(const SlotRoutes& routes) = 0;

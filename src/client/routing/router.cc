@@ -83,13 +83,16 @@ Request& Router::Start(const Operation& operation, Instant now) {
   request.batch = batch_;
   request.progress = {};
   request.encoded.clear();
-  policy_->Prepare(operation, routes_, request);
+  if (operation.verb != Verb::kLoadMap) policy_->Prepare(operation, routes_, request);
   return request;
 }
 
 void Router::Dispatch(Request& request, Instant now) {
   if (request.verb == Verb::kLoadMap) {
-    SendTo(request, ChooseMapSource(request, now), false, now);
+    Remote* source = ChooseMapSource(request, now);
+    request.encoded.clear();
+    policy_->AskForMap(source, routes_, request.encoded);
+    SendTo(request, source, false, now);
   } else if (!ready()) {
     request.alarm.Set(std::min(now + kMapPoll, request.deadline));
   } else {

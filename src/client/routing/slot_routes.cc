@@ -26,7 +26,9 @@ bool SlotRoutes::LoadClusterSlots(const RespValue& reply, Remotes& remotes) {
 
 // [version, [[first, last, epoch, [[host, port, filling], ...], reached], ...],
 //  [[host, first port, shards], ...]]. Older servers leave out the last list.
+// A server that was told the version that it has replies only [version].
 bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Remotes& remotes) {
+  if (reply.elements.size() == 1) return reply.elements[0].integer == exact_version();
   if (reply.elements.size() < 2) return false;
   const int64_t version = reply.elements[0].integer;
   if (version < version_ && ++older_in_a_row_ <= kOlderMapsIgnoredMax) return false;
@@ -60,6 +62,7 @@ bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Remotes& remotes) {
   }
   if (!Replace(std::move(entries))) return false;
   version_ = version;
+  is_exact_ = true;
   older_in_a_row_ = 0;
   filling_ = filling;
   changing_ = changing;
@@ -82,6 +85,13 @@ bool SlotRoutes::Replace(std::vector<Entry> entries) {
 
 uint64_t SlotRoutes::ReachedBy(Slot slot) const {
   return route_of_slot_[slot] < reached_.size() ? reached_[route_of_slot_[slot]] : 0;
+}
+
+void SlotRoutes::Doubt(const Request& request, const Remote& remote) {
+  is_exact_ = false;
+  for (RouteMember& member : Of(request.slot)) {
+    member.complete &= member.RemoteFor(request) != &remote;
+  }
 }
 
 void SlotRoutes::SetOwner(Slot slot, Remote& owner) {

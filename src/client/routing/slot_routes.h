@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -33,9 +34,15 @@ class SlotRoutes {
   std::span<RouteMember> Of(Slot slot) { return routes_[route_of_slot_[slot]]; }
   // A version that the slot's log is known to have reached, or 0.
   uint64_t ReachedBy(Slot slot) const;
+  // For a remote that has redirected a request. Until the next map, reads prefer the others.
+  void Doubt(const Request& request, const Remote& remote);
   void SetOwner(Slot slot, Remote& owner);
 
   bool loaded() const { return routes_.size() > 1; }
+  // The version of Gimbal's map that the routes are an exact copy of, if they are.
+  std::optional<int64_t> exact_version() const {
+    return is_exact_ ? std::optional(version_) : std::nullopt;
+  }
   // Whether some member was filling when the map was loaded.
   bool filling() const { return filling_; }
   // And whether some tablet was changing hands.
@@ -55,6 +62,7 @@ class SlotRoutes {
   std::array<uint16_t, kSlotCount> route_of_slot_{};
   int64_t version_ = 0;
   int older_in_a_row_ = 0;
+  bool is_exact_ = false;
   bool filling_ = false;
   bool changing_ = false;
 };

@@ -19,11 +19,12 @@ class StockPolicy final : public RoutingPolicy {
 
   void Prepare(const Operation& operation, const SlotRoutes& /*routes*/,
                Request& request) override {
-    if (operation.verb == Verb::kLoadMap) {
-      AppendCommand({"CLUSTER", "SLOTS"}, request.encoded);
-    } else {
-      EncodeOperation(operation, std::nullopt, request.encoded);
-    }
+    EncodeOperation(operation, std::nullopt, request.encoded);
+  }
+
+  void AskForMap(const Remote* /*source*/, const SlotRoutes& /*routes*/,
+                 std::string& out) const override {
+    AppendCommand({"CLUSTER", "SLOTS"}, out);
   }
 
   bool LoadMap(const RespValue& reply, Remotes& remotes, SlotRoutes& routes) const override {

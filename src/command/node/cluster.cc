@@ -53,7 +53,18 @@ void ClusterNodes(NodeCall& call) {
 
 void ClusterInfo(NodeCall& call) { call.map_replies.Write(Kind::kInfo, call.reply); }
 
-void GimbalMap(NodeCall& call) { call.map_replies.Write(Kind::kGimbal, call.reply); }
+void GimbalMap(NodeCall& call) {
+  if (call.args.size() > 3) return call.reply.Error(kSyntaxError);
+  if (call.args.size() == 3) {
+    const std::optional<int64_t> known = IntegerArgument(call.args[2], call.reply);
+    if (!known) return;
+    if (std::cmp_equal(*known, call.node.Map().version())) {
+      call.reply.Array(1);
+      return call.reply.Integer(*known);
+    }
+  }
+  call.map_replies.Write(Kind::kGimbal, call.reply);
+}
 
 void ClusterMyId(NodeCall& call) {
   call.reply.Bulk(ClientNodeId(call.node.Self(), call.client.role));

@@ -103,6 +103,13 @@ TEST_F(MapRepliesTest, GimbalMapSaysWhoIsFilling) {
                         "*3\r\n$2\r\nh3\r\n:7000\r\n:0\r\n"));
 }
 
+TEST_F(MapRepliesTest, GimbalMapIsNotSentAgainToAClientThatKnowsIt) {
+  const std::string whole = node_("gimbal map");
+  const std::string version = std::to_string(node_.map.version());
+  EXPECT_EQ(node_("gimbal map " + version), "*1\r\n:" + version + "\r\n");
+  EXPECT_EQ(node_("gimbal map 1" + version), whole);
+}
+
 TEST_F(MapRepliesTest, DigestsAreHexOrNil) {
   EXPECT_EQ(node_("gimbal digest 10 11"), "*2\r\n$16\r\n000000000000000a\r\n$-1\r\n");
   EXPECT_THAT(node_("gimbal digest 0 16384"), HasSubstr("out of range"));

@@ -1,0 +1,72 @@
+"""One connection reaches every shard of a server."""
+
+import json
+import subprocess
+
+import pytest
+
+from harness import GIMBAL, Connection, encode, key_in
+from harness.cluster import members
+
+
+def multiplexed(port):
+    connection = Connection(port)
+    assert connection.pipeline([("READONLY",), ("GIMBAL", "MULTIPLEX")]) == ["OK", "OK"]
+    return connection
+
+
+def ask(connection, commands):
+    """Returns the replies in the order of the commands."""
+    connection.socket.sendall(b"".join(encode(*words) for words in commands))
+    numbered = {connection.read(): connection.read() for _ in commands}
+    return [numbered[number] for number in sorted(numbered)]
+
+
+@pytest.mark.sanitized
+def test_any_port_serves_all_that_its_server_holds_and_redirects_the_rest(cluster):
+    tablets = cluster.status()["tablets"]
+    keys = [key_in(tablet["slots"][0]) for tablet in tablets]
+    cluster.client().pipeline([("SET", key, "old") for key in keys])
+    for port, value in [(cluster["s1"].port, "first"), (cluster["s1"].port + 1, "second")]:
+        with multiplexed(port) as connection:
+            writes = ask(connection, [("SET", key, value) for key in keys])
+            reads = ask(connection, [("GET", key) for key in keys])
+        for tablet, write, read in zip(tablets, writes, reads):
+            if tablet["owner"] == "s1":
+                assert (write, read) == ("OK", value)
+            else:
+                assert write.code == "MOVED"
+                assert read == "old" if "s1" in members(tablet) else read.code == "MOVED"
+
+
+def test_a_shard_whose_thread_stands_still_holds_up_only_its_own_writes(new_cluster):
+    cluster = new_cluster(servers=3, threads=2)
+    client, server = cluster.client(), cluster["s1"]
+    owned = {owner[1]: key_in(first) for first, _, owner, *_ in cluster.connect("s1").call("CLUSTER", "SLOTS")}
+    with multiplexed(server.port) as connection:
+        with server.thread_stopped("shard-1"):
+            connection.send("SET", owned[server.port + 1], "v")
+            connection.send("PING")
+            assert (connection.read(), connection.read()) == (1, "PONG")
+        assert connection.read() == 0
+        reply = connection.read()
+    # The other servers may have taken its silence for a failure.
+    assert reply != "OK" or client.call("GET", owned[server.port + 1]) == "v"
+
+
+@pytest.mark.sanitized
+def test_reads_from_other_threads_are_right_through_writes_and_moves(new_cluster, tmp_path):
+    cluster = new_cluster(servers=4, threads=3)
+    tablet = cluster.tablet(0)
+    moves = [word for server in (cluster.outsiders(tablet)[0], tablet["owner"])
+             for word in ("--event", f"{GIMBAL} move 0-3000 --to {server} --ownership-first --at {cluster.at}")]
+    summary = tmp_path / "summary.json"
+    subprocess.run([GIMBAL, "bench", "--servers", cluster["s1"].address, "--client", "gimbal", "--load", "--keys", "20000",
+                    "--auction", "40", "--zipf", "0.9", "--transient", "0.2", "--deletes", "0.2", "--expiring", "0.3",
+                    "--ttl", "0.2", "--concurrency", "12", "--maps", "6", "--connections", "6", "--threads", "2",
+                    "--warmup", "0", "--before", "0.5", "--after", "0.2", "--no-control", *moves, "--summary", summary],
+                   check=True, timeout=120)
+    result = json.loads(summary.read_text())
+    assert result["wrong_answers"] == 0
+    assert result["phases"]["during"]["all"]["count"] > 0
+    assert [phase["all"]["failed"] for phase in result["phases"].values()] == [0, 0, 0]
