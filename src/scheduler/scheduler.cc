@@ -11,10 +11,9 @@ namespace {
 constexpr Duration kLoadMemory = 2ms;
 
 // The background's share of a shard that is not idle is one part in this many. A slice in a busy
-// spell delays every request in the rest of the spell, so the share is tiny unless the shard is
-// overloaded and has no tail left to protect. See journal/only-when-idle.md.
-constexpr int kShareDivisorWhenBusy = 64;
-constexpr int kShareDivisorWhenOverloaded = 16;
+// spell delays every request in the rest of the spell, so the share is small; and the flow
+// controller takes it from bulk data when requests suffer.
+constexpr int kShareDivisor = 16;
 // The share is collected only beyond this debt, so that a short busy spell passes undisturbed.
 constexpr Duration kDebtMax = 250us;
 // One turn runs slices for no longer than this, however much is owed.
@@ -58,8 +57,7 @@ void Scheduler::EndForeground(Instant now, bool served) {
   if (served) served_at_ = now;
   busy_time_ += took;
   busy_since_idle_ = input_found_at_ ? busy_since_idle_ + took : Duration{};
-  const int divisor = IsOverloaded() ? kShareDivisorWhenOverloaded : kShareDivisorWhenBusy;
-  debt_ = std::min(debt_ + took / divisor, 2 * kDebtMax);
+  debt_ = std::min(debt_ + took / kShareDivisor, 2 * kDebtMax);
 
   const Duration passed = now - std::exchange(load_estimated_at_, now);
   if (passed <= Duration{}) return;

@@ -77,8 +77,8 @@ class Scheduler {
   double load() const { return load_; }
   // The sum of all foregrounds, whose growth gives the load over any longer period.
   Duration busy_time() const { return busy_time_; }
-  // Input arrives at least as fast as the shard can handle it.
-  bool IsOverloaded() const { return busy_since_idle_ >= kOverloadAfter; }
+  // It has had no idle turn for many times the length of a turn.
+  bool IsNeverIdle() const { return busy_since_idle_ >= kNeverIdleAfter; }
 
  private:
   struct Entry {
@@ -90,8 +90,7 @@ class Scheduler {
   // Above this load, turns lengthen steeply with whatever is added to them. Below it, gathering
   // only delays writes. See journal/gathering-entries.md.
   static constexpr double kGatheringLoad = 2.0 / 3;
-  // A shard that keeps up with its input catches up with it far more often than this.
-  static constexpr Duration kOverloadAfter = 20ms;
+  static constexpr Duration kNeverIdleAfter = 20ms;
 
   Entry* NextTask(bool only_urgent);
 

@@ -73,7 +73,7 @@ class Thread : public Clock {
 TEST(Scheduler, BackgroundWorkWaitsForAnIdleTurn) {
   Thread thread;
   const auto& work = thread.AddTask(1, 20us);
-  for (int i = 0; i < 50; ++i) thread.BusyTurn(100us);
+  for (int i = 0; i < 30; ++i) thread.BusyTurn(100us);
   EXPECT_EQ(work.time, 0us);
   thread.IdleTurn();
   EXPECT_EQ(work.time, 20us);
@@ -83,10 +83,10 @@ TEST(Scheduler, AShardThatIsNeverIdleStillGivesTheBackgroundAShare) {
   Thread thread;
   const auto& work = thread.AddTask(1, 20us);
   for (int i = 0; i < 10'000; ++i) thread.BusyTurn(100us);
-  EXPECT_TRUE(thread.scheduler.IsOverloaded());
+  EXPECT_TRUE(thread.scheduler.IsNeverIdle());
   EXPECT_NEAR(Seconds(work.time), 1.0 / 16, 0.005);
   thread.IdleTurn();
-  EXPECT_FALSE(thread.scheduler.IsOverloaded());
+  EXPECT_FALSE(thread.scheduler.IsNeverIdle());
 }
 
 TEST(Scheduler, UrgentWorkRunsInEveryTurnAndBringsNoOtherWorkWithIt) {

@@ -19,7 +19,8 @@ constexpr double kRateInitial = 200e6;
 // quarter miss it, however wide the noise is, so it cannot hold the rate down.
 constexpr double kRateGrowth = 1.2;
 constexpr double kRateCut = 0.7;
-// Leaves room for data that comes in bursts.
+// Leaves room for data that comes in bursts. A lull alone takes the rate no lower than half of the
+// initial one.
 constexpr double kRateOverUseMax = 3;
 constexpr double kUseMemoryPeriods = 4;
 // A rate that was last used longer ago than this says nothing of the present.
@@ -29,6 +30,10 @@ constexpr Duration kRateBurst = 2ms;
 // The target for requests is their usual p99 and this part more, plus one slice of work.
 constexpr int kLatencyMarginDivisor = 8;
 constexpr Duration kLatencyMarginMin = 20us;
+
+// A shard that is never idle need not be overloaded: it batches more as it gets busier, and has no
+// idle time left at half of its peak. This p99 is several times the one that Gimbal aims for.
+constexpr Duration kOverloadLatency = 10ms;
 
 // A pause lasts until the data under way has come and a whole period has passed without any. There
 // is one each second. A move can also raise a shard's latency by bringing it requests, which a
@@ -83,14 +88,14 @@ FlowController::FlowController(const Clock& clock)
 }
 
 void FlowController::Advance(Instant now, uint64_t requests, LatencyWindow& latencies,
-                             bool overloaded) {
-  overloaded_ = overloaded;
-  was_overloaded_ |= overloaded;
+                             bool never_idle) {
   if (now < period_ends_at_) return;
   const auto arrived = static_cast<double>(requests - std::exchange(requests_before_, requests));
   const double periods = Seconds(now - period_began_at_) / Seconds(kPeriodMs * 1ms);
   requests_ += (arrived / periods - requests_) * std::min(periods / kRequestsMemoryPeriods, 1.0);
-  EndPeriod(now, latencies.TakeP99());
+  const std::optional<Duration> p99 = latencies.TakeP99();
+  overloaded_ = never_idle && p99 > kOverloadLatency;
+  EndPeriod(now, p99);
   BeginPeriod(now);
 }
 
@@ -100,19 +105,19 @@ void FlowController::EndPeriod(Instant now, std::optional<Duration> p99) {
     const bool is_first = pause_periods_left_-- == kPausePeriodsMax;
     if (flowed_ || is_first) return;
     pause_periods_left_ = 0;
-    if (p99 && !was_overloaded_) LearnLatency(*p99, kWeightOfAPause);
+    if (p99 && !overloaded_) LearnLatency(*p99, kWeightOfAPause);
     return;
   }
   if (!flowed_) {
     // Soon after data has flowed here, it may still be flowing through the shards next door.
-    if (p99 && !was_overloaded_ && now > flowed_at_ + kPauseGridMs * 1ms) LearnLatency(*p99, 1);
+    if (p99 && !overloaded_ && now > flowed_at_ + kPauseGridMs * 1ms) LearnLatency(*p99, 1);
     if (now > flowed_at_ + kRateMemory) rate_ = rate_used_ = kRateInitial;
     return;
   }
   // Without a target, the pause that this leads to will find one.
   const bool over_target = p99 && *p99 > latency_target_;
-  harmed_in_ = harmed_in_ << 1 | (over_target && !was_overloaded_ ? 1 : 0);
-  SteerRate(now - period_began_at_, was_overloaded_ || (over_target && normal_latency_.size() > 0));
+  harmed_in_ = harmed_in_ << 1 | (over_target && !overloaded_ ? 1 : 0);
+  SteerRate(now - period_began_at_, overloaded_ || (over_target && normal_latency_.size() > 0));
 }
 
 void FlowController::LearnLatency(Duration p99, size_t weight) {
@@ -128,7 +133,8 @@ void FlowController::LearnLatency(Duration p99, size_t weight) {
 void FlowController::SteerRate(Duration length, bool harmed) {
   rate_used_ += (bytes_spent_ / Seconds(length) - rate_used_) / kUseMemoryPeriods;
   if (harmed) Mark("flow.cut_the_rate");
-  rate_ = std::min(rate_ * (harmed ? kRateCut : kRateGrowth), rate_used_ * kRateOverUseMax);
+  rate_ = std::min(rate_ * (harmed ? kRateCut : kRateGrowth),
+                   std::max(rate_used_ * kRateOverUseMax, kRateInitial / 2));
   rate_ = std::max(rate_, kRateMinForMoves);
 }
 
@@ -149,7 +155,7 @@ void FlowController::BeginPeriod(Instant now) {
   }
   period_began_at_ = now;
   period_ends_at_ = now + (kPeriodMs - wall % kPeriodMs) * 1ms;
-  flowed_ = was_overloaded_ = false;
+  flowed_ = false;
   bytes_spent_ = 0;
 }
 

@@ -36,7 +36,8 @@ class FlowController {
 
   // To be called in every turn. `requests` is how many the shard has ever read. At the end of a
   // period it empties `latencies`.
-  void Advance(Instant now, uint64_t requests, LatencyWindow& latencies, bool overloaded);
+  void Advance(Instant now, uint64_t requests, LatencyWindow& latencies, bool never_idle);
+  // In the last period the shard was never idle, and its requests stood in a long queue.
   bool overloaded() const { return overloaded_; }
 
   // When bulk data may next be asked for or sent. It may turn out later, when that time comes.
@@ -102,7 +103,6 @@ class FlowController {
   uint64_t requests_before_ = 0;
   bool flowed_ = false;
   double bytes_spent_ = 0;
-  bool was_overloaded_ = false;
   bool overloaded_ = false;
   Instant flowed_at_ = Instant::min();
   // While this is positive no data may flow.

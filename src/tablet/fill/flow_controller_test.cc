@@ -141,7 +141,7 @@ class Machine : public Clock {
       double step_bytes = 0;
       const bool has_data = random_() % steps_per_burst == 0;
       for (Shard& shard : shards_) {
-        shard.flow.Advance(now_, requests_, shard.requests, overloaded);
+        shard.flow.Advance(now_, requests_, shard.requests, never_idle);
         for (int i = 0; i < kChunksPerStepMax; ++i) {
           if (!purpose || !has_data || shard.flow.ReadyAt(*purpose, now_) > now_) break;
           shard.flow.Spend(kChunkBytes);
@@ -173,7 +173,7 @@ class Machine : public Clock {
   Duration mean_latency = 100us;
   double rate_that_doubles_latency = 1e9;
   unsigned stalls_per_1000_steps = 0;
-  bool overloaded = false;
+  bool never_idle = false;
 
  private:
   static constexpr Duration kStep = 100us;
@@ -233,10 +233,18 @@ TEST(FlowController, LearnsThatAMoveHasBroughtMoreRequests) {
   EXPECT_GT(machine.Run(400ms, Purpose::kMove).bytes_per_second, Machine::kRateMax / 2);
 }
 
+TEST(FlowController, DoesNotTakeAShardThatIsNeverIdleButQuickForOverloaded) {
+  Machine machine;
+  machine.rate_that_doubles_latency = 1e12;
+  machine.never_idle = true;
+  machine.Run(1s, std::nullopt);
+  EXPECT_GT(machine.Run(2s, Purpose::kMove).bytes_per_second, Machine::kRateMax / 2);
+}
+
 TEST(FlowController, NeverLearnsAnOverloadAndNeverStopsForOne) {
   Machine machine;
   const Duration before = machine.Run(1s, std::nullopt).p99;
-  machine.overloaded = true;
+  machine.never_idle = true;
   machine.mean_latency = 50ms;
   machine.Run(2s, std::nullopt);
   const double move = machine.Run(5s, Purpose::kMove).bytes_per_second;
@@ -245,7 +253,7 @@ TEST(FlowController, NeverLearnsAnOverloadAndNeverStopsForOne) {
   EXPECT_LT(move, 10e6);
   EXPECT_GT(repair, 4 * move);
 
-  machine.overloaded = false;
+  machine.never_idle = false;
   machine.mean_latency = 100us;
   EXPECT_LT(machine.Run(500ms, Purpose::kMove).p99, before * 1.4);
 }
