@@ -6,6 +6,9 @@ A move pours about 1 GB/s into one server and frees as much at another, and no s
 kernel meanwhile. Yet resident memory has to follow the data, so faulting the budget in at the start
 is not an option.
 
+Some of what follows has changed since: freed pages are now kept for a while, a move no longer waits for them to go back, and the reserve for bulk data is larger.
+See [bulk data off the shard](bulk-data-off-the-shard.md).
+
 ## Huge pages or small
 
 Measured with a small test program, over 1 GB, in a busy virtual machine:

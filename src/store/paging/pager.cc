@@ -116,7 +116,8 @@ bool Pager::KeepFreedPages(Time now) {
   if (period_ends) next_period_ = now + options_.keeps_freed_for;
   size_t ahead = 0;
   regions_.ForEach([&](const Region& region) { ahead += region.BytesAhead(); });
-  const bool keeps = options_.keeps_freed_for > Duration{} && ahead <= unused_bytes_() / 4 * 3;
+  // Clients' buffers may take a third of the unused budget at any moment.
+  const bool keeps = options_.keeps_freed_for > Duration{} && ahead <= unused_bytes_() / 2;
   regions_.ForEach([&](Region& region) {
     Demand& demand = demands_[&region];
     if (period_ends) demand.earlier_peak = std::exchange(demand.peak, demand.top);
