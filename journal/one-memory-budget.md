@@ -55,3 +55,19 @@ Without that condition the simulator lost data in 4 runs of 12.
 Two things came out of the simulator. While servers returned one by one, repair proposed members that held nothing, and the recovery kept them;
 it now prefers the servers with the disks. And keeping the copy is wrong when the map is rebuilt, since the new cluster has another hash secret.
 That case still copies each slot.
+
+## What a second reading found
+
+Someone who had not written the budget attacked it from the code. All figures are for the owner at `--memory 256M`.
+
+| attack | cause | before | after |
+|---|---|---|---|
+| 4,000 connections each send `GIMBAL DIGEST 0 16383` to an empty server | a command that runs in rounds kept its results outside every account | 644 MiB | 180 MiB |
+| 200 transactions read 7 MiB and then wait for room to write, on a nearly full server of 279 MiB | a discarded reply was counted by its size, which was 0 | 418 MiB | 326 MiB |
+| 1,500 connections ask a full server for 7 MiB and read nothing | each turn began with one such reply, which passed the limit, so no turn read new input | another client waited 1.51 s | 35 ms |
+
+`Procedure::MemoryBytes()` has no default, so that a new command of that kind cannot forget it.
+
+File descriptors are a budget too. With `ulimit -n` at 1,024, idle clients took them all, and the server could no longer open its files. The
+highest eighth is now kept from clients. The kernel gives out the lowest free number, so a connection's own number says whether it may stay, and nothing
+has to be counted across threads.

@@ -8,7 +8,7 @@ import struct
 
 import pytest
 
-from harness import Connection, encode, key_in, wait_until
+from harness import Connection, encode, http, key_in, wait_until
 
 KEY = key_in(0)
 MIB = 2**20
@@ -160,3 +160,22 @@ def test_a_pipeline_of_slow_requests_does_not_get_its_server_taken_for_dead(new_
     client.socket.sendall(f"HLEN {KEY}\r\n".encode() * count)
     assert [client.read() for _ in range(count)] == [fields] * count
     assert [event for event in cluster.http("/v1/events")["events"] if "is down" in event["text"]] == []
+
+
+@pytest.mark.parametrize("greeting", [encode("PING"), b""], ids=["clients", "strangers"])
+def test_a_crowd_leaves_descriptors_for_peers_probes_and_files(new_cluster, greeting):
+    cluster = new_cluster(servers=3)
+    server, limit = cluster["s1"], 1000
+    server.command = ["prlimit", f"--nofile={limit}", *server.command]
+    server.restart()
+    is_serving = lambda: http.get(cluster.http_port("s1"), "/servingz").status == 200
+    wait_until(is_serving, "the server to return")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    with contextlib.ExitStack() as stack:
+        # At this port a connection is a stranger until it has sent something.
+        for _ in range(limit):
+            with contextlib.suppress(ConnectionError):
+                stack.enter_context(Connection(server.port + 1)).socket.sendall(greeting)
+        wait_until(lambda: "file descriptors" in server.log(), "the crowd to be too large")
+        assert "out of file descriptors" not in server.log()
+        assert is_serving()

@@ -53,7 +53,7 @@ struct ClientState {
 
   size_t MemoryBytes() const {
     return name.capacity() + library_name.capacity() + library_version.capacity() +
-           multi.MemoryBytes();
+           multi.MemoryBytes() + (procedure ? procedure->MemoryBytes() : 0);
   }
 };
 

@@ -31,6 +31,9 @@ class Procedure {
 
   // May be run again before its round ends, and then only the last run counts.
   virtual void RunStep(Slot slot, Transaction& transaction) = 0;
+
+  // What it has allocated and keeps between rounds. Its connection is charged for that.
+  virtual size_t MemoryBytes() const = 0;
 };
 
 }  // namespace gimbal

@@ -18,8 +18,12 @@ void ReplyQueue::CountAppended() {
 }
 
 void ReplyQueue::Recount(Request& request) {
+  // A run whose reply was discarded may have left a buffer of megabytes.
+  if (request.reply.capacity() > kFirstBytes + 2 * request.reply.size()) {
+    request.reply.shrink_to_fit();
+  }
   bytes_ -= request.bytes;
-  request.bytes = request.args.MemoryBytes() + request.reply.size() + request.later_bytes;
+  request.bytes = request.args.MemoryBytes() + request.reply.capacity() + request.later_bytes;
   bytes_ += request.bytes;
 }
 

@@ -16,6 +16,11 @@ void RunQueue::Remove(Task& task) {
 }
 
 void RunQueue::BeginTurn() {
+  if (std::exchange(input_was_shut_out_, false)) {
+    // New input gets the time that it was owed in the last turn.
+    costly_due_at_ = clock_.Now() + last_costly_time_;
+    return;
+  }
   Serve(Lane::kPipelines);
   Restart();
   if (Has(Lane::kCostly) && !memory_.IsExceeded() && CostlyIsDue()) {
@@ -24,10 +29,12 @@ void RunQueue::BeginTurn() {
     Serve(Lane::kCostly);
     serving_costly_ = false;
     const Instant now = clock_.Now();
-    costly_due_at_ = now + (now - began_);
+    last_costly_time_ = now - began_;
+    costly_due_at_ = now + last_costly_time_;
     Restart();
   }
   requests_before_ = requests_;
+  input_was_shut_out_ = memory_.IsExceeded();
 }
 
 bool RunQueue::CostlyIsDue() {

@@ -53,7 +53,8 @@ class RunQueue {
   bool HasAny() const { return Has(Lane::kReady) || Has(Lane::kPipelines) || Has(Lane::kCostly); }
 
   // Serves the pipelines and the costly requests. That comes before the shard looks for new input,
-  // so that what arrives during a costly request is answered before the next one runs.
+  // so that what arrives during a costly request is answered before the next one runs. If they
+  // leave no memory for new input, they are left out of the next turn.
   void BeginTurn();
   // Serves the ready lane, and calls `flush` after each pass, since that can wake more requests.
   template <typename Flush>
@@ -113,6 +114,9 @@ class RunQueue {
   uint64_t requests_before_ = 0;
   // Until then the next costly request waits for a turn in which nothing else ran.
   Instant costly_due_at_;
+  Duration last_costly_time_{};
+  // The last BeginTurn() ended with the clients' memory exceeded, so that turn read no input.
+  bool input_was_shut_out_ = false;
   // Since the last costly request.
   uint64_t turns_given_to_ready_ = 0;
 };

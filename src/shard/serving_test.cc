@@ -54,6 +54,8 @@ class Client final : private ClientLink {
 
   bool MayBeRead() const { return session_->Ready(); }
 
+  size_t MemoryBytes() const { return session_->MemoryBytes(); }
+
   std::string output;
 
  private:
@@ -391,6 +393,87 @@ TEST_F(ServingTest, ForwardedReadsMakeNoMoreRepliesThanAConnectionMayHold) {
   EXPECT_GT(client.output.size(), kMiB);
   EXPECT_LT(client.output.size(), 6 * kMiB);
   EXPECT_THAT(client.output.substr(client.output.size() - 100), HasSubstr("TRYAGAIN"));
+}
+
+TEST_F(ServingTest, AConnectionIsChargedForWhatItsDigestHasGathered) {
+  const Client& client = Connect("GIMBAL DIGEST 0 16383\r\n");
+  size_t most = 0;
+  for (int turn = 0; turn < 1000 && client.output.empty(); ++turn, Turn()) {
+    most = std::max(most, client.MemoryBytes());
+  }
+  EXPECT_GT(most, kSlotCount / 2 * sizeof(uint64_t));
+}
+
+TEST_F(ServingTest, AConnectionIsChargedForTheOptionsOfItsScan) {
+  // The scan waits for the write before it.
+  const Client& client =
+      Connect("SET k v\r\n" + Encode({"SCAN", "0", "TYPE", std::string(100'000, 't')}));
+  EXPECT_GT(client.MemoryBytes(), 100'000);
+}
+
+// The index has many entries and the tablet many slots, but no command finds a key in them.
+TEST_F(ServingTest, SearchesThatFindNothingAreMeteredToo) {
+  for (int i = 0; i < 200; ++i) ASSERT_EQ(Ask(fmt::format("DELV k ONCE 1 {}\r\n", i)), ":0\r\n");
+  using Words = std::vector<std::string>;
+  for (const Words& more : {Words{"3", "SLOTDUMP", "k", "0"}, Words{"2", "SLOTCOUNT", "k"}}) {
+    Words words{"TRANSACT", "k", "0"};
+    for (int i = 0; i < 15'000; ++i) words.insert(words.end(), more.begin(), more.end());
+    EXPECT_THAT(Ask(Encode(words)).substr(0, 100), StartsWith("-ERR")) << more[1];
+  }
+}
+
+TEST_F(ServingTest, NoEntryIsLargerThanAPeerAccepts) {
+  const std::string last = std::to_string(kValueBytesMax - 1);
+  ASSERT_THAT(Ask(Encode({"SETRANGE", "k", last, "x"})), StartsWith(":"));
+  // The reply is stored too, in the same entry as the 7 MiB of values.
+  const auto write = [&](size_t replied_mib) {
+    return Ask(fmt::format("ONCE 1 {} 0 TRANSACT k 0", replied_mib) +
+               Repeat(" 4 SETRANGE k " + last + " y", 7) +
+               Repeat(" 4 GETRANGE k 0 -1", replied_mib) + "\r\n")
+        .substr(0, 100);
+  };
+  EXPECT_THAT(write(8), StartsWith("*15"));
+  EXPECT_THAT(write(9), StartsWith("-ERR"));
+}
+
+TEST(ReplyQueue, HoldsNoMoreThanItCounts) {
+  ReplyQueue queue;
+  Request& request = queue.Reserve();
+  request.reply.assign(8 * kMiB, 'x');
+  request.reply.clear();
+  queue.Recount(request);
+  EXPECT_LE(request.reply.capacity(), queue.MemoryBytes());
+  EXPECT_LT(queue.MemoryBytes(), 64 * kKiB);
+}
+
+// Each costly request leaves a reply that exceeds the clients' memory, until the turn's end.
+TEST(RunQueue, UnreadRepliesDoNotShutNewInputOut) {
+  struct Hoarder : RunQueue::Task, ClientMemory::Holder, Clock {
+    void RunSlice() override {
+      account.SetBuffered(pool.Budget());
+      queue.Charge(kRequestWorkMax);
+      queue.Enqueue(*this, RunQueue::Lane::kCostly);
+    }
+    void ReleaseSpareMemory() override { account.SetBuffered(0); }
+    void Evict() override {}
+    Instant Now() const override { return now; }
+    WallMs WallNow() const override { return 1; }
+
+    Instant now{1h};
+    MemoryPool pool{96 * kMiB, MemoryPool::Backing::kHeap};
+    ClientMemory memory{pool, 1};
+    ClientMemory::Account account{memory, *this};
+    RunQueue queue{*this, memory};
+  } hoarder;
+  hoarder.queue.Enqueue(hoarder, RunQueue::Lane::kCostly);
+  int turns_that_may_read = 0;
+  for (int turn = 0; turn < 10; ++turn) {
+    hoarder.queue.BeginTurn();
+    turns_that_may_read += hoarder.memory.IsExceeded() ? 0 : 1;
+    hoarder.queue.EndTurn([] {});
+    hoarder.memory.Reclaim(hoarder.now += 1ms);
+  }
+  EXPECT_EQ(turns_that_may_read, 5);
 }
 
 }  // namespace

@@ -309,11 +309,7 @@ void Session::Advance(Request& request, const Executor::Result& result) {
   request.delayed_by_load |= result.costly || result.lacks_room;
   services_.waitlist.Await(request, result.wait);
   if (result.wait.what == Wait::For::kCommit) SetState(request, State::kAwaitingCommit);
-  if (result.costly) {
-    // The stopped run may have grown it.
-    request.reply.shrink_to_fit();
-    Yield(Lane::kCostly);
-  }
+  if (result.costly) Yield(Lane::kCostly);
   replies_.Recount(request);
 }
 

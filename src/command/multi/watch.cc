@@ -37,6 +37,9 @@ class WatchKeys final : public Procedure {
     for (const std::string& key : keys_) stamps_.push_back(transaction.StampOf({key}));
   }
 
+  // The keys are counted with the transaction.
+  size_t MemoryBytes() const override { return stamps_.capacity() * sizeof(uint64_t); }
+
  private:
   std::vector<std::string> keys_;
   MultiState& multi_;

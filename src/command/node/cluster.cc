@@ -31,6 +31,7 @@ class DigestSlots final : public Procedure {
     return {};
   }
   void RunStep(Slot /*slot*/, Transaction& /*transaction*/) override {}
+  size_t MemoryBytes() const override { return digests_.capacity() * sizeof(digests_.front()); }
 
  private:
   const NodeView& node_;

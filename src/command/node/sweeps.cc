@@ -75,14 +75,23 @@ class ScanKeys final : public Procedure {
     const std::optional<uint32_t> next = transaction.Scan(
         static_cast<uint32_t>(place_), options_.count - visited_, [&](const Record& record) {
           ++step_.visited;
-          if (Wants(record, transaction.meter())) step_.keys.emplace_back(record.key.bytes);
+          if (!Wants(record, transaction.meter())) return;
+          step_.keys.emplace_back(record.key.bytes);
+          step_.key_bytes += record.key.bytes.size();
         });
     step_.next_place = (uint64_t{slot} << 32) + (next ? *next : uint64_t{1} << 32);
+  }
+
+  size_t MemoryBytes() const override {
+    return options_.pattern.capacity() + (options_.type ? options_.type->capacity() : 0) +
+           key_bytes_ + step_.key_bytes +
+           (keys_.capacity() + step_.keys.capacity()) * sizeof(std::string);
   }
 
  private:
   struct Step {
     std::vector<std::string> keys;
+    size_t key_bytes = 0;
     size_t visited = 0;
     uint64_t next_place = 0;
   };
@@ -93,7 +102,7 @@ class ScanKeys final : public Procedure {
   }
 
   void AcceptStep() {
-    for (const std::string& key : step_.keys) key_bytes_ += key.size();
+    key_bytes_ += std::exchange(step_.key_bytes, 0);
     std::ranges::move(step_.keys, std::back_inserter(keys_));
     visited_ += step_.visited;
     place_ = step_.next_place;
@@ -155,6 +164,8 @@ class FlushSlots final : public Procedure {
                                      [&](const Record& record) { transaction.Delete(record.key); });
   }
 
+  size_t MemoryBytes() const override { return waiting_.capacity() * sizeof(Slot); }
+
  private:
   struct Progress {
     uint32_t from = 0;
@@ -191,6 +202,8 @@ class CountKeys final : public Procedure {
     step_ = transaction.CountKeysToEndOfTablet();
   }
 
+  size_t MemoryBytes() const override { return 0; }
+
  private:
   const NodeView& node_;
   size_t from_ = 0;
@@ -206,6 +219,7 @@ class CountBackups final : public Procedure {
     return {};
   }
   void RunStep(Slot /*slot*/, Transaction& /*transaction*/) override {}
+  size_t MemoryBytes() const override { return 0; }
 };
 
 // Returns true, having written the error, if the client would take this backup's answer for that of

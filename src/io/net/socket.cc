@@ -152,4 +152,10 @@ size_t RaiseDescriptorLimit() {
   return limit.rlim_cur;
 }
 
+size_t DescriptorLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
 }  // namespace gimbal

@@ -61,5 +61,6 @@ class Socket {
 
 // Lets the process open as many sockets as its hard limit allows, and returns how many that is.
 size_t RaiseDescriptorLimit();
+size_t DescriptorLimit();
 
 }  // namespace gimbal

@@ -64,7 +64,10 @@ class ClientPort::Connection final : private Watcher,
         caller_(role == Role::kBackup ? Caller::kUnknown : Caller::kClient),
         session_(port.shard_.Connect(*this, role)),
         account_(port.shard_.client_memory(), *this) {
-    if (!IsKnown()) stranger_ = port.strangers_.Add(*this, port.loop_.Now());
+    // Only a peer may keep a reserved descriptor, so its holder must soon show that it is one.
+    if (!IsKnown() || port.TakesAReservedDescriptor(stream_.socket())) {
+      stranger_ = port.strangers_.Add(*this, port.loop_.Now());
+    }
     AskForFlush();
   }
 
@@ -202,9 +205,15 @@ class ClientPort::Connection final : private Watcher,
       const size_t buffered = stream_.Unconsumed().size() + stream_.BytesAhead() + stream_.Unsent();
       return buffered <= Strangers<Connection>::kBytesMax;
     }
-    port_.strangers_.Remove(stranger_);
-    if (caller_ != Caller::kClient || account_.Admit(FixedBytes())) return true;
-    port_.Warn("there is no memory for more connections: closing new ones");
+    const bool is_reserved = port_.TakesAReservedDescriptor(stream_.socket());
+    if (!is_reserved) port_.strangers_.Remove(stranger_);
+    if (caller_ != Caller::kClient) return true;
+    if (!is_reserved) {
+      if (account_.Admit(FixedBytes())) return true;
+      port_.Warn(
+          "there is no memory for more connections: closing new ones (see "
+          "gimbal_memory_client_limit_bytes)");
+    }
     if (session_->Idle()) {
       stream_.Output() += "-ERR max number of clients reached\r\n";
       std::ignore = stream_.Flush();
@@ -239,7 +248,9 @@ class ClientPort::Connection final : private Watcher,
   }
 
   void Evict() override {
-    port_.Warn("client buffers are full: closing the connections that hold them");
+    port_.Warn(
+        "client buffers are full: closing the connections that hold them (see "
+        "gimbal_memory_client_limit_bytes)");
     TurnAway();
   }
 
@@ -275,7 +286,16 @@ ClientPort::ClientPort(EventLoop& loop, Listeners listeners, TlsContext tls, Sha
 void ClientPort::Accept(Role role, Socket socket) {
   socket.GiveUpAfter(kSilenceMax);
   socket.StampArrivals();
+  if (TakesAReservedDescriptor(socket)) {
+    Warn("few file descriptors are left: closing new clients' connections (raise `ulimit -n`)");
+    while (Connection* stranger = strangers_.NextToMakeRoom()) stranger->TurnAway();
+  }
   connections_.insert(std::make_unique<Connection>(*this, role, std::move(socket)));
+}
+
+// The kernel gives out the lowest number that is free, so the highest eighth is the reserve.
+bool ClientPort::TakesAReservedDescriptor(const Socket& socket) const {
+  return static_cast<size_t>(socket.fd()) >= descriptor_limit_ / 8 * 7;
 }
 
 ClientPort::~ClientPort() = default;
@@ -289,7 +309,7 @@ void ClientPort::Warn(std::string_view text) {
   const Instant now = loop_.Now();
   if (now < next_warning_at_) return;
   next_warning_at_ = now + kWarningInterval;
-  spdlog::warn("{} (see gimbal_memory_client_limit_bytes)", text);
+  spdlog::warn("{}", text);
 }
 
 void ClientPort::Flush(bool gathers) {

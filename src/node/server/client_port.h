@@ -49,6 +49,8 @@ class ClientPort {
 
   void Accept(Role role, Socket socket);
   void FlushWoken(bool gathers, Instant now);
+  // Whether its descriptor is among those that are kept for peers, probes and files.
+  bool TakesAReservedDescriptor(const Socket& socket) const;
   // Logs it, unless there has just been a warning.
   void Warn(std::string_view text);
 
@@ -56,6 +58,7 @@ class ClientPort {
   const TlsContext tls_;
   Shard& shard_;
   const std::function<void(Stream)> on_peer_;
+  const size_t descriptor_limit_ = DescriptorLimit();
   std::vector<Connection*> woken_;
   std::vector<Connection*> gathering_;
   std::vector<Connection*> flushing_;

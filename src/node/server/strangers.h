@@ -37,10 +37,16 @@ class Strangers {
     return oldest_first_.size() > kCountMax || now >= deadline ? connection : nullptr;
   }
 
+  // The same for a process that is short of file descriptors, and keeps only the newest few.
+  Connection* NextToMakeRoom() const {
+    return oldest_first_.size() > kCountMin ? oldest_first_.front().connection : nullptr;
+  }
+
  private:
   static constexpr Duration kTimeMax = 5s;
   // Beyond this the oldest goes, so that strangers cannot keep users out.
   static constexpr size_t kCountMax = 4096;
+  static constexpr size_t kCountMin = 32;
 
   struct Stranger {
     Connection* connection;

@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kScanKeyBytesMax = size_t{256} * 1024;
 
 constexpr Duration kWorkPerScannedKey = 100ns;
+// For any entry of the index, also a tombstone or a ONCE record, which yields no key.
+constexpr Duration kWorkPerScannedEntry = 20ns;
+constexpr Duration kWorkPerCountedSlot = 10ns;
 constexpr Duration kWorkPerPendingEntry = 5ns;
 
 // What a record takes besides its encoding: its place in the index, and a share of its segment.
@@ -116,6 +119,8 @@ std::optional<uint32_t> SlotTransaction::Scan(uint32_t hash_from, size_t count,
     missed_slot_ = true;
     return hash_from;
   }
+  const size_t entries = std::min(count, copy_->records->IndexSize());
+  meter().Charge(static_cast<int64_t>(entries) * kWorkPerScannedEntry);
   std::vector<Key> keys;
   std::optional<uint32_t> next = copy_->records->Scan(
       hash_from, count, [&](const Record& record) { keys.push_back(record.key); });
@@ -132,6 +137,7 @@ Transaction::KeyCount SlotTransaction::CountKeysToEndOfTablet() {
   // Another owner may have acknowledged the inherited entries, which are not in the store yet.
   missed_slot_ |= !replica_->HasStarted();
   const SlotRange slots{slot_, replica_->ref().slots.last};
+  meter().Charge(static_cast<int64_t>(slots.Size()) * kWorkPerCountedSlot);
   KeyCount count{.last_slot = slots.last};
   for (const Slot slot : slots.Each()) count.keys += slots_[slot].copy->records->RecordCount();
   return count;
