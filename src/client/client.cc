@@ -2,9 +2,11 @@
 
 #include <utility>
 
+#include "client/command_kinds.h"
 #include "client/net/reactor.h"
 #include "client/object_pool.h"
 #include "client/routing/router.h"
+#include "client/sweeps.h"
 
 namespace gimbal::client {
 namespace {
@@ -75,6 +77,68 @@ bool Client::MultiGet(std::span<const std::string_view> keys, Duration budget, M
   return true;
 }
 
+bool Client::Call(Words command, Callback done, Timeout timeout) {
+  Router& router = parts_->router;
+  Operation operation{
+      .verb = Verb::kAskShard, .key = FirstKeyOf(command), .timeout = timeout, .words = command};
+  switch (command.empty() ? CommandKind::kOfAConnection : KindOf(command[0])) {
+    case CommandKind::kRead:
+      operation.verb = Verb::kRead;
+      break;
+    case CommandKind::kReadAtOwner:
+      operation.verb = Verb::kAskOwner;
+      break;
+    case CommandKind::kWrite:
+      // Without a key it is malformed, and the server can say so best without ONCE around it.
+      if (command.size() > 1) operation.verb = Verb::kWrite;
+      break;
+    case CommandKind::kKeyless:
+      break;
+    case CommandKind::kOfAConnection:
+      operation.refusal = "ERR this command needs a connection of its own to a server";
+      break;
+    case CommandKind::kScan:
+      return ScanCluster(router, command, timeout, std::move(done));
+    case CommandKind::kCountKeys:
+      return CountClustersKeys(router, timeout, std::move(done));
+    case CommandKind::kFlush:
+      return FlushCluster(router, timeout, std::move(done));
+  }
+  return router.Submit(operation, std::move(done));
+}
+
+Transaction& Transaction::Watch(std::string_view key, std::string_view stamp) {
+  if (!key_) key_ = key;
+  watched_.emplace_back(key);
+  watched_.emplace_back(stamp);
+  return *this;
+}
+
+Transaction& Transaction::Add(Words command) {
+  if (!key_) key_ = FirstKeyOf(command);
+  writes_ |= command.empty() || KindOf(command[0]) != CommandKind::kRead;
+  commands_.push_back(std::to_string(command.size()));
+  commands_.insert(commands_.end(), command.begin(), command.end());
+  return *this;
+}
+
+bool Client::Execute(const Transaction& transaction, Callback done, Timeout timeout) {
+  const std::string key = transaction.key_.value_or("");
+  const std::string watches = std::to_string(transaction.watched_.size() / 2);
+  std::vector<std::string_view> words{"TRANSACT", key, watches};
+  words.insert(words.end(), transaction.watched_.begin(), transaction.watched_.end());
+  words.insert(words.end(), transaction.commands_.begin(), transaction.commands_.end());
+  const Verb reading = transaction.watched_.empty() ? Verb::kRead : Verb::kAskOwner;
+  const Verb verb = transaction.writes_ ? Verb::kWrite : reading;
+  return parts_->router.Submit({.verb = verb, .key = key, .timeout = timeout, .words = words},
+                               [done = std::move(done)](Result result) {
+                                 if (result.outcome == Outcome::kNotFound) {
+                                   result.outcome = Outcome::kConflict;
+                                 }
+                                 done(result);
+                               });
+}
+
 void Client::Poll(Duration wait) {
   parts_->reactor.Poll(wait);
   parts_->router.StartBatch();
@@ -83,6 +147,7 @@ void Client::Poll(Duration wait) {
 int Client::descriptor() const { return parts_->reactor.descriptor(); }
 Duration Client::NextTimeout() const { return parts_->reactor.NextTimeout(); }
 bool Client::ready() const { return parts_->router.ready(); }
+const std::string& Client::last_trouble() const { return parts_->router.last_trouble(); }
 size_t Client::unfinished() const { return parts_->router.unfinished(); }
 const Counters& Client::counters() const { return parts_->router.counters(); }
 

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <atomic>
+#include <stdexcept>
 #include <thread>
 
 #include "client/fake_shard.h"
@@ -334,6 +335,75 @@ TEST_F(ClientTest, StockSendsALostWriteAgainAndSaysSo) {
   shards_[0].script = {std::string(FakeShard::kHangUp), "+OK\r\n"};
   EXPECT_TRUE(Set().may_repeat);
   EXPECT_THAT(shards_[0].received, ElementsAre("SET k v", "SET k v"));
+}
+
+TEST_F(ClientTest, AnyWriteIsRepeatedUnderTheSameName) {
+  SetMembers({0});
+  Connect();
+  shards_[0].script = {std::string(FakeShard::kHangUp), "-UNCERTAIN x\r\n", ":42\r\n"};
+  int64_t count = 0;
+  ASSERT_TRUE(client_->HashIncrement("h", "f", -2, [&](const Result& r) { count = r.integer; }));
+  RunUntil([&] { return count != 0; });
+  EXPECT_EQ(count, 42);
+  const std::vector<std::string>& sent = shards_[0].received;
+  ASSERT_THAT(sent, testing::SizeIs(3));
+  EXPECT_THAT(sent[0], MatchesRegex("ONCE [0-9]+ 1 0 HINCRBY h f -2"));
+  EXPECT_THAT(sent, testing::Each(sent[0]));
+}
+
+TEST_F(ClientTest, TypedCallsSendTheirCommandsAndReadTheReplies) {
+  SetMembers({0});
+  Connect();
+  shards_[0].script = {":1\r\n", ":1\r\n", ":2\r\n", "$-1\r\n", "*2\r\n$1\r\nf\r\n$1\r\nv\r\n"};
+  const std::array<Field, 1> fields{{{"f", "v"}}};
+  const std::array<std::string_view, 1> names{"g"};
+  EXPECT_EQ(Await(client_->HashSet("h", fields, Keep())).outcome, Outcome::kOk);
+  EXPECT_EQ(Await(client_->HashDelete("h", names, Keep())).outcome, Outcome::kOk);
+  EXPECT_EQ(Await(client_->Increment("n", 2, Keep())).outcome, Outcome::kOk);
+  EXPECT_EQ(Await(client_->HashGet("h", "g", Keep())).outcome, Outcome::kNotFound);
+  std::string all;
+  ASSERT_TRUE(client_->HashGetAll("h", [&](const Result&, std::span<const Field> found) {
+    for (const Field& field : found) all += fmt::format("{}={}", field.name, field.value);
+  }));
+  RunUntil([&] { return client_->unfinished() == 0; });
+  EXPECT_EQ(all, "f=v");
+  EXPECT_THAT(shards_[0].received,
+              ElementsAre(MatchesRegex("ONCE .* HSET h f v"), MatchesRegex("ONCE .* HDEL h g"),
+                          MatchesRegex("ONCE .* INCRBY n 2"), "HGET h g", "HGETALL h"));
+}
+
+TEST_F(ClientTest, ATransactionIsOneRequestAndAFailedWatchIsAConflict) {
+  SetMembers({0});
+  Connect();
+  shards_[0].script = {"*1\r\n$1\r\n7\r\n", "*-1\r\n"};
+  const std::string stamp = Await(client_->Stamp("k", Keep())).value;
+  const Transaction transaction = Transaction().Watch("k", stamp).Add({"INCR", "k"});
+  EXPECT_EQ(Await(client_->Execute(transaction, Keep())).outcome, Outcome::kConflict);
+  EXPECT_THAT(shards_[0].received,
+              ElementsAre("STAMP k", MatchesRegex("ONCE .* TRANSACT k 1 k 7 2 INCR k")));
+}
+
+TEST_F(ClientTest, WhatWouldHarmASharedConnectionIsNotSent) {
+  SetMembers({0});
+  Connect();
+  EXPECT_EQ(Await(client_->Call({"multi"}, Keep())).outcome, Outcome::kRefused);
+  EXPECT_EQ(Await(client_->Set("k", std::string(8 << 20, 'v'), Keep())).outcome, Outcome::kRefused);
+  EXPECT_THAT(shards_[0].received, IsEmpty());
+}
+
+TEST_F(ClientTest, ABadSeedIsNamed) {
+  EXPECT_THROW(Client({}), std::invalid_argument);
+  for (const std::string seed : {"host", "host:", ":7000", "host:70000", "host:7000,other:7000x"}) {
+    EXPECT_THAT(
+        [&] {
+          Client({.seeds = {"127.0.0.1:1", seed}});
+        },
+        testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr(seed)));
+  }
+  shards_[0].Kill();
+  client_.emplace(Options{.seeds = {shards_[0].address()}});
+  RunUntil([&] { return !client_->last_trouble().empty(); });
+  EXPECT_EQ(client_->last_trouble(), shards_[0].address() + " could not be reached");
 }
 
 // After its slow answers, the server gets the first two at once, and the rest when it answers those

@@ -17,7 +17,9 @@ std::optional<HostAndPort> ReadAddress(std::string_view text) {
   const size_t colon = text.rfind(':');
   if (colon == std::string_view::npos) return std::nullopt;
   int64_t port = 0;
-  std::from_chars(text.begin() + colon + 1, text.end(), port);
+  if (std::from_chars(text.begin() + colon + 1, text.end(), port).ptr != text.end()) {
+    return std::nullopt;
+  }
   std::string_view host = text.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
   return Checked(host, port);

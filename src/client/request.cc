@@ -2,10 +2,26 @@
 
 #include <charconv>
 
+#include "client/command_kinds.h"
 #include "client/resp_writer.h"
 
 namespace gimbal::client {
 namespace {
+
+// The servers' limits.
+constexpr size_t kRequestBytesMax = size_t{8} << 20;
+constexpr size_t kWordsMax = size_t{64} << 10;
+
+void EncodeWords(Words words, std::optional<WriteName> name, std::string& out) {
+  AppendCommandHeader(words.size() + (name ? kWordsOfOnce : 0), out);
+  if (name) {
+    AppendArgument("ONCE", out);
+    for (const uint64_t number : {name->client, name->sequence, name->since}) {
+      AppendArgument(number, out);
+    }
+  }
+  for (const std::string_view word : words) AppendArgument(word, out);
+}
 
 void EncodeWrite(const Operation& write, std::optional<WriteName> name, std::string& out) {
   const WriteOptions& options = write.options;
@@ -42,11 +58,12 @@ void EncodeWrite(const Operation& write, std::optional<WriteName> name, std::str
   }
 }
 
-Result InterpretError(std::string_view error) {
+Result InterpretError(const RespValue& reply) {
   constexpr std::string_view kConflict = "CONFLICT ";
-  if (!error.starts_with(kConflict)) return {.outcome = Outcome::kRefused, .error = error};
-  Result result{.outcome = Outcome::kConflict};
-  std::from_chars(error.begin() + kConflict.size(), error.end(), result.version);
+  Result result{.outcome = Outcome::kRefused, .error = reply.text, .reply = &reply};
+  if (!reply.text.starts_with(kConflict)) return result;
+  result.outcome = Outcome::kConflict;
+  std::from_chars(reply.text.begin() + kConflict.size(), reply.text.end(), result.version);
   return result;
 }
 
@@ -57,9 +74,19 @@ void EncodeOperation(const Operation& operation, std::optional<WriteName> name, 
     AppendCommand({"GET", operation.key}, out);
   } else if (operation.verb == Verb::kGetVersioned) {
     AppendCommand({"GETV", operation.key}, out);
-  } else {
+  } else if (operation.verb == Verb::kSet || operation.verb == Verb::kDelete) {
     EncodeWrite(operation, name, out);
+  } else {
+    const bool needs_name = operation.verb == Verb::kWrite && !HasItsOwnName(operation.words);
+    EncodeWords(operation.words, needs_name ? name : std::nullopt, out);
   }
+}
+
+bool IsTooLarge(std::string_view encoded) {
+  if (encoded.size() <= kWordsMax) return false;
+  size_t words = 0;
+  std::from_chars(encoded.begin() + 1, encoded.end(), words);
+  return words > kWordsMax || encoded.size() > kRequestBytesMax;
 }
 
 Duration RetryHintIn(std::string_view error) {
@@ -71,7 +98,13 @@ Duration RetryHintIn(std::string_view error) {
 
 Result Request::Interpret(const RespValue& reply) const {
   using Type = RespValue::Type;
-  if (reply.type == Type::kError) return InterpretError(reply.text);
+  if (reply.type == Type::kError) return InterpretError(reply);
+  if (verb >= Verb::kRead) {
+    return {.outcome = reply.type == Type::kNil ? Outcome::kNotFound : Outcome::kOk,
+            .value = reply.text,
+            .integer = reply.integer,
+            .reply = &reply};
+  }
   if (IsRead() && reply.type == Type::kNil) return {.outcome = Outcome::kNotFound};
   if (verb == Verb::kGet && reply.type == Type::kString) return {Outcome::kOk, reply.text};
   if (verb == Verb::kGetVersioned && reply.elements.size() == 2) {

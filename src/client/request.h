@@ -15,7 +15,18 @@ namespace gimbal::client {
 
 class Remote;
 
-enum class Verb : uint8_t { kGet, kGetVersioned, kSet, kDelete, kLoadMap };
+enum class Verb : uint8_t {
+  kGet,
+  kGetVersioned,
+  kSet,
+  kDelete,
+  // These four send an operation's words.
+  kRead,
+  kWrite,
+  kAskOwner,  // It changes nothing, but a backup cannot answer it.
+  kAskShard,  // The same for a command without keys, which needs a connection to that very shard.
+  kLoadMap,
+};
 
 // What a caller asks for.
 struct Operation {
@@ -24,6 +35,9 @@ struct Operation {
   std::string_view value;
   WriteOptions options;
   std::optional<Duration> timeout;  // Instead of the client's.
+  Words words;
+  // If set, it is not sent, and this is its error.
+  std::string_view refusal;
 };
 
 // Names a write to the servers, so that they apply it once however often it is sent.
@@ -35,6 +49,9 @@ struct WriteName {
 };
 
 void EncodeOperation(const Operation& operation, std::optional<WriteName> name, std::string& out);
+
+// A server would close the connection over it, and so disturb other requests.
+bool IsTooLarge(std::string_view encoded);
 
 // "TRYAGAIN <ms> <why>" from Gimbal; Redis gives no number.
 Duration RetryHintIn(std::string_view error);
@@ -56,8 +73,12 @@ struct Request {
   Request(Reactor& reactor, Owner& owner)
       : owner(owner), alarm(reactor, [this] { this->owner.OnAlarm(*this); }) {}
 
-  bool IsRead() const { return verb == Verb::kGet || verb == Verb::kGetVersioned; }
-  bool IsWrite() const { return verb == Verb::kSet || verb == Verb::kDelete; }
+  bool IsRead() const {
+    return verb == Verb::kGet || verb == Verb::kGetVersioned || verb == Verb::kRead;
+  }
+  bool IsWrite() const {
+    return verb == Verb::kSet || verb == Verb::kDelete || verb == Verb::kWrite;
+  }
   bool Awaits(const Remote* remote) const { return std::ranges::count(awaited, remote) > 0; }
 
   // What the reply means, given that it is neither a redirect nor a reason to retry.
@@ -85,6 +106,7 @@ struct Request {
     int retries = 0;
     int times_late = 0;
     Remote* failed_at = nullptr;
+    std::string_view refusal;
   } progress;
 };
 

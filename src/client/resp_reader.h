@@ -3,19 +3,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <string_view>
-#include <vector>
+
+#include "gimbal/reply.h"
 
 namespace gimbal {
 
-// One RESP2 reply. `text` points into the bytes that it was read from.
-struct RespValue {
-  enum class Type : uint8_t { kNil, kStatus, kError, kInteger, kString, kArray };
-
-  Type type = Type::kNil;
-  std::string_view text;  // Of a status, an error (without its '-') or a string.
-  int64_t integer = 0;
-  std::vector<RespValue> elements;
-};
+using RespValue = client::Reply;
 
 struct RespRead {
   enum class Status : uint8_t { kComplete, kIncomplete, kMalformed };

@@ -18,6 +18,15 @@ namespace {
 constexpr std::string_view kPing = "*1\r\n$4\r\nPING\r\n";
 constexpr std::string_view kMultiplex = "*2\r\n$6\r\nGIMBAL\r\n$9\r\nMULTIPLEX\r\n";
 
+// One large request or reply must not leave its size behind at every connection.
+constexpr size_t kKeptBytesMax = size_t{256} * 1024;
+
+void ReleaseIfLarge(std::string& buffer) {
+  if (buffer.capacity() > kKeptBytesMax && buffer.size() < buffer.capacity() / 4) {
+    buffer.shrink_to_fit();
+  }
+}
+
 // As recv(). `age` is how long the input has waited in the kernel, which is the caller's delay and
 // not the server's; it is zero unless the socket stamps its input.
 ssize_t Receive(int socket, std::span<char> buffer, Duration& age) {
@@ -96,6 +105,7 @@ void Pipeline::Flush() {
   }
   if (gathered_count_ > 0) Release();
   if (!Write()) Fail();
+  for (std::string* buffer : {&gathered_, &output_, &encrypted_}) ReleaseIfLarge(*buffer);
 }
 
 void Pipeline::Release() {
@@ -161,6 +171,8 @@ bool Pipeline::Take(std::string_view input, Duration age) {
   input = partial_reply_;
   if (!Deliver(input, age)) return false;
   partial_reply_.erase(0, partial_reply_.size() - input.size());
+  ReleaseIfLarge(partial_reply_);
+  if (reply_.elements.capacity() * sizeof(RespValue) > kKeptBytesMax) reply_ = {};
   return true;
 }
 

@@ -74,6 +74,9 @@ class Remote {
   void NoteMultiplexed(bool agreed) { multiplexes_ = agreed; }
   void NoteBroken(std::string tls_error);
   std::unique_ptr<TlsSession> StartTls() const { return settings_.tls.Dial(place_.endpoint.host); }
+  std::string address() const {
+    return place_.endpoint.host + ":" + std::to_string(place_.endpoint.port);
+  }
   // Of the connection that broke last.
   const std::string& tls_error() const { return tls_error_; }
 

@@ -77,7 +77,7 @@ class GimbalPolicy final : public RoutingPolicy {
   }
 
   Remote* Choose(const Request& request, std::span<RouteMember> route, Instant now) override {
-    if (request.IsWrite()) return OwnerUnlessAwaited(request, route);
+    if (!request.IsRead()) return OwnerUnlessAwaited(request, route);
     const RouteMember* reader = BestReader(request, route, now);
     if (reader == nullptr) return nullptr;
     Remote* remote = reader->RemoteFor(request);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <stdexcept>
 #include <utility>
 
 #include "client/login.h"
@@ -23,6 +24,9 @@ constexpr Duration kMapPoll = 1ms;
 // A request's buffer is kept for the next one, unless it is this large.
 constexpr size_t kKeptBytesMax = 16 * 1024;
 
+constexpr std::string_view kTooLarge =
+    "ERR request too large: it may have 8 MiB in 65536 arguments";
+
 RemoteSettings SettingsFor(const Options& options, const RoutingPolicy& policy) {
   RemoteSettings settings{.tls = TlsFor(options.login), .connections = options.connections};
   if (const auto auth = AuthCommand(options.login); !auth.empty()) {
@@ -41,7 +45,12 @@ Router::Router(Reactor& reactor, Options options)
                                                 : MakeGimbalPolicy(reactor, options_)),
       remotes_(reactor, SettingsFor(options_, *policy_)),
       map_alarm_(reactor, [this] { LoadMap(); }) {
-  for (const std::string& seed : options_.seeds) remotes_.Find(ReadAddress(seed));
+  if (options_.seeds.empty()) throw std::invalid_argument("the client needs at least one seed");
+  for (const std::string& seed : options_.seeds) {
+    if (remotes_.Find(ReadAddress(seed)) == nullptr) {
+      throw std::invalid_argument("the seed '" + seed + "' is not of the form host:port");
+    }
+  }
   LoadMap();
 }
 
@@ -51,6 +60,12 @@ bool Router::Submit(const Operation& operation, Client::Callback done) {
   const Instant now = Reactor::Now();
   Request& request = Start(operation, now);
   request.done = std::move(done);
+  request.progress.refusal = IsTooLarge(request.encoded) ? kTooLarge : operation.refusal;
+  if (!request.progress.refusal.empty()) {
+    // No callback runs inside the call that gave it.
+    request.alarm.Set(now);
+    return true;
+  }
   if (policy_->chooses_together() && ready()) {
     // Also for a write, so that the reads are placed before its connection is flushed.
     if (!std::exchange(flush_due_, true)) reactor_.FlushSoon(*this);
@@ -78,6 +93,7 @@ void Router::Flush() {
 Request& Router::Start(const Operation& operation, Instant now) {
   Request& request = requests_.Acquire(reactor_, static_cast<Request::Owner&>(*this));
   request.verb = operation.verb;
+  request.in_order = operation.verb == Verb::kAskShard;
   request.slot = SlotOfKey(operation.key);
   request.deadline = now + std::min(operation.timeout.value_or(options_.timeout), kTimeoutMax);
   request.batch = batch_;
@@ -112,6 +128,9 @@ void Router::SendTo(Request& request, Remote* remote, bool asking, Instant now) 
 
 void Router::OnAlarm(Request& request) {
   const Instant now = Reactor::Now();
+  if (!request.progress.refusal.empty()) {
+    return Finish(request, {.outcome = Outcome::kRefused, .error = request.progress.refusal});
+  }
   if (now >= request.deadline) {
     return Finish(request, {.outcome = Outcome::kTimedOut, .error = last_trouble_});
   }
@@ -138,7 +157,8 @@ void Router::OnReply(Request& request, Remote& from, const RespValue& reply, Dur
 
 void Router::OnBroken(Request& request, Remote& from, bool sent) {
   if (!StillWanted(request, from)) return;
-  last_trouble_ = sent ? "a connection broke" : "a server could not be reached";
+  last_trouble_ = sent ? "the connection to " + from.address() + " broke"
+                       : from.address() + " could not be reached";
   if (!from.tls_error().empty()) last_trouble_ = from.tls_error();
   request.progress.maybe_applied |= sent;
   Retry(request, &from, 0ns);

@@ -6,12 +6,16 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <initializer_list>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
+
+#include "gimbal/reply.h"
 
 namespace gimbal::client {
 
@@ -32,7 +36,7 @@ struct Login {
 };
 
 struct Options {
-  // "host:port" of some servers; the rest are learnt from them. Malformed ones are ignored.
+  // "host:port" of some servers; the rest are learnt from them.
   std::vector<std::string> seeds;
   Login login;
   Policy policy = Policy::kGimbal;
@@ -52,7 +56,7 @@ struct Options {
 
 enum class Outcome : uint8_t {
   kOk,
-  kNotFound,   // Of a read or a deletion.
+  kNotFound,   // Of a read or a deletion; for Call(), the reply was nil.
   kConflict,   // A write's condition did not hold; `version` is the key's, or 0.
   kRefused,    // Not applied; `error` says why.
   kTimedOut,   // Not applied.
@@ -67,6 +71,38 @@ struct Result {
   std::string_view error;
   // Only with kStock: the write was sent twice, and the other copy may yet be applied.
   bool may_repeat = false;
+  // A counter's new value, or a count.
+  int64_t integer = 0;
+  // From Call() and Execute(): the server's whole reply. It is set unless the outcome is kRefused,
+  // kTimedOut or kUncertain.
+  const Reply* reply = nullptr;
+};
+
+// A command's name, then its arguments.
+using Words = std::span<const std::string_view>;
+
+struct Field {
+  std::string_view name;
+  std::string_view value;
+};
+
+// Commands that run together, as between MULTI and EXEC. All their keys must be in one slot.
+// It copies what it is given.
+class Transaction {
+ public:
+  // The transaction runs only if the key has not been written since Client::Stamp() gave `stamp`.
+  Transaction& Watch(std::string_view key, std::string_view stamp);
+  Transaction& Add(Words command);
+  Transaction& Add(std::initializer_list<std::string_view> command) { return Add(Words(command)); }
+
+ private:
+  friend class Client;
+
+  std::vector<std::string> watched_;
+  // Each command follows the number of its words.
+  std::vector<std::string> commands_;
+  std::optional<std::string> key_;
+  bool writes_ = false;
 };
 
 // With any of these set, a write needs a Gimbal server, whatever the policy.
@@ -94,6 +130,11 @@ class Client {
   using Callback = std::function<void(const Result&)>;
   using MultiCallback = std::function<void(std::span<const Result>)>;
 
+  using HashCallback = std::function<void(const Result&, std::span<const Field>)>;
+  // Nothing stands for Options::timeout.
+  using Timeout = std::optional<std::chrono::nanoseconds>;
+
+  // Throws std::invalid_argument if there is no seed, or one is not "host:port".
   explicit Client(Options options);
   ~Client();
 
@@ -109,6 +150,35 @@ class Client {
   [[nodiscard]] bool MultiGet(std::span<const std::string_view> keys,
                               std::chrono::nanoseconds budget, MultiCallback done);
 
+  // Result::integer is the new value. An absent key counts as 0.
+  [[nodiscard]] bool Increment(std::string_view key, int64_t by, Callback done);
+
+  // kNotFound if there is no such field.
+  [[nodiscard]] bool HashGet(std::string_view key, std::string_view field, Callback done);
+  // An absent key has no fields.
+  [[nodiscard]] bool HashGetAll(std::string_view key, HashCallback done);
+  // Result::integer counts the fields that were added, or removed.
+  [[nodiscard]] bool HashSet(std::string_view key, std::span<const Field> fields, Callback done);
+  [[nodiscard]] bool HashDelete(std::string_view key, Words fields, Callback done);
+  // Result::integer is the field's new value.
+  [[nodiscard]] bool HashIncrement(std::string_view key, std::string_view field, int64_t by,
+                                   Callback done);
+
+  // Any command of docs/commands.md, with its answer in Result::reply. A write is applied once,
+  // like those above. SCAN, DBSIZE and FLUSHALL cover the whole cluster, in steps that each have
+  // the timeout. Other commands without keys go to one shard. Those that would change a connection,
+  // such as MULTI and HELLO, are refused.
+  [[nodiscard]] bool Call(Words command, Callback done, Timeout timeout = {});
+  [[nodiscard]] bool Call(std::initializer_list<std::string_view> command, Callback done) {
+    return Call(Words(command), std::move(done));
+  }
+
+  // Result::value is the key's stamp, for Transaction::Watch(). Take it before reading the key.
+  [[nodiscard]] bool Stamp(std::string_view key, Callback done);
+  // Result::reply has an element for each command; kConflict if a watched key has changed. It is
+  // applied once.
+  [[nodiscard]] bool Execute(const Transaction& transaction, Callback done, Timeout timeout = {});
+
   // Does what is ready; if nothing is, it first waits up to `wait` for something.
   void Poll(std::chrono::nanoseconds wait = {});
 
@@ -119,6 +189,9 @@ class Client {
 
   // Whether the cluster's map has been loaded. Requests queued before then wait for it.
   bool ready() const;
+  // The latest reason for a retry, such as the server that could not be reached. It explains why
+  // the client is not ready.
+  const std::string& last_trouble() const;
   size_t unfinished() const;
   const Counters& counters() const;
 

@@ -1,0 +1,58 @@
+#include "client/command_kinds.h"
+
+#include <algorithm>
+#include <array>
+#include <initializer_list>
+#include <unordered_map>
+
+namespace gimbal::client {
+namespace {
+
+using Kinds = std::unordered_map<std::string_view, CommandKind>;
+
+// Longer than any name below.
+constexpr size_t kNameBytesMax = 16;
+
+char Lower(char c) { return c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c; }
+
+Kinds ListKinds() {
+  Kinds kinds;
+  const auto add = [&](CommandKind kind, std::initializer_list<std::string_view> names) {
+    for (const std::string_view name : names) kinds.emplace(name, kind);
+  };
+  add(CommandKind::kRead, {"get", "mget", "strlen", "getrange", "getv", "slotdump"});
+  add(CommandKind::kRead, {"hget", "hmget", "hgetall", "hexists", "hlen", "hstrlen", "hscan"});
+  add(CommandKind::kRead, {"hkeys", "hvals", "exists", "touch", "type", "ttl", "pttl"});
+  add(CommandKind::kRead, {"expiretime", "pexpiretime"});
+  add(CommandKind::kReadAtOwner, {"stamp", "slotcount"});
+  add(CommandKind::kKeyless, {"ping", "echo", "select", "asking", "wait", "cluster", "info"});
+  add(CommandKind::kKeyless, {"role", "slowlog", "latency", "config", "command"});
+  add(CommandKind::kOfAConnection, {"multi", "exec", "discard", "watch", "unwatch", "hello"});
+  add(CommandKind::kOfAConnection, {"auth", "quit", "client", "readonly", "readwrite", "gimbal"});
+  add(CommandKind::kScan, {"scan"});
+  add(CommandKind::kCountKeys, {"dbsize"});
+  add(CommandKind::kFlush, {"flushall", "flushdb"});
+  return kinds;
+}
+
+}  // namespace
+
+CommandKind KindOf(std::string_view name) {
+  static const Kinds kinds = ListKinds();
+  if (name.size() > kNameBytesMax) return CommandKind::kWrite;
+  std::array<char, kNameBytesMax> lower{};
+  std::ranges::transform(name, lower.begin(), Lower);
+  const auto found = kinds.find({lower.data(), name.size()});
+  return found == kinds.end() ? CommandKind::kWrite : found->second;
+}
+
+bool HasItsOwnName(Words command) {
+  return !command.empty() && std::ranges::equal(command[0], std::string_view("once"), {}, Lower);
+}
+
+std::string_view FirstKeyOf(Words command) {
+  const size_t position = 1 + (HasItsOwnName(command) ? kWordsOfOnce : 0);
+  return position < command.size() ? command[position] : std::string_view();
+}
+
+}  // namespace gimbal::client
