@@ -14,6 +14,6 @@ between identical runs, so believe ratios within one run more than absolute valu
 | Commands | [Commands run optimistically](commands-run-optimistically.md); [What a request costs](the-cost-of-a-request.md); [The request path](the-request-path.md); [A turn has a limit](a-turn-has-a-limit.md); [One meter, one budget](one-meter-one-budget.md); [Where a key's time goes](where-a-key-goes.md); [SCAN and FLUSHALL](sweeps-are-procedures.md); [WATCH without tombstones](watch-without-tombstones.md) |
 | The coordinator | [One key elects it and fences it](one-head-key.md); [Who is down](who-is-down.md); [Sitting out silences](sitting-out-silences.md); [Balancing without oscillation](balancing.md); [Why growing was not invisible](growing-and-draining.md); [Leaving is an early repair](leaving-is-an-early-repair.md); [A server leaves only when no tablet needs it](leaving-with-no-copy-needed.md); [Failing over thousands of tablets](thousands-of-tablets.md); [What scale broke](what-scale-broke.md) |
 | Threads and the network | [One scheduler for a shard](one-scheduler.md); [The event loop](event-loop.md); [epoll or io_uring](epoll-or-io-uring.md); [4,000 connections: whose tail is it?](many-connections.md); [Give up early, and try afresh](give-up-early-and-redial.md); [Who may connect](who-may-connect.md); [Long messages go in pieces](long-messages.md) |
-| Clients | [One node, two roles](one-node-two-roles.md); [The client reads around trouble](client-reads-around-trouble.md); [Fuller packets](fuller-packets.md); [One connection to a server](one-connection-to-a-server.md); [Choosing among copies](choosing-among-copies.md) |
+| Clients | [One node, two roles](one-node-two-roles.md); [The client reads around trouble](client-reads-around-trouble.md); [Fuller packets](fuller-packets.md); [The proxy](the-proxy.md); [One connection to a server](one-connection-to-a-server.md); [Choosing among copies](choosing-among-copies.md) |
 | Testing | [The history checker](history-checker.md); [What the simulator found](what-the-simulator-found.md); [Where long outages come from](long-outages.md); [Earlier checks of the promises](earlier-checks.md); [What scale broke](what-scale-broke.md) |
 | Measuring and watching | [An honest benchmark for moves](an-honest-benchmark.md); [Measuring a ratio of tails](measuring-a-ratio-of-tails.md); [The single bad moves were slow processors](slow-processors.md); [Timing requests for free](timing-requests-for-free.md); [The dashboard](the-dashboard.md) |

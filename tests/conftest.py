@@ -53,6 +53,6 @@ def pytest_runtest_makereport(item):
     """Shows the end of each Gimbal process's log with a failure."""
     report = (yield).get_result()
     if report.failed and "tmp_path" in getattr(item, "funcargs", {}):
-        for log in sorted(item.funcargs["tmp_path"].glob("cluster*/[cs]*.log")):
+        for log in sorted(item.funcargs["tmp_path"].glob("cluster*/[cps]*.log")):
             lines = log.read_text(errors="replace").splitlines()
             report.sections.append((str(log), "\n".join(lines[-15:])))

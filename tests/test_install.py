@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness import GIMBAL, Process, run_gimbal
+from harness import GIMBAL, Process, run_gimbal, wait_until
 
 
 def run(*command, **options):
@@ -42,6 +42,8 @@ def test_the_package_has_units_and_settings_that_start_a_cluster(tmp_path, new_c
                "--coordinators", cluster.at, "--threads", 1, "--data-dir", tmp_path / "data")
     [server] = cluster.wait_for(lambda status: status["servers"], "the server")["servers"]
     assert (server["name"], server["memory_budget"]) == ("s1", 4 << 30)
+    start_unit("proxy", "p1", cluster.proxies, "--servers", cluster["s1"].address)
+    wait_until(lambda: "serving at" in cluster["p1"].log(), "the proxy")
 
 
 @pytest.mark.parametrize("line, complaint", [

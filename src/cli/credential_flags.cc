@@ -49,8 +49,10 @@ void AlsoFromEnvironment(CLI::Option* option) {
 }  // namespace
 
 void AddCredentialFlags(CLI::App& app, Credentials& credentials) {
-  AddSecretFlag(app, "--secret-file", credentials.peer_secret, kSecretBytesMin,
-                "The secret that all servers and coordinators share");
+  if (credentials.has_peers) {
+    AddSecretFlag(app, "--secret-file", credentials.peer_secret, kSecretBytesMin,
+                  "The secret that all servers and coordinators share");
+  }
   CredentialFiles& files = credentials.files;
   AddFileFlag(app, "--token-file", "The token that its HTTP port demands",
               [&](const std::string& path) {

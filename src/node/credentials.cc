@@ -35,7 +35,7 @@ absl::Status Credentials::Reload() {
 
 std::string Credentials::MissingFlags() const {
   std::vector<std::string_view> missing;
-  if (peer_secret.empty()) missing.emplace_back("--secret-file");
+  if (has_peers && peer_secret.empty()) missing.emplace_back("--secret-file");
   if (token.Get().empty()) missing.emplace_back("--token-file");
   if (users && users->empty()) missing.emplace_back("--users-file");
   return fmt::to_string(fmt::join(missing, ", "));

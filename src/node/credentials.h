@@ -41,8 +41,10 @@ struct CredentialFiles {
   TlsFiles tls;
 };
 
-// What a server or a coordinator demands of others. Whatever is empty is not demanded.
+// What a server, a coordinator or a proxy demands of others. Whatever is empty is not demanded.
 struct Credentials {
+  // False for a proxy, which needs no secret.
+  bool has_peers = true;
   // Shared by all servers and coordinators.
   std::string peer_secret;
   Token token;

@@ -23,6 +23,12 @@ const connect = {
       flush: () => onPrimaries((node) => node.flushall()),
     };
   },
+  // Not in cluster mode, for a proxy. It gives up with its connection, so that a broken one shows.
+  async "ioredis-plain"() {
+    const client = new (await import("ioredis")).Redis({ host, port, retryStrategy: null });
+    client.on("error", () => {});
+    return { client, swap: async (key, value) => (await client.multi().get(key).set(key, value).exec())[0][1] };
+  },
   async "node-redis"() {
     const options = { rootNodes: [{ socket: { host, port } }], useReplicas: fromBackups };
     const client = (await import("redis")).createCluster(options);

@@ -20,7 +20,7 @@ class Cluster:
     def __init__(self, folder, threads=1, memory="256M", disks=True, port_count=100):
         self.folder, self.threads, self.memory, self.disks = folder, threads, memory, disks
         self.ports = PortBlock(port_count)
-        self.etcd, self.coordinators, self.servers, self.watchers = [], [], [], []
+        self.etcd, self.coordinators, self.servers, self.proxies, self.watchers = [], [], [], [], []
         self._to_close = []
 
     def start(self, servers=5, coordinators=1, etcd=1, init=True):
@@ -65,6 +65,14 @@ class Cluster:
             *(["--data-dir", self.folder / name] if self.disks else []), *flags,
         ])
 
+    def add_proxy(self, *flags):
+        """Returns when it listens."""
+        name, port = f"p{len(self.proxies) + 1}", self.ports.take(2)
+        servers = ",".join(server.address for server in self.servers)
+        proxy = self._add(self.proxies, name, port, [GIMBAL, "proxy", "--servers", servers, "--port", port, *flags])
+        wait_until(lambda: "map" in proxy.log() or not proxy.running(), "the proxy to start")
+        return proxy
+
     def add_watcher(self, program, *flags):
         """Prometheus, or one of its exporters."""
         port = self.ports.take(1)
@@ -81,7 +89,7 @@ class Cluster:
 
     @property
     def processes(self):
-        return self.servers + self.coordinators + self.etcd + self.watchers
+        return self.proxies + self.servers + self.coordinators + self.etcd + self.watchers
 
     def __getitem__(self, name):
         return next(process for process in self.processes if process.name == name)

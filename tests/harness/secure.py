@@ -58,6 +58,9 @@ class SecureCluster(Cluster):
             for prefix in ("--", "--peer-"):
                 command += [f"{prefix}cert-file", files["node.pem"], f"{prefix}key-file", files["node.key"],
                             f"{prefix}trusted-ca-file", files["ca.pem"], f"{prefix}client-cert-auth"]
+        elif group is self.proxies:
+            command += ["--token-file", files["token"], "--users-file", files["users"], *files.tls_flags(),
+                        "--cluster-tls-ca", files["ca.pem"], "--cluster-password-file", files["password"]]
         else:
             command += ["--secret-file", files["secret"], "--token-file", files["token"], *files.tls_flags()]
             command += ["--users-file", files["users"]] if group is self.servers else files.tls_flags("--etcd")

@@ -1,6 +1,10 @@
 #include "check/record/recorder.h"
 
+#include <algorithm>
+#include <optional>
+
 #include "check/record/connections.h"
+#include "check/record/library_link.h"
 #include "check/record/routes.h"
 
 namespace gimbal::check {
@@ -27,6 +31,7 @@ class Recorder {
         routes_(options.cluster, options.workload.seed + options.workload.recorder),
         random_(options.workload.seed),
         connections_(loop_, options.login, kPatience) {
+    if (options.through_library) library_.emplace(loop_, options.cluster, options.login);
     if (options.wall_clock) {
       clock_offset_ =
           std::chrono::system_clock::now().time_since_epoch() - loop_.Now().time_since_epoch();
@@ -84,7 +89,9 @@ class Recorder {
     if (Now() >= refresh_at_) RefreshMap();
     // Every ready socket is read now: an answer left in its socket would count against the server.
     do {
-      loop_.Poll(loop_.Now() + kTurn / 2);
+      if (library_) library_->Poll();
+      const Duration wait = library_ ? library_->client().NextTimeout() : kTurn;
+      loop_.Poll(loop_.Now() + std::min(wait, kTurn / 2));
     } while (loop_.Behind());
     connections_.Sweep();
   }
@@ -99,6 +106,7 @@ class Recorder {
   }
 
   void Send(Request request, bool stale) {
+    if (library_) return SendThroughLibrary(std::move(request));
     const Endpoint& to = routes_.Choose(request.op.slot, request.any_member, stale);
     const auto [id, is_new] = ids_.try_emplace(to);
     if (is_new) id->second = IdOf(to).value_or(0);
@@ -108,6 +116,14 @@ class Recorder {
     ++in_flight_;
     connections_.Send(to, read_only, key, commands,
                       std::bind_front(&Recorder::OnEnded, this, std::move(request), id->second));
+  }
+
+  // The library hides which server answered, and promises no order.
+  void SendThroughLibrary(Request request) {
+    const Command command = std::move(request.commands.front());
+    ++in_flight_;
+    library_->Send(command, std::bind_front(&Recorder::OnEnded, this, std::move(request), 0,
+                                            Connections::Fate::kReplied, Connections::Place{}));
   }
 
   void OnEnded(const Request& request, EndpointId id, Connections::Fate fate,
@@ -135,6 +151,7 @@ class Recorder {
   Routes routes_;
   std::mt19937_64 random_;
   Connections connections_;
+  std::optional<LibraryLink> library_;
   std::map<Endpoint, EndpointId> ids_;
   Duration clock_offset_{0};
   Instant refresh_at_{};

@@ -23,6 +23,8 @@ struct RecorderOptions {
   Duration length = 10s;
   uint32_t stale_percent = 10;
   bool wall_clock = false;
+  // Through the client library, instead of straight to the servers. Not with a compound workload.
+  bool through_library = false;
 };
 
 struct RecorderHooks {

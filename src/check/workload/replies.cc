@@ -104,7 +104,17 @@ Outcome InterpretError(std::string_view error, bool plain, Operation& op) {
   return refusal || (plain && redis_refusal) ? Outcome::kRefused : Outcome::kMalformed;
 }
 
+// A proxy that gives up on an MGET says so for each key.
+bool IsGivenUp(const RespValue& reply, const Operation& op) {
+  const auto is_late = [](const RespValue& e) {
+    return IsError(e) && e.text.starts_with("TRYAGAIN");
+  };
+  return op.verb == Verb::kMGet && op.form == Form::kString &&
+         reply.elements.size() == kParts.size() && std::ranges::all_of(reply.elements, is_late);
+}
+
 Outcome InterpretReply(const RespValue& reply, bool plain, Operation& op) {
+  if (IsGivenUp(reply, op)) return InterpretError(reply.elements[0].text, plain, op);
   return IsError(reply) ? InterpretError(reply.text, plain, op) : InterpretResult(reply, op);
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// What `gimbal server` and `gimbal coordinator` share.
+// What `gimbal server`, `gimbal coordinator` and `gimbal proxy` share.
 
 #include <absl/status/status.h>
 

@@ -138,12 +138,16 @@ void DefineRecording(CLI::App& app, Flags& flags) {
   workload.seed = std::random_device()();
   workload.prefix = fmt::format("check-{:x}", workload.seed);
   app.option_defaults()->group("Recording");
-  AddEndpointsFlag(app, "--cluster", recorder.cluster, "Servers of the cluster to load");
+  AddEndpointsFlag(app, "--cluster", recorder.cluster,
+                   "Servers of the cluster to load, or a proxy");
   AddLoginFlags(app, recorder.login);
   AddTimeFlag(app, "--seconds", 1s, recorder.length, "How long; an interrupt ends it early [10]");
   app.add_option("--rate", recorder.rate, "Requests a second")->check(CLI::Range(1.0, 1e6));
   app.add_flag("--plain", workload.plain, "Use only commands that Redis has");
   app.add_flag("--compound", workload.compound, "Use hashes, MULTI and WATCH")->excludes("--plain");
+  app.add_flag("--library", recorder.through_library,
+               "Send everything through the client library, and GETs through its batch read")
+      ->excludes("--compound");
   app.add_option_function<std::pair<Slot, Slot>>(
          "--slots",
          [&workload](std::pair<Slot, Slot> range) {

@@ -1,0 +1,1 @@
+gimbal_layer(proxy gimbal_client gimbal_node)

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/net/stream.h"
+#include "node/server/strangers.h"
+#include "proxy/session.h"
+#include "shard/client_memory.h"
+
+namespace gimbal::proxy {
+
+// A client's socket and its session. It is held to the same rules as a server's connection: one
+// that has not logged in has little room and little time, and all share a budget of memory.
+class Connection final : private Watcher, private Session::Link, private ClientMemory::Holder {
+ public:
+  // What the connections of one thread share.
+  struct Services {
+    EventLoop& loop;
+    ClientMemory& memory;
+    SessionServices& sessions;
+    Strangers<Connection> strangers;
+    // Those that need a call to FinishTurn(). Each is listed once.
+    std::vector<Connection*> woken;
+  };
+
+  Connection(Services& services, Socket socket, std::unique_ptr<TlsSession> tls);
+  ~Connection() override { services_.strangers.Remove(stranger_); }
+
+  // Sends its replies, and goes on with input that had to wait. Returns false when it is over.
+  bool FinishTurn(Instant now);
+  // It ends at its next turn.
+  void TurnAway();
+  // It ends as soon as it has answered what it has read.
+  void Drain();
+  // The session may have to outlive the connection.
+  std::unique_ptr<Session> TakeSession();
+
+ private:
+  void OnReady(Readiness ready) override;
+  std::string& Output() override { return stream_.Output(); }
+  size_t Unsent() const override { return stream_.Unsent(); }
+  void Wake() override;
+  void ReleaseSpareMemory() override;
+  void Evict() override { TurnAway(); }
+
+  void Read();
+  void Resume();
+  bool HasInputWaiting() const { return session_->stalled() || stream_.BytesAhead() > 0; }
+  bool CanResume() const;
+  bool ShouldReadAhead() const;
+  bool MayStay();
+  size_t FixedBytes() const;
+  void Recount();
+  void AskForTurn();
+
+  Services& services_;
+  Stream stream_;
+  std::unique_ptr<Session> session_;
+  ClientMemory::Account account_;
+  Strangers<Connection>::Place stranger_;
+  // No more will be read from the socket. The client may still want its replies.
+  bool input_ended_ = false;
+  bool broken_ = false;
+  bool woken_ = false;
+};
+
+}  // namespace gimbal::proxy

@@ -1,0 +1,138 @@
+#include "proxy/relay.h"
+
+#include <fmt/format.h>
+
+#include <string>
+#include <vector>
+
+#include "command/arguments.h"
+#include "command/multi/multi.h"
+
+namespace gimbal::proxy {
+namespace {
+
+using client::Outcome;
+using Form = RelayedRequest::Form;
+using Type = client::Reply::Type;
+
+constexpr int kRetryHintMs = 50;
+
+// A queued request with an empty name is a reply that the proxy has made already.
+bool IsAnsweredAhead(Args request) { return request[0].empty(); }
+
+bool SendExec(Args args, Duration timeout, client::Client& cluster, client::Client::Callback done) {
+  const ExecArguments exec = ExecArguments::Of(args);
+  client::Transaction transaction;
+  for (size_t i = 0; i < exec.watched.size(); i += 2) {
+    transaction.Watch(exec.watched[i], exec.watched[i + 1]);
+  }
+  ForEachQueued(exec.queued, [&](Args request) {
+    if (!IsAnsweredAhead(request)) transaction.Add(request);
+    return true;
+  });
+  return cluster.Execute(transaction, std::move(done), timeout);
+}
+
+void WriteValue(const client::Reply& value, Reply& reply) {
+  switch (value.type) {
+    case Type::kNil:
+      return reply.Nil();
+    case Type::kStatus:
+      return reply.Simple(value.text);
+    case Type::kError:
+      return reply.Error(value.text);
+    case Type::kInteger:
+      return reply.Integer(value.integer);
+    case Type::kString:
+      return reply.Bulk(value.text);
+    case Type::kArray:
+      reply.Array(value.elements.size());
+      for (const client::Reply& element : value.elements) WriteValue(element, reply);
+  }
+}
+
+// The cluster speaks RESP2. Among the commands on keys, only nil and this one differ in RESP3.
+void WriteReplyTo(Args request, const client::Reply& value, Reply& reply) {
+  if (value.type != Type::kArray || !IsWord(request[0], "hgetall")) return WriteValue(value, reply);
+  reply.Map(value.elements.size() / 2);
+  for (const client::Reply& element : value.elements) WriteValue(element, reply);
+}
+
+void WriteExec(Args args, const client::Reply& value, Reply& reply) {
+  if (value.type != Type::kArray) return reply.NilArray();
+  const ExecArguments exec = ExecArguments::Of(args);
+  reply.Array(exec.count);
+  size_t next = 0;
+  ForEachQueued(exec.queued, [&](Args request) {
+    if (IsAnsweredAhead(request)) {
+      reply.Raw(request[1]);
+    } else if (next < value.elements.size()) {
+      WriteReplyTo(request, value.elements[next++], reply);
+    } else {
+      reply.Error("UNCERTAIN the cluster's reply does not fit the transaction");
+    }
+    return true;
+  });
+}
+
+void WriteTimeOut(const RelayedRequest& request, std::string_view why, Reply& reply) {
+  const std::string error = fmt::format("TRYAGAIN {} the cluster has not answered in time{}{}",
+                                        kRetryHintMs, why.empty() ? "" : ": ", why);
+  if (request.form != Form::kMGet) return reply.Error(error);
+  const size_t keys = request.args.args().size() - 1;
+  reply.Array(keys);
+  for (size_t i = 0; i < keys; ++i) reply.Error(error);
+}
+
+size_t BytesOf(const client::Reply& value) {
+  size_t bytes = value.text.size() + sizeof(value.integer);
+  for (const client::Reply& element : value.elements) bytes += BytesOf(element);
+  return bytes;
+}
+
+}  // namespace
+
+bool SendToCluster(const RelayedRequest& request, Duration timeout, client::Client& cluster,
+                   client::Client::Callback done) {
+  const Args args = request.args.args();
+  if (request.form == Form::kExec) return SendExec(args, timeout, cluster, std::move(done));
+  if (request.form != Form::kWatch) return cluster.Call(args, std::move(done), timeout);
+  std::vector<std::string_view> words(args.begin(), args.end());
+  words[0] = "STAMP";
+  return cluster.Call(words, std::move(done), timeout);
+}
+
+void WriteResult(const RelayedRequest& request, const client::Result& result, Reply& reply) {
+  if (result.outcome == Outcome::kTimedOut) return WriteTimeOut(request, result.error, reply);
+  if (result.outcome == Outcome::kUncertain) {
+    return reply.Error(
+        fmt::format("UNCERTAIN the write may or may not be applied: {}", result.error));
+  }
+  if (result.outcome == Outcome::kRefused) {
+    // MGET takes a key of another type for absent.
+    const bool is_nil = request.form == Form::kElement && result.error.starts_with("WRONGTYPE");
+    return is_nil ? reply.Nil() : reply.Error(result.error);
+  }
+  if (request.form == Form::kWatch) return reply.Ok();
+  if (request.form == Form::kExec) return WriteExec(request.args.args(), *result.reply, reply);
+  WriteReplyTo(request.args.args(), *result.reply, reply);
+}
+
+void NoteWatched(const RelayedRequest& watch, const client::Result& result, MultiState& multi) {
+  const Args keys = watch.args.args().subspan(1);
+  if (result.outcome != Outcome::kOk || result.reply->elements.size() != keys.size()) {
+    multi.watch_failed = true;
+    return;
+  }
+  multi.AddSlot(SlotOfKey(keys.front()));
+  for (size_t i = 0; i < keys.size(); ++i) {
+    multi.watched.emplace_back(keys[i]);
+    multi.watched.emplace_back(result.reply->elements[i].text);
+  }
+}
+
+size_t ReplyBytesOf(const client::Result& result) {
+  return result.reply == nullptr ? 0 : BytesOf(*result.reply);
+}
+
+}  // namespace gimbal::proxy

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+#include "base/time.h"
+#include "command/reply.h"
+#include "shard/held_args.h"
+
+namespace gimbal::proxy {
+
+// A place in a connection's order of replies. Most are requests that the cluster must answer.
+struct RelayedRequest {
+  enum class State : uint8_t {
+    kBlocked,    // It waits for earlier requests of its connection.
+    kSent,       // The library has it.
+    kPostponed,  // A read whose reply found no room. It is sent again when it is first in line.
+    kAnswered,
+  };
+
+  // How it is sent, and how the cluster's reply becomes the client's.
+  enum class Form : uint8_t {
+    kPlain,
+    kMGet,     // An MGET within one slot.
+    kElement,  // One key of an MGET that spans slots, as a GET.
+    kWatch,    // Sent as STAMP.
+    kExec,     // Sent as TRANSACT.
+  };
+
+  size_t MemoryBytes() const {
+    return sizeof(RelayedRequest) + args.MemoryBytes() + reply.capacity() +
+           keys.size() * kBytesPerKey;
+  }
+
+  // For its place in KeyOrder's table.
+  static constexpr size_t kBytesPerKey = 48;
+
+  State state = State::kBlocked;
+  Form form = Form::kPlain;
+  Protocol protocol = Protocol::kResp2;
+  bool is_read = false;
+  // The session's round in which it was parsed or, once it is, sent.
+  uint64_t round = 0;
+  Instant arrived;
+  Instant deadline;
+  HeldArgs args;
+  std::string reply;
+  // What the session has counted for it.
+  size_t bytes = 0;
+
+  // These belong to KeyOrder.
+  absl::InlinedVector<uint64_t, 1> keys;
+  absl::InlinedVector<RelayedRequest*, 1> followers;
+  uint32_t blockers = 0;
+};
+
+}  // namespace gimbal::proxy

@@ -1,0 +1,357 @@
+#include "proxy/session.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/bytes.h"
+#include "command/arguments.h"
+#include "command/multi/multi.h"
+#include "command/table.h"
+#include "proxy/relay.h"
+
+namespace gimbal::proxy {
+namespace {
+
+using client::Outcome;
+using State = RelayedRequest::State;
+
+// Deep enough for a dozen auctions, or for a pipeline of writes to fill a round trip.
+constexpr size_t kRequestsMax = 512;
+// No more requests are read while a session holds this much. One of any size is let past.
+constexpr size_t kBufferedBytesMax = 1 * kMiB;
+// The size of a read's reply is not known until it comes. Beyond this, a large one is dropped, and
+// is fetched again when the client has taken what is before it.
+constexpr size_t kRepliesBytesMax = 8 * kMiB;
+constexpr size_t kSmallBytesMax = 4 * kKiB;
+// Closed connections cannot be evicted, so while they hold more than this, large requests are
+// turned away.
+constexpr size_t kOrphanedBytesMax = 16 * kMiB;
+
+// After this much work on one connection, the others have their turn.
+constexpr Duration kTurnWorkMax = 200us;
+constexpr Duration kWorkPerRequest = 300ns;
+
+bool IsMGet(Args args) { return IsWord(args[0], "mget"); }
+
+bool SpansSlots(Args keys) {
+  const Slot slot = SlotOfKey(keys.front());
+  return std::ranges::any_of(keys, [&](std::string_view key) { return SlotOfKey(key) != slot; });
+}
+
+// The others are left for Commands::Resolve(), which has the errors.
+bool IsLegalMGetOverSlots(Args args, const ClientState& client) {
+  return args.size() > 2 && IsMGet(args) && !client.multi.open && SpansSlots(args.subspan(1)) &&
+         std::ranges::all_of(args, [](std::string_view key) { return key.size() <= kKeyBytesMax; });
+}
+
+// Returns false if the request may touch keys that it does not name.
+bool NamesItsKeys(const Command& command) { return !command.reads_whole_slot; }
+
+void AddKeys(const Command& command, Args args, RelayedRequest& request, KeyOrder& order) {
+  const KeyPositions keys = command.keys;
+  for (size_t i = keys.first; i <= keys.LastOf(args); i += keys.step) order.Add(request, args[i]);
+}
+
+bool IsSameRead(const RelayedRequest& one, const RelayedRequest& other) {
+  return one.is_read && other.is_read && std::ranges::equal(one.args.args(), other.args.args());
+}
+
+}  // namespace
+
+Session::Session(SessionServices& services, Link& link) : services_(services), link_(&link) {
+  client_.id = ++services_.traffic.sessions_opened;
+  client_.rights = services_.commands.FirstRights();
+}
+
+Session::~Session() {
+  if (link_ == nullptr) services_.orphaned_bytes -= bytes_;
+}
+
+bool Session::HasRoom() const {
+  return requests_.size() < kRequestsMax && bytes_ + link_->Unsent() < kBufferedBytesMax;
+}
+
+bool Session::Ready() const {
+  return !client_.quit && !last_runs_alone_ && !IsSpreading() && HasRoom();
+}
+
+bool Session::CanResendFirst() const {
+  return !requests_.empty() && requests_.front().state == State::kPostponed &&
+         link_->Unsent() < kBufferedBytesMax;
+}
+
+bool Session::CanResume() const { return CanResendFirst() || (IsSpreading() && HasRoom()); }
+
+size_t Session::Receive(std::string_view input) {
+  const size_t offered = input.size();
+  ++round_;
+  now_ = services_.clock.Now();
+  if (CanResendFirst()) {
+    // The time that the client took to read is not the cluster's.
+    requests_.front().deadline = DeadlineFor(requests_.front(), now_);
+    unblocked_.push_back(&requests_.front());
+  }
+  Spread();
+  auto status = RequestParser::Status::kRequest;
+  for (Duration work{}; status == RequestParser::Status::kRequest && Ready() && work < kTurnWorkMax;
+       work += kWorkPerRequest) {
+    status = parser_.Parse(input);
+    if (status == RequestParser::Status::kRequest && !parser_.args().empty()) {
+      work += Dispatch(parser_.args());
+    } else if (status == RequestParser::Status::kError) {
+      local_reply_.clear();
+      Reply(local_reply_, client_.protocol).Error(parser_.error());
+      Answer(local_reply_);
+      client_.quit = true;
+      input = {};
+    }
+  }
+  stalled_ = !input.empty() && status == RequestParser::Status::kRequest;
+  Settle();
+  return offered - input.size();
+}
+
+Duration Session::Dispatch(Args args) {
+  ++services_.traffic.commands;
+  const Args whole = args;
+  // Its first key alone is checked, for the right to read.
+  const bool spreads = IsLegalMGetOverSlots(args, client_);
+  if (spreads) args = args.first(2);
+  local_reply_.clear();
+  Reply reply(local_reply_, client_.protocol);
+  const Route route = services_.commands.Resolve(args, client_, reply);
+  Duration work = std::ssize(whole) * 30ns;
+  if (route.command == nullptr) {
+    Answer(local_reply_);
+  } else if (spreads) {
+    BeginSpreading(whole);
+  } else if (route.slot) {
+    RelayOnKeys(route, args);
+  } else {
+    work += RunLocally(*route.command, args);
+  }
+  return work;
+}
+
+Duration Session::RunLocally(const Command& command, Args args) {
+  if (command.name.starts_with("gimbal|") && command.name != "gimbal|map") {
+    Answer("-ERR this command is for servers, and this is a proxy\r\n");
+    return {};
+  }
+  const MeteredRun run = services_.commands.RunOnNode(command, args, client_, local_reply_);
+  if (std::exchange(client_.procedure, nullptr) == nullptr) {
+    Answer(local_reply_);
+  } else {
+    // A command that leaves a procedure has found its arguments good, and needs the data.
+    RelayAlone(command.name == "watch" ? Form::kWatch : Form::kPlain, args);
+  }
+  return run.work;
+}
+
+void Session::RelayOnKeys(const Route& route, Args args) {
+  const Command& command = *route.command;
+  if (command.in_multi != InMulti::kExecutes) {
+    if (!NamesItsKeys(command)) return RelayAlone(Form::kPlain, args);
+    RelayedRequest& request =
+        Enqueue(IsMGet(args) ? Form::kMGet : Form::kPlain, args, !route.writes);
+    AddKeys(command, args, request, order_);
+    return Admit(request);
+  }
+  const ExecArguments exec = ExecArguments::Of(args);
+  RelayedRequest& request = Enqueue(Form::kExec, args, /*is_read=*/false);
+  for (size_t i = 0; i < exec.watched.size(); i += 2) order_.Add(request, exec.watched[i]);
+  ForEachQueued(exec.queued, [&](Args queued) {
+    if (const Command* inner = FindCommand(queued[0])) {
+      last_runs_alone_ |= !NamesItsKeys(*inner);
+      AddKeys(*inner, queued, request, order_);
+    }
+    return true;
+  });
+  Admit(request);
+}
+
+void Session::RelayAlone(Form form, Args args) {
+  last_runs_alone_ = true;
+  Admit(Enqueue(form, args, /*is_read=*/false));
+}
+
+void Session::BeginSpreading(Args mget) {
+  Reply(local_reply_, client_.protocol).Array(mget.size() - 1);
+  Answer(local_reply_);
+  spread_keys_.Assign(mget.subspan(1));
+  Spread();
+}
+
+void Session::Spread() {
+  while (IsSpreading() && HasRoom()) {
+    const std::array<std::string_view, 2> get{"GET", spread_keys_.args()[next_spread_key_++]};
+    RelayedRequest& request = Enqueue(Form::kElement, get, /*is_read=*/true);
+    order_.Add(request, get[1]);
+    Admit(request);
+  }
+  if (IsSpreading()) return;
+  spread_keys_.Clear();
+  next_spread_key_ = 0;
+}
+
+void Session::Answer(std::string_view reply) {
+  if (requests_.empty()) {
+    link_->Output() += reply;
+    return;
+  }
+  RelayedRequest& place = requests_.emplace_back();
+  place.state = State::kAnswered;
+  place.reply = reply;
+  Recount(place);
+}
+
+RelayedRequest& Session::Enqueue(Form form, Args args, bool is_read) {
+  RelayedRequest& request = requests_.emplace_back();
+  request.form = form;
+  request.protocol = client_.protocol;
+  request.is_read = is_read;
+  request.round = round_;
+  request.arrived = now_;
+  request.deadline = DeadlineFor(request, now_);
+  request.args.Assign(args);
+  return request;
+}
+
+// One that runs alone has one more blocker, until it is first in line.
+void Session::Admit(RelayedRequest& request) {
+  Recount(request);
+  request.blockers += last_runs_alone_ && requests_.size() > 1;
+  if (request.blockers == 0) unblocked_.push_back(&request);
+}
+
+Instant Session::DeadlineFor(const RelayedRequest& request, Instant now) const {
+  const Timeouts& timeouts = services_.timeouts;
+  return now + (request.is_read ? timeouts.read.value_or(timeouts.request) : timeouts.request);
+}
+
+void Session::Send(RelayedRequest& request) {
+  const bool may_go = now_ < request.deadline && (request.bytes <= kSmallBytesMax ||
+                                                  services_.orphaned_bytes < kOrphanedBytesMax);
+  if (may_go &&
+      SendToCluster(request, request.deadline - now_, services_.cluster,
+                    [this, &request](const auto& result) { OnResult(request, result); })) {
+    request.state = State::kSent;
+    request.round = round_;
+    ++in_flight_;
+  } else {
+    const std::string_view why = now_ < request.deadline ? "too many requests are waiting" : "";
+    Finish(request, request.round, {.outcome = Outcome::kTimedOut, .error = why});
+  }
+}
+
+void Session::OnResult(RelayedRequest& request, const client::Result& result) {
+  --in_flight_;
+  if (link_ == nullptr) return;
+  now_ = services_.clock.Now();
+  const uint64_t sent_in_round = request.round;
+  for (RelayedRequest* next = &request; next != nullptr;) {
+    if (!HasRoomForReply(*next, result)) {
+      next->state = State::kPostponed;
+      break;
+    }
+    next = Finish(*next, sent_in_round, result);
+  }
+  Settle();
+  link_->Wake();
+}
+
+bool Session::HasRoomForReply(const RelayedRequest& request, const client::Result& result) const {
+  if (!request.is_read || bytes_ + link_->Unsent() < kRepliesBytesMax) return true;
+  if (&request == &requests_.front() && link_->Unsent() < kRepliesBytesMax) return true;
+  return ReplyBytesOf(result) <= kSmallBytesMax;
+}
+
+RelayedRequest* Session::Finish(RelayedRequest& request, uint64_t sent_in_round,
+                                const client::Result& result) {
+  const bool is_late = result.outcome == Outcome::kTimedOut;
+  const bool is_uncertain = result.outcome == Outcome::kUncertain;
+  Traffic& traffic = services_.traffic;
+  traffic.late += is_late;
+  traffic.uncertain += is_uncertain;
+  (request.is_read ? traffic.reads : traffic.writes).Record(now_ - request.arrived);
+
+  if (request.form == Form::kWatch) NoteWatched(request, result, client_.multi);
+  Reply reply(&request == &requests_.front() ? link_->Output() : request.reply, request.protocol);
+  WriteResult(request, result, reply);
+  request.state = State::kAnswered;
+
+  RelayedRequest* twin = nullptr;
+  order_.Remove(request, [&](RelayedRequest& follower) {
+    if (is_late || is_uncertain) return unblocked_.push_back(&follower);
+    // Both were waiting when the read left, so its result is a right one for both.
+    if (twin == nullptr && follower.round <= sent_in_round && IsSameRead(request, follower)) {
+      twin = &follower;
+    } else {
+      Unblock(follower);
+    }
+  });
+  request.args.Clear();
+  Recount(request);
+  return twin;
+}
+
+// A long pipeline on one key does not time out while it gets on. A deadline for reads stays.
+void Session::Unblock(RelayedRequest& request) {
+  if (!request.is_read || !services_.timeouts.read) request.deadline = DeadlineFor(request, now_);
+  unblocked_.push_back(&request);
+}
+
+// Sends the requests that have become free to go, and passes on the replies that are next.
+void Session::Settle() {
+  do {
+    // By index, since a request that fails at once unblocks others.
+    for (size_t i = 0; i < unblocked_.size(); ++i) Send(*unblocked_[i]);
+    unblocked_.clear();
+    bool passed_any = false;
+    for (; !requests_.empty() && requests_.front().state == State::kAnswered; passed_any = true) {
+      link_->Output() += requests_.front().reply;
+      bytes_ -= requests_.front().bytes;
+      requests_.pop_front();
+    }
+    last_runs_alone_ &= !requests_.empty();
+    if (last_runs_alone_ && passed_any && requests_.size() == 1 &&
+        --requests_.front().blockers == 0) {
+      Unblock(requests_.front());
+    }
+  } while (!unblocked_.empty());
+}
+
+void Session::Recount(RelayedRequest& request) {
+  const size_t before = std::exchange(request.bytes, request.MemoryBytes());
+  bytes_ += request.bytes - before;
+}
+
+void Session::Close() {
+  if (std::exchange(link_, nullptr) == nullptr) return;
+  // What the library holds stays counted, since it has its own copy.
+  for (RelayedRequest& request : requests_) {
+    if (request.state != State::kSent) bytes_ -= request.bytes;
+  }
+  services_.orphaned_bytes += bytes_;
+  // The callbacks that are still to come do not look at their requests.
+  std::deque<RelayedRequest>().swap(requests_);
+  spread_keys_.Clear();
+  order_ = {};
+  client_.multi.End();
+  ReleaseSpareMemory();
+}
+
+size_t Session::MemoryBytes() const {
+  // The library keeps a copy of each request for its retries.
+  return 2 * bytes_ + spread_keys_.MemoryBytes() + order_.MemoryBytes() + parser_.MemoryBytes() +
+         local_reply_.capacity() + client_.MemoryBytes();
+}
+
+void Session::ReleaseSpareMemory() {
+  parser_.ReleaseMemory();
+  order_.ReleaseSpareMemory();
+  std::string().swap(local_reply_);
+}
+
+}  // namespace gimbal::proxy

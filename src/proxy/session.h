@@ -1,0 +1,154 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/latency_counts.h"
+#include "base/time.h"
+#include "command/command.h"
+#include "gimbal/client.h"
+#include "proxy/key_order.h"
+#include "proxy/relayed_request.h"
+
+namespace gimbal::proxy {
+
+struct Timeouts {
+  // For a request with all its retries.
+  Duration request = 3s;
+  // For a read of keys, counted from its arrival. Without it, reads have the other one.
+  std::optional<Duration> read;
+};
+
+struct Traffic {
+  uint64_t commands = 0;
+  uint64_t sessions_opened = 0;
+  // Requests that were given up with TRYAGAIN, and with UNCERTAIN.
+  uint64_t late = 0;
+  uint64_t uncertain = 0;
+  LatencyCounts reads;
+  LatencyCounts writes;
+};
+
+// What the sessions of one thread share.
+struct SessionServices {
+  const Clock& clock;
+  Commands& commands;
+  client::Client& cluster;
+  Timeouts timeouts;
+  Traffic traffic;
+  // Of the requests that the library still holds for connections that have closed.
+  size_t orphaned_bytes = 0;
+};
+
+// One client's conversation with the proxy. Commands without keys are answered here, by the code
+// that a server uses, and the others are relayed through the client library.
+//
+// - Replies leave in the order of the requests.
+// - Requests on the same key take effect in their order. A request whose keys are not known, such
+//   as SCAN, runs alone: after all earlier requests, and before any later one is read.
+// - An MGET that spans slots becomes one GET for each key. All that is read from the connection
+//   together reaches the library before its next Poll(), and so is one batch.
+// - The requests and the replies that it holds are bounded, whatever the client sends or reads.
+// - It must not be destroyed while HasRequestsInFlight().
+class Session {
+ public:
+  class Link {
+   public:
+    virtual std::string& Output() = 0;
+    virtual size_t Unsent() const = 0;
+    // There is new output, or MemoryBytes() has changed. It may call Close().
+    virtual void Wake() = 0;
+
+   protected:
+    ~Link() = default;
+  };
+
+  Session(SessionServices& services, Link& link);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session();
+
+  // Goes on with what had to wait for room, and then reads requests from `input` for as long as it
+  // is Ready(), or for one turn's worth of work. Returns how many bytes it has finished with.
+  size_t Receive(std::string_view input);
+  // Whether the last Receive() stopped for another reason than the end of the whole requests.
+  bool stalled() const { return stalled_; }
+  // Whether Receive() would take a request.
+  bool Ready() const;
+  // Whether Receive() has something to do, even with no input.
+  bool CanResume() const;
+
+  bool Idle() const { return requests_.empty() && !IsSpreading(); }
+  // The connection should be closed once its output has been sent.
+  bool Finished() const { return client_.quit && Idle(); }
+  bool Authenticated() const { return client_.rights != Rights::kNone; }
+  bool HasOpenTransaction() const { return client_.multi.bytes > 0; }
+
+  // The connection is over. Requests that have not been sent never will be.
+  void Close();
+  bool HasRequestsInFlight() const { return in_flight_ > 0; }
+
+  size_t MemoryBytes() const;
+  void ReleaseSpareMemory();
+
+ private:
+  using Form = RelayedRequest::Form;
+
+  bool HasRoom() const;
+  bool IsSpreading() const { return next_spread_key_ < spread_keys_.args().size(); }
+  bool CanResendFirst() const;
+
+  // Returns an estimate of the work that it did here.
+  Duration Dispatch(Args args);
+  Duration RunLocally(const Command& command, Args args);
+  void RelayOnKeys(const Route& route, Args args);
+  void RelayAlone(Form form, Args args);
+  void BeginSpreading(Args mget);
+  void Spread();
+  void Answer(std::string_view reply);
+
+  RelayedRequest& Enqueue(Form form, Args args, bool is_read);
+  void Admit(RelayedRequest& request);
+  Instant DeadlineFor(const RelayedRequest& request, Instant now) const;
+  void Send(RelayedRequest& request);
+  void OnResult(RelayedRequest& request, const client::Result& result);
+  bool HasRoomForReply(const RelayedRequest& request, const client::Result& result) const;
+  // Returns the next request that may have the same result, if there is one.
+  RelayedRequest* Finish(RelayedRequest& request, uint64_t sent_in_round,
+                         const client::Result& result);
+  void Unblock(RelayedRequest& request);
+  void Settle();
+  void Recount(RelayedRequest& request);
+
+  SessionServices& services_;
+  // Null once it is closed.
+  Link* link_;
+  ClientState client_;
+  RequestParser parser_;
+  std::string local_reply_;
+  bool stalled_ = false;
+  // Counts the calls to Receive(). The library sends nothing during one.
+  uint64_t round_ = 0;
+  Instant now_;
+
+  std::deque<RelayedRequest> requests_;
+  KeyOrder order_;
+  // For Settle() to send.
+  std::vector<RelayedRequest*> unblocked_;
+  // The last of `requests_` must run alone.
+  bool last_runs_alone_ = false;
+  size_t in_flight_ = 0;
+  // The sum of the requests' `bytes`.
+  size_t bytes_ = 0;
+
+  // The keys of an MGET that spans slots, and the first that has not been made a request.
+  HeldArgs spread_keys_;
+  size_t next_spread_key_ = 0;
+};
+
+}  // namespace gimbal::proxy

@@ -1,0 +1,116 @@
+#include "proxy/worker.h"
+
+#include <pthread.h>
+
+#include <utility>
+
+#include "base/check.h"
+
+namespace gimbal::proxy {
+namespace {
+
+// For a client to take its last replies, after the requests have had their timeout.
+constexpr Duration kLastRepliesTime = 1s;
+
+ClusterMap MapOfOneNode(const ServerInfo& self) {
+  ClusterMap map;
+  const Tablet all{.slots = kAllSlots,
+                   .epoch = Epoch{1},
+                   .members = {{self.id, 0}},
+                   .started = true,
+                   .settled = Epoch{1}};
+  CHECK(map.Apply({.cluster = 1, .to = 1, .servers = {self}, .tablets = {all}}));
+  return map;
+}
+
+}  // namespace
+
+Worker::Worker(const Setup& setup, MemoryPool& pool)
+    : self_(setup.self),
+      map_(MapOfOneNode(self_)),
+      commands_(*this, setup.users),
+      memory_(pool, setup.workers),
+      cluster_(setup.cluster),
+      sessions_{clock_, commands_, cluster_, setup.timeouts},
+      services_{loop_, memory_, sessions_} {
+  loop_.Watch(cluster_.descriptor(), *this, {.read = true});
+}
+
+Worker::~Worker() { Stop(); }
+
+void Worker::Start() {
+  thread_ = std::thread([this] {
+    pthread_setname_np(pthread_self(), "proxy");
+    while (!stopping_) Turn();
+  });
+}
+
+void Worker::Stop() {
+  if (!thread_.joinable()) return;
+  loop_.Post([this] { stopping_ = true; });
+  thread_.join();
+}
+
+// The requests of all connections that are read in one turn leave together, one message a server.
+void Worker::Turn() {
+  cluster_.Poll();
+  FinishConnectionsTurns();
+  std::erase_if(orphans_, [](const auto& session) { return !session->HasRequestsInFlight(); });
+  if (leave_by_) has_left_ = connections_.empty() || loop_.Now() >= *leave_by_;
+  loop_.Poll(services_.woken.empty() ? loop_.Now() + cluster_.NextTimeout() : Instant{});
+}
+
+void Worker::FinishConnectionsTurns() {
+  const Instant now = loop_.Now();
+  while (Connection* stranger = services_.strangers.NextUnwelcome(now)) stranger->TurnAway();
+  finishing_.swap(services_.woken);
+  for (Connection* connection : finishing_) {
+    if (connection->FinishTurn(now)) continue;
+    orphans_.push_back(connection->TakeSession());
+    connections_.erase(connection);
+  }
+  finishing_.clear();
+  memory_.Reclaim(now);
+}
+
+void Worker::Adopt(Socket socket, const TlsContext& tls) {
+  loop_.Post([this, socket = std::make_shared<Socket>(std::move(socket)), tls] {
+    if (leave_by_) return;
+    connections_.insert(std::make_unique<Connection>(services_, std::move(*socket), tls.Accept()));
+  });
+}
+
+void Worker::SetUsers(Users users) {
+  loop_.Post([this, users = std::move(users)] { commands_.SetUsers(users); });
+}
+
+void Worker::Leave() {
+  loop_.Post([this] {
+    leave_by_ = loop_.Now() + sessions_.timeouts.request + kLastRepliesTime;
+    for (const auto& connection : connections_) connection->Drain();
+  });
+}
+
+std::future<Worker::Vitals> Worker::AskForVitals() {
+  auto promise = std::make_shared<std::promise<Vitals>>();
+  loop_.Post([this, promise] { promise->set_value(TakeVitals()); });
+  return promise->get_future();
+}
+
+Worker::Vitals Worker::TakeVitals() const {
+  Vitals vitals{sessions_.traffic, cluster_.counters(), memory_.usage(), connections_.size(),
+                cluster_.unfinished()};
+  if (!cluster_.ready()) vitals.trouble = cluster_.last_trouble();
+  return vitals;
+}
+
+NodeFacts Worker::Facts() const {
+  const ClientMemory::Usage usage = memory_.usage();
+  return {.clients = connections_.size(),
+          .connections_made = sessions_.traffic.sessions_opened,
+          .memory_used = usage.fixed_bytes + usage.buffered_bytes,
+          .commands = sessions_.traffic.commands,
+          .uptime = clock_.Now() - started_at_};
+}
+
+}  // namespace gimbal::proxy

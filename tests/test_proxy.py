@@ -1,0 +1,214 @@
+"""`gimbal proxy`, as one plain connection sees it."""
+
+import os
+import random
+import re
+import signal
+import socket
+
+import pytest
+
+from commands.random_commands import RandomCommands
+from commands.test_differential import agree
+from harness import (GIMBAL, SLOTS, Connection, PortBlock, Process, SecureCluster, encode, hostile, key_in, load,
+                     members, run_gimbal, wait_until)
+from harness.http import get
+
+MIB = 2**20
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    return new_cluster(threads=2, disks=False)
+
+
+@pytest.fixture
+def proxy(cluster):
+    return cluster.connect(cluster.add_proxy().name)
+
+
+def metric(process, name):
+    text = get(process.port + 1, "/metrics").text
+    return sum(float(value) for value in re.findall(rf"^gimbal_proxy_{name}{{.*}} (\S+)$", text, re.MULTILINE))
+
+
+@pytest.mark.parametrize("protocol, depth", [(2, 100), (3, 100), (3, 1)])
+def test_replies_are_those_of_redis(proxy, new_redis, protocol, depth):
+    redis = new_redis()[1]
+    for connection in (proxy, redis):
+        connection.call("HELLO", protocol)
+    requests = list(RandomCommands(seed=protocol * depth).requests(4000))
+    for start in range(0, len(requests), depth):
+        batch = requests[start:start + depth]
+        for i, replies in enumerate(zip(proxy.pipeline(batch), redis.pipeline(batch)), start):
+            assert agree(requests[i], *replies), (replies, requests[max(0, i - 12):i + 1])
+
+
+def test_mget_and_pipelines_span_slots_and_keep_each_keys_order(proxy):
+    keys, counts, rng = [f"k{i}" for i in range(30)], {}, random.Random(1)
+    commands, expected = [("HSET", "hash", "f", 1)], [1]
+    for _ in range(3000):
+        key, some = rng.choice(keys), rng.choices(keys, k=4)
+        if rng.random() < 0.3:
+            counts[key] = counts.get(key, 0) + 1
+            commands.append(("INCR", key))
+            expected.append(counts[key])
+        else:
+            commands += [("GET", key), ("MGET", *some, "hash")]
+            values = [str(counts[one]) if one in counts else None for one in (key, *some)]
+            expected += [values[0], [*values[1:], None]]
+    assert proxy.pipeline(commands) == expected
+    assert proxy.call("MGET", *keys * 2000) == [str(counts[key]) for key in keys] * 2000
+    assert proxy.call("MSET", "k1", 1, "k2", 2).code == "CROSSSLOT"
+
+
+def test_versions_and_a_clients_own_once_pass_through(proxy):
+    version = proxy.call("SETV", "k", "a", "ONCE", 1, 1)
+    assert proxy.call("SETV", "k", "b", "NX") == f"CONFLICT {version}"
+    assert proxy.call("SETV", "k", "b", "ONCE", 1, 1) == version
+    assert proxy.call("GETV", "k") == ["a", version]
+    assert proxy.call("DELV", "k", "IFVERSION", version) > version
+    assert proxy.pipeline([("ONCE", 1, 2, 0, "INCR", "n")] * 2) == [1, 1]
+
+
+def test_a_watch_holds_across_a_move_and_notices_a_write(cluster, proxy):
+    key, other = key_in(20), cluster.connect("p1")
+    transaction = [("MULTI",), ("INCR", key), ("PING",), ("EXEC",)]
+    assert proxy.pipeline([("SET", key, 1), ("WATCH", key)]) == ["OK", "OK"]
+    cluster.admin("move", "10-29", "--to", cluster.outsiders(cluster.tablet(20))[0])
+    assert proxy.pipeline(transaction)[-1] == [2, "PONG"]
+    assert proxy.call("WATCH", key) == "OK"
+    assert other.call("SET", key, 2) == "OK"
+    assert proxy.pipeline([*transaction, ("GET", key)])[-2:] == [None, "2"]
+    assert proxy.pipeline([("MULTI",), ("GET", "a"), ("GET", "b"), ("EXEC",)])[-1].code == "CROSSSLOT"
+
+
+def test_scan_dbsize_and_flushall_cover_the_cluster_while_slots_move(cluster, proxy):
+    records = load(cluster.client(), (0, SLOTS - 1), SLOTS)
+    cursor, keys = proxy.call("SCAN", 0, "COUNT", 1000)
+    # Slots that the scan has passed, and others that it has not, change hands.
+    for slots, server in (("0-1500", "s2"), ("9000-12000", "s1")):
+        cluster.admin("move", slots, "--to", server)
+    while cursor != "0":
+        cursor, more = proxy.call("SCAN", cursor, "COUNT", 1000)
+        keys += more
+    assert sorted(keys) == sorted(records)
+    assert proxy.pipeline([("SET", "one more", 1), ("DBSIZE",), ("FLUSHALL",), ("SET", "k", 1), ("DBSIZE",)]) == [
+        "OK", SLOTS + 1, "OK", "OK", 1]
+
+
+def test_a_late_key_is_a_tryagain_element_and_never_nil(new_cluster):
+    cluster = new_cluster(servers=6, disks=False)
+    stopped = members(cluster.tablet(0))
+    # Slot 1 goes to the three other servers.
+    cluster.admin("move", "1-1", "--to", cluster.outsiders(cluster.tablet(0))[0], "--new-backups")
+    process = cluster.add_proxy("--read-deadline-ms", 500, "--timeout-ms", 30_000)
+    proxy = cluster.connect("p1")
+    late, other = key_in(0), key_in(0, "other")
+    assert proxy.pipeline([("SET", late, "v"), ("SET", key_in(1), "w")]) == ["OK", "OK"]
+    for name in stopped:
+        cluster[name].pause()
+    wait_until(lambda: proxy.call("MGET", late, key_in(1))[1] == "w", "the other key to be served")
+    replies = proxy.pipeline([("MGET", late, key_in(1)), ("MGET", late, other), ("GET", late), ("PING",)])
+    assert [reply.code for reply in (replies[0][0], *replies[1], replies[2])] == ["TRYAGAIN"] * 4
+    assert replies[3] == "PONG"
+    assert metric(process, "late_total") >= 3
+    for name in stopped:
+        cluster[name].resume()
+    wait_until(lambda: proxy.call("GET", late) == "v", "the key to be served again")
+
+
+def test_large_replies_wait_for_a_client_that_sends_all_before_it_reads(cluster):
+    process = cluster.add_proxy("--memory", "128M")
+    proxy, keys = cluster.connect("p1"), [f"k{i}" for i in range(100)]
+    assert set(proxy.pipeline([("SET", key, key.ljust(MIB)) for key in keys])) == {"OK"}
+    replies = proxy.pipeline([*(("GET", key) for key in keys * 3), *[("ECHO", "e" * MIB)] * 10, ("DEL", keys[0])])
+    assert [reply[:3].strip() for reply in replies[:300]] == keys * 3 and replies[-1] == 1
+    assert process.peak_resident_bytes() < 128 * MIB
+
+
+def test_every_command_at_its_largest_harms_nobody_else(new_cluster):
+    cluster = new_cluster(servers=3, memory="1G", disks=False)
+    process = cluster.add_proxy("--memory", "256M", "--timeout-ms", 30_000)
+    with hostile.innocent_client(process.port) as answers:
+        for _ in hostile.attack(process.port):
+            pass
+    assert answers and [answer for answer in answers if answer[3] is not None] == []
+    assert process.peak_resident_bytes() <= 1.1 * 256 * MIB
+
+
+def test_a_request_that_is_too_large_to_relay_is_refused_alone(cluster, proxy):
+    assert proxy.call("DEL", *["k"] * 65_535).startswith("ERR request too large")
+    assert proxy.call("PING") == "PONG"
+    assert proxy.call("GIMBAL", "MULTIPLEX").code == "ERR"
+    assert metric(cluster["p1"], "connections") == 1
+
+
+def test_unix_socket_restart_and_sigterm(cluster, tmp_path):
+    path = tmp_path / "proxy.sock"
+    process = cluster.add_proxy("--socket", path, "--threads", 2)
+    process.restart()
+    wait_until(lambda: get(process.port + 1, "/readyz").status == 200, "the proxy to be ready")
+    with socket.socket(socket.AF_UNIX) as client:
+        client.connect(str(path))
+        client.sendall(encode("SET", "k", "v") + encode("GET", "k"))
+        client.shutdown(socket.SHUT_WR)
+        assert client.makefile("rb").read() == b"+OK\r\n$1\r\nv\r\n"
+
+    # The write cannot commit until the backup is back, or is replaced.
+    backup, proxy = cluster[cluster.tablet(0)["backups"][0]], cluster.connect("p1")
+    before = metric(process, "commands_total")
+    backup.pause()
+    proxy.send("INCR", key_in(0))
+    wait_until(lambda: metric(process, "commands_total") > before, "the proxy to read the request")
+    process.terminate()
+    backup.resume()
+    assert proxy.read() == 1
+    assert process.wait() == 0 and not path.exists()
+
+
+def test_tls_and_users_on_both_sides(new_cluster):
+    cluster = new_cluster(servers=3, kind=SecureCluster)
+    process, secrets = cluster.add_proxy(), cluster.secrets
+    writer, reader = cluster.connect("p1"), cluster.connect("p1")
+    assert [reply.code for reply in writer.pipeline([("GET", "a"), ("MGET", "a", "b"), ("DBSIZE",)])] == ["NOAUTH"] * 3
+    assert writer.pipeline([("AUTH", secrets.values["password"]), ("SET", "a", 1)]) == ["OK", "OK"]
+    assert reader.pipeline([("AUTH", "reader", secrets.values["reader"]), ("MGET", "a", "b")]) == ["OK", ["1", None]]
+    for command in ("DEL a", "FLUSHALL", "ONCE 1 1 0 DEL a", "TRANSACT a 0 2 DEL a"):
+        assert reader.call(*command.split()).code == "NOPERM"
+    with Connection(process.port) as plain, pytest.raises((ConnectionError, ValueError)):
+        plain.call("PING")
+
+    secrets["users"].write_text(f"default read-write {secrets.values['password']}\n")
+    os.kill(process.pid, signal.SIGHUP)
+    wait_until(lambda: "reloaded" in process.log(), "the reload")
+    assert reader.call("MGET", "a", "b").code == "NOAUTH"
+    assert writer.call("GET", "a") == "1"
+
+
+def test_it_refuses_to_listen_beyond_loopback_without_credentials():
+    result = run_gimbal("proxy", "--servers", "127.0.0.1:1", "--bind", "0.0.0.0")
+    assert result.returncode == 2 and "--token-file, --users-file" in result.stderr
+
+
+def test_a_wrong_address_is_named(request, tmp_path):
+    assert run_gimbal("proxy", "--servers", "nowhere").returncode == 2
+    ports = PortBlock()
+    request.addfinalizer(ports.release)
+    nobody = f"127.0.0.1:{ports.first + 2}"
+    command = [GIMBAL, "proxy", "--servers", nobody, "--port", ports.first, "--timeout-ms", 200]
+    process = Process("p1", ports.first, command, tmp_path).start()
+    request.addfinalizer(process.kill)
+    wait_until(lambda: f"{nobody} could not be reached" in process.log(), "the warning")
+    assert get(process.port + 1, "/readyz").status == 503
+    with Connection(process.port) as proxy:
+        assert re.fullmatch(f"TRYAGAIN .*{nobody}.*", proxy.call("GET", "k"))
+
+
+@pytest.mark.parametrize("client", ["stock", "gimbal"])
+def test_the_load_generator_runs_through_it(cluster, client):
+    process = cluster.add_proxy()
+    result = run_gimbal("bench", "--servers", process.address, "--client", client, "--load",
+                        "--auction", 40, "--keys", 10_000, "--rate", 4000, "--duration", 1)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert metric(process, "read_seconds_count") > 0
