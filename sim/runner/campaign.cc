@@ -4,7 +4,10 @@
 #include <chrono>
 #include <cstdio>
 #include <fstream>
+#include <map>
 #include <sstream>
+#include <utility>
+#include <vector>
 
 #include "sim/world/failure.h"
 
@@ -100,13 +103,20 @@ bool RunCampaign(std::span<const Trial> trials, size_t jobs, std::set<std::strin
 
 bool HuntPlantedBugs(std::span<const Trial> trials, size_t jobs,
                      const std::set<std::string>& bugs) {
+  // A hunt ends at the first failure, so it tries every case once before any twice, and those that
+  // have been quick before the others.
+  std::vector<Trial> ordered(trials.begin(), trials.end());
+  std::map<const Case*, uint64_t> events;
   size_t missed = 0;
   for (const std::string& bug : bugs) {
+    std::ranges::stable_sort(
+        ordered, {}, [&](const Trial& trial) { return std::pair(trial.seed, events[trial.what]); });
     Plant(bug);
     bool caught = false;
     size_t runs = 0;
-    RunInPool(trials, jobs, [&](const Trial& trial, const Result& result) {
+    RunInPool(ordered, jobs, [&](const Trial& trial, const Result& result) {
       ++runs;
+      events[trial.what] = std::max(events[trial.what], result.events);
       caught = !result.failure.empty();
       if (caught) {
         fmt::print("caught {} in {} runs, by {}: {}\n", bug, runs, HowToRepeat(trial),
