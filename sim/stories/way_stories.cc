@@ -149,7 +149,7 @@ void AWrongChoiceIsCorrected(Story& s) {
 }
 
 // Virtual time makes no shard busy, so the source's reports are made to say that it is.
-void ASaturatedSourceSharesItsRangeAmongItsBackups(Story& s) {
+void ABusySourceSharesItsRangeAmongItsBackups(Story& s) {
   const Tablet before = s.tablet();
   auto truth = s.Lose<LatencyReport>([&](const Envelope& envelope) {
     LatencyReport report = *envelope.As<LatencyReport>();
@@ -234,8 +234,8 @@ std::vector<Script> WayStories() {
           {"every-change-of-way-keeps-every-write", EveryChangeOfWayKeepsEveryWrite},
           {"a-change-of-way-copies-nothing-again", AChangeOfWayCopiesNothingAgain},
           {"a-wrong-choice-is-corrected", AWrongChoiceIsCorrected},
-          {"a-saturated-source-shares-its-range-among-its-backups",
-           ASaturatedSourceSharesItsRangeAmongItsBackups},
+          {"a-busy-source-shares-its-range-among-its-backups",
+           ABusySourceSharesItsRangeAmongItsBackups},
           {"a-cancelled-move-takes-its-writes-back", ACancelledMoveTakesItsWritesBack},
           {"a-move-is-cancelled-before-its-handover", AMoveIsCancelledBeforeItsHandover},
           {"a-move-is-cancelled-though-its-source-is-gone", AMoveIsCancelledThoughItsSourceIsGone}};

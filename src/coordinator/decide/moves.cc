@@ -149,7 +149,8 @@ bool Moves::KeepOnCourse(MoveId id, const Course& course) {
   bool moving = false;
   for (const Leg& leg : course.legs) {
     for (const Tablet& tablet : context_.map().Overlapping(leg.slots)) {
-      if (tablet.move != id) continue;
+      // The balancer's steps share an id, and a later one may have taken a part that had arrived.
+      if (tablet.move != id || (!course.cancelled && FinalMembers(tablet) != leg.to)) continue;
       moving = true;
       std::vector<Tablet> next = Steer(context_, course, leg, tablet, sharing);
       if (!next.empty() && next.front().epoch != tablet.epoch) {
@@ -193,8 +194,9 @@ std::set<Slot> Moves::HeldBack() const {
         if (tablet.move != id) continue;
         const bool redirects = FinalMembers(tablet).front() != tablet.Owner();
         const bool goes_on = record.course.cancelled && FinalMembers(tablet) == leg.from;
-        if ((is_copying && redirects) || (goes_on && !tablet.started))
+        if ((is_copying && redirects) || (goes_on && !tablet.started)) {
           held.insert(tablet.slots.first);
+        }
       }
     }
   }

@@ -19,7 +19,7 @@ constexpr double kWindowRequestsMin = 200;
 // than two windows.
 constexpr int kEvidenceForAChange = 6;
 constexpr double kFarOver = 2 * kLatencyBound;
-// Has one report of a shard that is not moving anything.
+// Just long enough to include a report from a shard that is not moving anything.
 constexpr Duration kOverloadWindow = 300ms;
 // How long the latency after a move is measured for.
 constexpr Duration kAfterWindow = 2s;
