@@ -79,7 +79,7 @@ def define(parser):
 def sockets_of(pid):
     """For each connection of the process, the port that it goes to and how many packets with data it has sent."""
     text = subprocess.run(["ss", "-tinpOH", "state", "established"], check=True, capture_output=True, text=True).stdout
-    return [(int(line.split()[3].rpartition(":")[2]), int(sent[1]) if (sent := re.search(r"data_segs_out:(\d+)", line)) else 0)
+    return [(int(line.split()[3].rpartition(":")[2]), sum(map(int, re.findall(r"data_segs_out:(\d+)", line))))
             for line in text.splitlines() if f"pid={pid}," in line]
 
 

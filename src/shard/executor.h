@@ -54,6 +54,8 @@ class Executor {
   // An estimate for the last of either.
   Duration work() const { return work_; }
 
+  const SlotTable& slots() const { return tablets_.slots(); }
+
   static Result ReplyOverloaded(Reply& reply);
 
  private:

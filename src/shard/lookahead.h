@@ -19,6 +19,7 @@ class Lookahead {
 
   // Of all that were noted since the last call.
   void Fetch() { prefetcher_.Fetch(); }
+  const Prefetcher& noted() const { return prefetcher_; }
 
  private:
   RequestParser parser_;

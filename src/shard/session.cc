@@ -78,6 +78,7 @@ size_t Session::Receive(std::string_view input) {
     }
     if (input.size() <= unforeseen) {
       unforeseen = input.size() - services_.lookahead.Note(input);
+      if (multiplexer_) services_.group.Prefetch(services_.self.shard, services_.lookahead.noted());
       services_.lookahead.Fetch();
     }
     const auto status = parser_.Parse(input);

@@ -74,4 +74,15 @@ ShardGroup::Visit ShardGroup::TryRead(uint16_t shard, const Read& read, std::str
   return visit;
 }
 
+void ShardGroup::Prefetch(uint16_t from, const Prefetcher& keys) {
+  // With a key or so for each shard, there is nothing to fetch side by side.
+  if (keys.size() < 2 * members_.size()) return;
+  for (size_t shard = 0; shard < members_.size(); ++shard) {
+    Member& member = members_[shard];
+    if (shard == from || !member.lock.TryVisit(/*spins=*/false)) continue;
+    if (member.executor != nullptr) keys.FetchFrom(member.executor->slots());
+    member.lock.EndVisit();
+  }
+}
+
 }  // namespace gimbal

@@ -13,6 +13,7 @@
 #include "shard/executor.h"
 #include "shard/forwarded_request.h"
 #include "shard/shard_lock.h"
+#include "tablet/slots/prefetcher.h"
 
 namespace gimbal {
 
@@ -74,6 +75,8 @@ class ShardGroup {
     bool spins;
   };
   Visit TryRead(uint16_t shard, const Read& read, std::string& out, Duration& work);
+  // Fetches the keys' records from the other shards that are not busy.
+  void Prefetch(uint16_t from, const Prefetcher& keys);
 
  private:
   struct Member {
