@@ -109,6 +109,8 @@ def measure_steady(args, cluster, generator, name, *flags):
         tell("unmeasured")
         sockets, seconds = sockets_of(generator.pid), time.monotonic() - began
     phase = generator.summary(name)["phases"]["before"]
+    if phase["served_per_second"] < 0.9 * args.rate:
+        raise SystemExit(f"{name}: only {phase['served_per_second']:,.0f} keys/s were served; this machine needs a lower --rate")
     ports = collections.Counter(port for port, _ in sockets)
     return {
         "case": name,
