@@ -1,8 +1,10 @@
 """`gimbal proxy`, as one plain connection sees it."""
 
+import contextlib
 import os
 import random
 import re
+import resource
 import signal
 import socket
 
@@ -135,6 +137,32 @@ def test_every_command_at_its_largest_harms_nobody_else(new_cluster):
             pass
     assert answers and [answer for answer in answers if answer[3] is not None] == []
     assert process.peak_resident_bytes() <= 1.1 * 256 * MIB
+
+
+def test_many_long_pipelines_wait_instead_of_being_refused(cluster):
+    process = cluster.add_proxy("--memory", "128M", "--timeout-ms", 50_000)
+    clients = [cluster.connect("p1") for _ in range(50)]
+    for server in cluster.servers:
+        server.pause()
+    for client in clients:
+        client.socket.sendall(b"".join(encode("GET", number) for number in range(500)))
+    wait_until(lambda: 8000 <= metric(process, "commands_total") == metric(process, "commands_total"),
+               "the proxy to read all that it will")
+    for server in cluster.servers:
+        server.resume()
+    assert {client.read() for client in clients for _ in range(500)} == {None}
+
+
+def test_idle_clients_cannot_take_the_descriptors_that_reach_the_cluster(cluster):
+    process = cluster.add_proxy()
+    resource.prlimit(process.pid, resource.RLIMIT_NOFILE, (256, 256))
+    first = cluster.connect("p1")
+    assert first.call("SET", "k", "v") == "OK"
+    for _ in range(300):
+        with contextlib.suppress(ConnectionError):
+            cluster.connect("p1").call("PING")
+    # A scan needs new connections, to the shards themselves.
+    assert first.scan("COUNT", 1000) == ["k"]
 
 
 def test_a_request_that_is_too_large_to_relay_is_refused_alone(cluster, proxy):

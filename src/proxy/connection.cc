@@ -30,6 +30,11 @@ Connection::Connection(Services& services, Socket socket, std::unique_ptr<TlsSes
   AskForTurn();
 }
 
+// The kernel gives out the lowest number that is free, so the highest eighth is the reserve.
+bool Connection::TakesAReservedDescriptor(const Socket& socket) {
+  return static_cast<size_t>(socket.fd()) >= DescriptorLimit() / 8 * 7;
+}
+
 void Connection::OnReady(Readiness ready) {
   // A Unix socket reports a failure as soon as the client closes it, but has its last requests.
   if (ready.read && !broken_ && !services_.memory.IsExceeded()) {
@@ -93,7 +98,7 @@ bool Connection::MayStay() {
            Strangers<Connection>::kBytesMax;
   }
   services_.strangers.Remove(stranger_);
-  if (account_.Admit(FixedBytes())) return true;
+  if (!TakesAReservedDescriptor(stream_.socket()) && account_.Admit(FixedBytes())) return true;
   if (session_->Idle()) {
     stream_.Output() += "-ERR max number of clients reached\r\n";
     std::ignore = stream_.Flush();

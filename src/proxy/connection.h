@@ -28,6 +28,9 @@ class Connection final : private Watcher, private Session::Link, private ClientM
   Connection(Services& services, Socket socket, std::unique_ptr<TlsSession> tls);
   ~Connection() override { services_.strangers.Remove(stranger_); }
 
+  // Whether its descriptor is among those that are kept for reaching the cluster, and for probes.
+  static bool TakesAReservedDescriptor(const Socket& socket);
+
   // Sends its replies, and goes on with input that had to wait. Returns false when it is over.
   bool FinishTurn(Instant now);
   // It ends at its next turn.

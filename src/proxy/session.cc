@@ -18,6 +18,8 @@ using State = RelayedRequest::State;
 
 // Deep enough for a dozen auctions, or for a pipeline of writes to fill a round trip.
 constexpr size_t kRequestsMax = 512;
+// While the library is half full, so that many long pipelines slow down instead of being refused.
+constexpr size_t kRequestsMaxInACrowd = 8;
 // No more requests are read while a session holds this much. One of any size is let past.
 constexpr size_t kBufferedBytesMax = 1 * kMiB;
 // The size of a read's reply is not known until it comes. Beyond this, a large one is dropped, and
@@ -69,7 +71,9 @@ Session::~Session() {
 }
 
 bool Session::HasRoom() const {
-  return requests_.size() < kRequestsMax && bytes_ + link_->Unsent() < kBufferedBytesMax;
+  const bool is_crowded = services_.cluster.unfinished() >= services_.requests_max / 2;
+  return requests_.size() < (is_crowded ? kRequestsMaxInACrowd : kRequestsMax) &&
+         bytes_ + link_->Unsent() < kBufferedBytesMax;
 }
 
 bool Session::Ready() const {

@@ -40,6 +40,8 @@ struct SessionServices {
   Commands& commands;
   client::Client& cluster;
   Timeouts timeouts;
+  // As in the library's options.
+  size_t requests_max = 0;
   Traffic traffic;
   // Of the requests that the library still holds for connections that have closed.
   size_t orphaned_bytes = 0;

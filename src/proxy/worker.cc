@@ -31,7 +31,7 @@ Worker::Worker(const Setup& setup, MemoryPool& pool)
       commands_(*this, setup.users),
       memory_(pool, setup.workers),
       cluster_(setup.cluster),
-      sessions_{clock_, commands_, cluster_, setup.timeouts},
+      sessions_{clock_, commands_, cluster_, setup.timeouts, setup.cluster.requests_max},
       services_{loop_, memory_, sessions_} {
   loop_.Watch(cluster_.descriptor(), *this, {.read = true});
 }
@@ -76,6 +76,9 @@ void Worker::FinishConnectionsTurns() {
 void Worker::Adopt(Socket socket, const TlsContext& tls) {
   loop_.Post([this, socket = std::make_shared<Socket>(std::move(socket)), tls] {
     if (leave_by_) return;
+    if (Connection::TakesAReservedDescriptor(*socket)) {
+      while (Connection* stranger = services_.strangers.NextToMakeRoom()) stranger->TurnAway();
+    }
     connections_.insert(std::make_unique<Connection>(services_, std::move(*socket), tls.Accept()));
   });
 }
