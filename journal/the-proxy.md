@@ -53,3 +53,29 @@ scans to the next slot that has a key, and that attack takes 4.5 s.
 
 A read's reply has no known size until it comes, so 512 pipelined `GET`s may bring 512 MiB. Refusing them would fail a fair client that sends
 everything before it reads. Instead a large reply that finds no room is dropped, and the read is sent again when it is first in line.
+
+Fifty connections with 500 requests each filled the library of a small proxy, and the rest were refused. Now a connection's window shrinks from 512 requests
+to 8 while the library is half full.
+
+## What it costs
+
+`gimbal bench --auction 40 --rate 40000 --writes 0` against six servers on one machine, for 3 s with the library and then through the proxy, five times in turn.
+The machine had 32 cores and a load average of 110 to 140, so these figures are only rough.
+
+| median of an auction, µs | | | | | |
+|---|---|---|---|---|---|
+| the library | 324 | 332 | 344 | 336 | 364 |
+| the proxy, as 40 pipelined `GET`s | 528 | 492 | 490 | 465 | 493 |
+| added | 204 | 160 | 146 | 129 | 129 |
+
+The goal is 150 µs, and this neither shows that it is met nor that it is missed. The proxy used about 0.7 s of CPU for each 3,000 auctions. In a profile 44% of that
+was the kernel's, and no function of the proxy's own had more than 2%.
+
+The start of an `MGET`'s reply is sent as soon as it is known, which costs a send and wakes the client for nothing. Holding it until the reply is whole was tried, and
+dropped: one connection did 3,200 to 5,300 `MGET`s of 40 keys a second before, and 3,500 to 5,200 after. `redis-benchmark` first showed the change as three times
+slower, because it stops its clock at a reply's first byte.
+
+## Whether the tests can fail
+
+With `ONCE` taken off the library's general writes, `test_lost_replies_make_no_write_apply_twice` fails, because a counter's writes do not add up. With the order on keys switched
+off, the test of pipelines fails.
