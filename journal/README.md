@@ -9,10 +9,10 @@ between identical runs, so believe ratios within one run more than absolute valu
 | subject | entries |
 |---|---|
 | The protocol | [The new owner drives the handover](the-new-owner-drives-the-handover.md); [Versions carry the epoch](versions-carry-the-epoch.md); [Bulk pulls pin nothing](pulls-pin-nothing.md); [A hard memory budget](a-hard-memory-budget.md); [Reserving room for copies](reserving-room-for-copies.md) |
-| Moves and repairs | [One flow controller](one-flow-controller.md); [Pacing](pacing.md); [Resting between pulls](resting-between-pulls.md); [Crowded machines](crowded-machines.md); [Bulk work: in slices, or on other threads](slices-or-threads.md); [The extra hop, and staying awake](staying-awake.md); [What the tail was made of, and working only when idle](only-when-idle.md); [What a miss costs](the-cost-of-a-miss.md); [Very many misses](very-many-misses.md); [Merging without reading](merging-without-reading.md); [Bulk data off the shard](bulk-data-off-the-shard.md); [Gathering log entries on a busy shard](gathering-entries.md); [A member that comes back](coming-back.md); [After a long cut](after-a-long-cut.md); [A move chooses its way](choosing-a-way.md) |
+| Moves and repairs | [One flow controller](one-flow-controller.md); [Pacing](pacing.md); [Resting between pulls](resting-between-pulls.md); [Crowded machines](crowded-machines.md); [Bulk work: in slices, or on other threads](slices-or-threads.md); [The extra hop, and staying awake](staying-awake.md); [What the tail was made of, and working only when idle](only-when-idle.md); [What a miss costs](the-cost-of-a-miss.md); [Very many misses](very-many-misses.md); [Merging without reading](merging-without-reading.md); [Bulk data off the shard](bulk-data-off-the-shard.md); [Gathering log entries on a busy shard](gathering-entries.md); [A member that comes back](coming-back.md); [Cheap blips](cheap-blips.md); [After a long cut](after-a-long-cut.md); [A move chooses its way](choosing-a-way.md) |
 | The store | [Segments and allocation](segments-and-allocation.md); [The index of a slot](the-index.md); [Keyed hashing](keyed-hashing.md); [The cleaner](the-cleaner.md); [One memory budget](one-memory-budget.md); [Writing in place](writing-in-place.md); [Faulting pages in, and giving them back](faulting-and-freeing.md); [One stream on disk, and heirs](one-stream-on-disk.md); [The loader never searches for a frame](never-search-for-a-frame.md) |
 | Commands | [Commands run optimistically](commands-run-optimistically.md); [What a request costs](the-cost-of-a-request.md); [The request path](the-request-path.md); [A turn has a limit](a-turn-has-a-limit.md); [One meter, one budget](one-meter-one-budget.md); [Where a key's time goes](where-a-key-goes.md); [SCAN and FLUSHALL](sweeps-are-procedures.md); [WATCH without tombstones](watch-without-tombstones.md) |
-| The coordinator | [One key elects it and fences it](one-head-key.md); [Who is down](who-is-down.md); [Sitting out silences](sitting-out-silences.md); [Balancing without oscillation](balancing.md); [Why growing was not invisible](growing-and-draining.md); [Leaving is an early repair](leaving-is-an-early-repair.md); [A server leaves only when no tablet needs it](leaving-with-no-copy-needed.md); [Failing over thousands of tablets](thousands-of-tablets.md); [What scale broke](what-scale-broke.md) |
+| The coordinator | [One key elects it and fences it](one-head-key.md); [Who is down](who-is-down.md); [Sitting out silences](sitting-out-silences.md); [One failure detector, which also sees limping](one-failure-detector.md); [Balancing without oscillation](balancing.md); [Why growing was not invisible](growing-and-draining.md); [Leaving is an early repair](leaving-is-an-early-repair.md); [A server leaves only when no tablet needs it](leaving-with-no-copy-needed.md); [Failing over thousands of tablets](thousands-of-tablets.md); [What scale broke](what-scale-broke.md) |
 | Threads and the network | [One scheduler for a shard](one-scheduler.md); [The event loop](event-loop.md); [epoll or io_uring](epoll-or-io-uring.md); [4,000 connections: whose tail is it?](many-connections.md); [Give up early, and try afresh](give-up-early-and-redial.md); [Who may connect](who-may-connect.md); [Long messages go in pieces](long-messages.md) |
 | Clients | [One node, two roles](one-node-two-roles.md); [The client reads around trouble](client-reads-around-trouble.md); [Fuller packets](fuller-packets.md); [The proxy](the-proxy.md); [One connection to a server](one-connection-to-a-server.md); [Choosing among copies](choosing-among-copies.md) |
 | Testing | [The history checker](history-checker.md); [What the simulator found](what-the-simulator-found.md); [Where long outages come from](long-outages.md); [Earlier checks of the promises](earlier-checks.md); [What scale broke](what-scale-broke.md) |

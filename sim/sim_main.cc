@@ -37,6 +37,7 @@ std::vector<Case> AllCases() {
   all.push_back(SwarmCase("swarm-sigterm", {.sigterms = true}));
   all.push_back(SwarmCase("swarm-sigterm-with-disks", {.disks = true, .sigterms = true}));
   all.push_back(SwarmCase("swarm-sigterm-memory", {.memory = true, .sigterms = true}));
+  all.push_back(SwarmCase("swarm-limping", {.limps = true}));
   all.push_back({"swarm-of-restarts", RunRestartSwarm});
   std::ranges::move(AimedCrashes(), std::back_inserter(all));
   all.push_back({.name = "large", .run = RunLargeCluster, .seconds_max = 600});

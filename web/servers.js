@@ -31,6 +31,7 @@ function card(server, busiest) {
     gauge(used > NEARLY_FULL ? 'full' : 'memory', 'memory', memory, used),
     row('slots owned', String(server.slots_owned)),
     row('records', count(server.records)),
+    ...(server.limping ? [element('small.alarm', 'limping: much slower than the others')] : []),
     ...server.disk.alarms.map((alarm) => element('small.alarm', alarm)),
   );
   made.title = [server.address, server.zone].filter(Boolean).join(', zone ');

@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: "{{ $labels.server }} is down"
 
+      - alert: GimbalServerLimping
+        expr: max by (server) (gimbal_server_limping) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} is much slower than the other servers"
+
       - alert: GimbalCannotRepair
         expr: gimbal_repairable_crashes == 0
         for: 10m

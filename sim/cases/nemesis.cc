@@ -39,6 +39,12 @@ void Nemesis::Terminate() {
   scenario_.faults.Terminate(DrawServer());
 }
 
+void Nemesis::Limp() {
+  ServerProcess& server = DrawServer();
+  if (random_.Chance(0.5)) return scenario_.faults.Slow(server.host(), random_.Scale(10ms, 40ms));
+  scenario_.faults.Starve(server, random_.Scale(20ms, 90ms), 10ms);
+}
+
 ServerProcess& Nemesis::DrawServer() {
   Cluster& cluster = scenario_.cluster;
   if (random_.Chance(0.15)) return cluster.server(random_.Below(cluster.shape().servers));

@@ -27,6 +27,8 @@ class Nemesis {
   // Sends SIGTERM, unless that would leave fewer than three servers to take the copies. It does not
   // count against the restraint, since a server that leaves may cost no copy.
   void Terminate();
+  // Gives a server slow links, or a small part of its CPU.
+  void Limp();
 
   // The cluster has settled, so earlier faults no longer count against the restraint.
   void Forgive() {

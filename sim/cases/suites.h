@@ -16,6 +16,8 @@ struct SwarmOptions {
   bool memory = false;
   // SIGTERMs, and rolling restarts that wait only for the probe.
   bool sigterms = false;
+  // A server limps, and the other faults come at about the time of its ejection.
+  bool limps = false;
 };
 
 // A run whose cluster, load, moves and faults are all drawn from its seed.

@@ -58,6 +58,7 @@ class Swarm {
       : random_(world.random),
         hot_(traffic.workload.slots),
         sigterms_(options.sigterms),
+        limps_(options.limps),
         scenario_(world, DrawShape(random_, options), traffic),
         nemesis_(scenario_, hot_) {}
 
@@ -288,6 +289,12 @@ class Swarm {
   void TolerableRound() {
     scenario_.world.network.weather.loss = random_.OneOf({0.0, 0.0, 0.002, 0.01});
     int faults = random_.Between(1, 2);
+    if (limps_) {
+      // The limp is one of the two faults. The other comes at about the time of the ejection.
+      nemesis_.Limp();
+      scenario_.RunFor(random_.Between(2500ms, 3500ms));
+      faults = 1;
+    }
     Operate();
     // Five others are needed: three to serve, after two faults.
     if (sigterms_ && scenario_.cluster.shape().servers > 5) nemesis_.Terminate();
@@ -345,6 +352,7 @@ class Swarm {
   Random& random_;
   const SlotRange hot_;
   const bool sigterms_;
+  const bool limps_;
   // How likely each kind of order is in this run.
   const double new_backups_ = random_.OneOf({0.0, 0.4, 1.0});
   const Way usual_way_ = random_.OneOf({Way::kOwnershipFirst, Way::kOwnershipFirst, Way::kAuto});

@@ -127,7 +127,21 @@ void Faults::Slow(Host host, Duration extra) {
   }
 }
 
+void Faults::Starve(Process& process, Duration stopped, Duration running) {
+  ++count_;
+  KeepStarving(process, stopped, running);
+}
+
+void Faults::KeepStarving(Process& process, Duration stopped, Duration running) {
+  process.Pause();
+  world_.scheduler.After(stopped, [&process] { process.Resume(); });
+  world_.scheduler.After(stopped + running, [=, this, &process, endings = endings_] {
+    if (endings == endings_ && process.alive()) KeepStarving(process, stopped, running);
+  });
+}
+
 void Faults::EndAll() {
+  ++endings_;
   world_.trace.Note("every fault ends");
   world_.network.Heal();
   // Whoever was waiting for it to exit has lost patience.

@@ -35,6 +35,8 @@ class Faults {
   void CutClient(Client& client, ServerNumber server);
   // Everything that the host sends to other servers takes longer.
   void Slow(Host host, Duration extra);
+  // The process is stopped for `stopped` and then runs for `running`, over and over.
+  void Starve(Process& process, Duration stopped, Duration running);
 
   // Heals the network, resumes what is paused and restarts what has crashed.
   void EndAll();
@@ -43,6 +45,7 @@ class Faults {
   const std::vector<check::Outage>& outages() const { return outages_; }
 
  private:
+  void KeepStarving(Process& process, Duration stopped, Duration running);
   void StopWhenItMay(ServerProcess& server);
   void KeepOutageUntilExit(const ServerProcess& server, size_t outage);
   void ExpectNoNeededCopy(ServerProcess& server) const;
@@ -52,6 +55,8 @@ class Faults {
   World& world_;
   Cluster& cluster_;
   uint64_t count_ = 0;
+  // How often EndAll() has been called.
+  uint64_t endings_ = 0;
   std::vector<Process*> stopping_;
   std::vector<check::Outage> outages_;
 };

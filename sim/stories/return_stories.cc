@@ -125,6 +125,49 @@ void AMemberThatKeepsLeavingIsRecalledOnce(Story& s) {
   Expect(s.tablet().epoch == epoch, "the members changed again");
 }
 
+void ABlipCopiesNothingAndRestoresTheLayout(Story& s) {
+  WriteOldRecords(s);
+  const std::vector<Tablet> before = s.cluster.map().tablets();
+  const NodeId away = s.tablet().Owner();
+  size_t copied = 0;
+  const auto meter = s.Watch<SlotChunk>([&](const Envelope& envelope, const SlotChunk&) {
+    if (envelope.to != away) ++copied;
+  });
+  s.Pause(away);
+  s.RunFor(2s);
+  s.See("SET old-1 new", "+OK");
+  AwaitRecall(s, away);
+  s.AwaitSettled();
+  Expect(copied == 0, "the replacements were sent {} chunks", copied);
+  Expect(
+      std::ranges::equal(before, s.cluster.map().tablets(), {}, &Tablet::members, &Tablet::members),
+      "the layout has changed");
+  s.See(s.BeginAt(away, "GET old-1"), "new");
+}
+
+void AMemberThatRelapsesAtOnceIsNotRecalledAgain(Story& s) {
+  WriteOldRecords(s);
+  const NodeId away = s.tablet().members[1];
+  for (const bool is_first_time : {true, false}) {
+    s.Pause(away);
+    s.RunFor(1s);
+    s.faults.EndAll();
+    s.AwaitSettled();
+    Expect(Includes(s.tablet().members, away) == is_first_time, "it is in the wrong place");
+  }
+}
+
+void ALastCopyIsRepairedWithoutWaiting(Story& s) {
+  WriteOldRecords(s);
+  const Nodes before = s.tablet().members;
+  s.Pause(before[1]);
+  s.RunFor(500ms);
+  Expect(s.tablet().AwaitsAnAbsentee(), "the first repair does not wait");
+  s.Pause(before[2]);
+  s.Await(
+      "the repair", [&] { return s.tablet().IsSettled(); }, 2s);
+}
+
 void EmptySlotsAreCaughtUpManyAtATime(Story& s) {
   const Tablet before = s.tablet();
   const NodeId away = before.members[1];
@@ -144,6 +187,10 @@ void EmptySlotsAreCaughtUpManyAtATime(Story& s) {
 
 std::vector<Script> ReturnStories() {
   return {{"empty-slots-are-caught-up-many-at-a-time", EmptySlotsAreCaughtUpManyAtATime},
+          {"a-blip-copies-nothing-and-restores-the-layout", ABlipCopiesNothingAndRestoresTheLayout},
+          {"a-member-that-relapses-at-once-is-not-recalled-again",
+           AMemberThatRelapsesAtOnceIsNotRecalledAgain},
+          {"a-last-copy-is-repaired-without-waiting", ALastCopyIsRepairedWithoutWaiting},
           {"an-owner-is-sent-only-what-it-missed", OnlyWhatWasMissedIsCopied<0>},
           {"a-backup-is-sent-only-what-it-missed", OnlyWhatWasMissedIsCopied<1>},
           {"a-backup-with-a-disk-is-sent-only-what-it-missed",

@@ -4,9 +4,10 @@ namespace gimbal::sim {
 
 std::vector<Case> Stories() {
   std::vector<Case> cases;
-  for (const auto& scripts : {FillingStories(), HandoverStories(), CoordinatorStories(),
-                              LossStories(), DiskStories(), MemoryStories(), ReturnStories(),
-                              CompoundStories(), CostStories(), WayStories(), DepartureStories()}) {
+  for (const auto& scripts :
+       {FillingStories(), HandoverStories(), CoordinatorStories(), LossStories(), DiskStories(),
+        MemoryStories(), ReturnStories(), CompoundStories(), CostStories(), WayStories(),
+        LimpStories(), DepartureStories()}) {
     for (const Script& script : scripts) {
       cases.push_back({fmt::format("story/{}", script.name), [script](World& world) {
                          Story story(world, script.shape);

@@ -25,6 +25,7 @@ std::vector<Script> DiskStories();
 std::vector<Script> MemoryStories();
 std::vector<Script> ReturnStories();
 std::vector<Script> WayStories();
+std::vector<Script> LimpStories();
 std::vector<Script> DepartureStories();
 
 // All of those, as story/NAME.

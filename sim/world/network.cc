@@ -61,7 +61,8 @@ void Network::Launch(Packet packet, Duration delay) {
 void Network::Narrate(const Envelope& envelope) const {
   const bool heartbeat = envelope.As<Ping>() != nullptr || envelope.As<Pong>() != nullptr ||
                          envelope.As<Report>() != nullptr || envelope.As<LoadReport>() != nullptr ||
-                         envelope.As<LatencyReport>() != nullptr;
+                         envelope.As<LatencyReport>() != nullptr ||
+                         envelope.As<LinkReport>() != nullptr;
   if (!trace_.Shows(heartbeat ? Verbosity::kHeartbeats : Verbosity::kMessages)) return;
   trace_.Note("{} {} {} {}", Describe(envelope.from), envelope.lost ? "-x" : "->",
               Describe(envelope.to), Describe(envelope.message));

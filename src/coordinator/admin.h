@@ -44,6 +44,8 @@ struct ServerDisk {
 struct ServerStatus {
   // The name's current incarnation.
   ServerInfo info;
+  // It is much slower than the others, and so is given no tablets.
+  bool limping = false;
   // Every copy held.
   uint64_t records = 0;
   uint64_t memory_used = 0;

@@ -125,6 +125,8 @@ void Coordinator::OnMessage(NodeId from, const Message& message) {
     if (!parts_->IsStray(from.server)) parts_->senses.load.Take(from, *load, map());
   } else if (const auto* latency = std::get_if<LatencyReport>(&message)) {
     if (!parts_->IsStray(from.server)) parts_->OnLatency(from, *latency);
+  } else if (const auto* links = std::get_if<LinkReport>(&message)) {
+    if (!parts_->IsStray(from.server)) parts_->senses.detector.Take(from, *links);
   } else if (const auto* check = std::get_if<MapCheck>(&message)) {
     parts_->OnMapCheck(from, *check);
   }

@@ -108,6 +108,7 @@ ServerStatus DescribeServer(const Context& context, const ServerInfo& info) {
   const Reports::Server* heard = context.reports.Find(info.id);
   if (heard != nullptr) status.disk = DescribeDisk(info, *heard);
   if (heard == nullptr || status.info.state == ServerState::kDown) return status;
+  status.limping = context.detector.IsLimping(info.id);
   status.memory_used = heard->memory_used;
   for (const Reports::Shard& shard : heard->shards) status.records += shard.report.records;
   return status;

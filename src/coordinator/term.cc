@@ -5,7 +5,6 @@
 #include <set>
 #include <utility>
 
-#include "coordinator/decide/absentees.h"
 #include "coordinator/decide/layout.h"
 #include "coordinator/decide/recovery.h"
 #include "coordinator/decide/restarts.h"
@@ -34,7 +33,7 @@ Term::Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, Meta
                senses.latencies, draft_,         senses.events},
       roster_(context_, recorded.notes),
       moves_(context_, recorded.notes),
-      repair_(context_, moves_),
+      repair_(context_, moves_, absentees_),
       balancer_(context_, roster_, moves_) {
   ReviewAmnesia();
   if (!amnesia_.empty()) return;
@@ -57,9 +56,10 @@ void Term::Decide() {
   RecordProgress(context_, moves_, held_back);
   ReleaseLoadedCopies(context_);
   if (!roster_.IsRegrouping()) repair_.Review();
-  RecallAbsentees(context_);
+  absentees_.Review();
   repair_.ReplaceStragglers();
   repair_.ReplaceLeavers();
+  repair_.ReplaceLimpers();
   repair_.UncapMovesFromLeavers();
   repair_.EndRound();
   moves_.Review(ledger_.map().version());

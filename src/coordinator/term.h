@@ -5,6 +5,7 @@
 #include "coordinator/admin.h"
 #include "coordinator/balance/balancer.h"
 #include "coordinator/coordinator.h"
+#include "coordinator/decide/absentees.h"
 #include "coordinator/decide/context.h"
 #include "coordinator/decide/moves.h"
 #include "coordinator/decide/repair.h"
@@ -71,6 +72,7 @@ class Term : public Admin {
   const Context context_;
   Roster roster_;
   coordination::Moves moves_;
+  Absentees absentees_{context_};
   Repair repair_;
   Balancer balancer_;
 

@@ -18,10 +18,15 @@ namespace gimbal {
 struct Meters {
   // Requests wait behind a slice, so none should take longer.
   static constexpr Duration kSliceMax = 100us;
+  // Half of the delay for which the coordinator takes a server to be slow.
+  static constexpr Duration kBacklogAfter = 4ms;
 
   // The transport calls these around each Session::Receive(). Requests that are answered at once
   // share the time of the input that they came in, which saves reading the clock for each.
-  void BeginInput(Instant arrived) { input_arrived = arrived; }
+  void BeginInput(Instant arrived) {
+    input_arrived = arrived;
+    oldest_input = std::min(oldest_input, arrived);
+  }
   void EndInput() {
     const Instant arrived = *std::exchange(input_arrived, std::nullopt);
     if (answered_this_turn == 0) return;
@@ -29,6 +34,8 @@ struct Meters {
   }
 
   void NoteRepliesSent(Instant turn_began, Instant now) {
+    const Instant waiting_since = std::min(std::exchange(oldest_input, Instant::max()), turn_began);
+    if (now - waiting_since >= kBacklogAfter) backlog_time += now - turn_began;
     if (answered_this_turn > 0) {
       unsent.emplace_back(turn_began, std::exchange(answered_this_turn, 0));
     }
@@ -66,6 +73,11 @@ struct Meters {
   // What the flow controller steers by.
   LatencyWindow recent;
 
+  // The time spent in turns whose input was not dealt with within kBacklogAfter of its arrival.
+  Duration backlog_time{};
+
+  // Of this turn.
+  Instant oldest_input = Instant::max();
   std::optional<Instant> input_arrived;
   uint32_t answered_this_turn = 0;
   // When they arrived, and how many. One turn reads a bounded number of inputs.

@@ -22,6 +22,10 @@ constexpr Duration kNewsSpacingPerReplica = 10us;
 // A move is not done until the freeing has ended.
 constexpr Duration kFreeingCheckInterval = 5ms;
 
+// A shard is overloaded if it both ran and had a backlog for this share of the time. One whose CPU
+// is taken away has only the backlog.
+constexpr double kOverloadedShare = 0.25;
+
 // What a client may spend on one page of a scan.
 constexpr Duration kScanPauseMax = 10s;
 
@@ -29,7 +33,7 @@ constexpr Duration kScanPauseMax = 10s;
 
 Reporter::Reporter(Context& context, Tablets& tablets, const Meters& meters,
                    const Scheduler& scheduler, ShardDisk* disk, const ServerInfo& server,
-                   uint16_t coordinators)
+                   uint16_t coordinators, KernelCounts* kernel)
     : context_(context),
       tablets_(tablets),
       meters_(meters),
@@ -37,10 +41,12 @@ Reporter::Reporter(Context& context, Tablets& tablets, const Meters& meters,
       disk_(disk),
       server_(server),
       coordinators_(coordinators),
+      kernel_(kernel),
       reported_at_(context.clock.Now() - kReportInterval),
       stripe_counted_since_(kStripes, context.clock.Now()),
       next_load_at_(context.clock.Now()),
-      latency_reported_at_(context.clock.Now()) {}
+      latency_reported_at_(context.clock.Now()),
+      links_reported_at_(context.clock.Now()) {}
 
 void Reporter::OnScan() {
   const Instant now = context_.clock.Now();
@@ -76,6 +82,7 @@ void Reporter::Advance(Instant now) {
     has_news_ |= !IsFreeing();
   }
   if (now >= NextReportAt()) SendReport(now);
+  if (now >= links_reported_at_ + kLinkReportInterval) SendLinks(now);
   if (now >= next_load_at_) SendLoad(now);
   if (now >= NextLatencyAt()) SendLatency(now);
 }
@@ -157,6 +164,23 @@ void Reporter::SendLatency(Instant now) {
   }
   // Reads that other shards ran here are timed there, and counted here.
   if (report.requests.Count() > 0 || !report.tablets.empty()) Broadcast(std::move(report));
+}
+
+void Reporter::SendLinks(Instant now) {
+  const auto growth = [](Duration total, Duration& reported) {
+    return total - std::exchange(reported, total);
+  };
+  const Duration period = now - std::exchange(links_reported_at_, now);
+  Duration overloaded = growth(meters_.backlog_time, backlog_time_reported_);
+  LinkCountsByServer counts;
+  tablets_.peers().TakeLinkCounts(counts);
+  if (kernel_ != nullptr) {
+    overloaded = std::min(overloaded, growth(kernel_->CpuTime(), cpu_time_reported_));
+    kernel_->TakeLinkCounts(counts);
+  }
+  LinkReport report{.overloaded = overloaded >= kOverloadedShare * period};
+  for (const auto& [peer, link] : counts) report.links.push_back({peer, link});
+  if (!report.links.empty()) Broadcast(std::move(report));
 }
 
 void Reporter::Broadcast(const Message& message) {

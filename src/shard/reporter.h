@@ -7,6 +7,7 @@
 
 #include "disk/shard_disk.h"
 #include "scheduler/scheduler.h"
+#include "shard/kernel_counts.h"
 #include "shard/meters.h"
 #include "tablet/tablets.h"
 #include "wire/report_messages.h"
@@ -17,7 +18,7 @@ namespace gimbal {
 class Reporter {
  public:
   Reporter(Context& context, Tablets& tablets, const Meters& meters, const Scheduler& scheduler,
-           ShardDisk* disk, const ServerInfo& server, uint16_t coordinators);
+           ShardDisk* disk, const ServerInfo& server, uint16_t coordinators, KernelCounts* kernel);
 
   void OnNews() { has_news_ = true; }
   void OnScan();
@@ -33,6 +34,7 @@ class Reporter {
   void SendLoad(Instant now);
   Instant NextLatencyAt() const;
   void SendLatency(Instant now);
+  void SendLinks(Instant now);
   void Broadcast(const Message& message);
 
   Context& context_;
@@ -43,6 +45,8 @@ class Reporter {
   ShardDisk* disk_;
   const ServerInfo& server_;
   uint16_t coordinators_;
+  // Null in the simulator.
+  KernelCounts* kernel_;
 
   uint64_t sequence_ = 0;
   bool has_news_ = true;
@@ -63,6 +67,11 @@ class Reporter {
   Instant latency_reported_at_;
   // Until then the latency is reported as in a move.
   Instant moving_until_ = Instant::min();
+
+  // As of the last link report.
+  Instant links_reported_at_;
+  Duration backlog_time_reported_{};
+  Duration cpu_time_reported_{};
 };
 
 }  // namespace gimbal

@@ -33,7 +33,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
                 : std::make_unique<ShardDisk>(context_, tablets_, options.server.name, *disk)),
       scheduler_(clock, options.busy_poll),
       reporter_(context_, tablets_, meters_, scheduler_, disk_.get(), options_.server,
-                options.coordinators),
+                options.coordinators, options.kernel),
       expirer_(context_, tablets_),
       commands_(*this, options.users),
       executor_(context_, tablets_, map_follower_),

@@ -43,6 +43,8 @@ struct ShardOptions {
   BusyPoll busy_poll = BusyPoll::kOff;
   // The same for all the shards of a server. If null, the shard can reach no other.
   std::shared_ptr<ShardGroup> group;
+  // Optional. It must outlive the shard.
+  KernelCounts* kernel = nullptr;
 };
 
 // Everything that one thread of a server does, without the I/O. A turn of its loop is

@@ -43,6 +43,7 @@ void Tablets::OnMapChanged(std::span<const Tablet> changed) {
   peers_.Refresh();
   fills_.OnMapChanged();
   reservations_.OnMapChanged(changed);
+  bulk_puller_.Wake();
   context_.events.OnChanged(kAllSlots);
 }
 

@@ -61,6 +61,7 @@ class Tablets {
   const SlotTable& slots() const { return slots_; }
   Replicas& replicas() { return replicas_; }
   const Replicas& replicas() const { return replicas_; }
+  Peers& peers() { return peers_; }
   const Peers& peers() const { return peers_; }
   const Fills& fills() const { return fills_; }
   FlowController& flow() { return flow_; }

@@ -88,7 +88,8 @@ struct Tablet {
   MoveId move{};
   // For a move that takes two steps: the members to propose once this epoch has settled.
   Nodes next_members;
-  // Bulk bytes a second for each filling member; 0 leaves it to flow control. See RateMaxOf().
+  // Bulk bytes a second for each filling member; 0 leaves it to flow control. See RateMaxOf()
+  // and, for a repair, AwaitsAnAbsentee().
   uint64_t rate_max = 0;
   // An operator has allowed the owner to go on without logs and intervals that it cannot reach.
   // Carried from epoch to epoch until one settles, or one more member or donor is down.
@@ -105,6 +106,8 @@ struct Tablet {
     return started || Planted("once.since_trusts_a_proposal") ? StartOf(epoch) : Version{};
   }
   bool IsUnderRepair() const { return move == MoveId{} && !donors.empty(); }
+  // A repair that copies nothing for kAbsenteeWait, because the member that it replaces may return.
+  bool AwaitsAnAbsentee() const { return move == MoveId{} && rate_max != 0 && !absentees.empty(); }
 };
 
 // Counts the changes to the map, from 0 for an empty one, across coordinators.

@@ -3,6 +3,7 @@
 // What shards tell the coordinators. All that comes back is MapUpdate and MapChecked.
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "base/fields.h"
@@ -10,6 +11,7 @@
 #include "wire/cluster_map.h"
 #include "wire/disk_status.h"
 #include "wire/log_messages.h"
+#include "wire/timing.h"
 
 namespace gimbal {
 
@@ -146,6 +148,42 @@ struct LatencyReport {
   static constexpr size_t kFieldsAdded = 6;
 
   bool Valid() const { return load >= 0 && load <= 1; }
+};
+
+// What has passed between two servers on the urgent lane.
+struct LinkCounts {
+  // The pings that were answered, and the sum of their round trips.
+  uint32_t pings = 0;
+  uint64_t ping_us = 0;
+  // TCP's segments of data, and those that it had to send again.
+  uint32_t segments = 0;
+  uint32_t segments_lost = 0;
+  uint64_t bytes = 0;
+  GIMBAL_FIELDS(pings, ping_us, segments, segments_lost, bytes)
+
+  void Add(const LinkCounts& other) {
+    pings += other.pings;
+    ping_us += other.ping_us;
+    segments += other.segments;
+    segments_lost += other.segments_lost;
+    bytes += other.bytes;
+  }
+  bool Valid() const { return ping_us <= uint64_t{pings} * (kSuspicion / 1us); }
+};
+using LinkCountsByServer = std::map<ServerId, LinkCounts>;
+
+// Every shard to every coordinator, each kLinkReportInterval: the counts since the last one.
+struct LinkReport {
+  struct Link {
+    ServerId peer{};
+    LinkCounts counts;
+    GIMBAL_FIELDS(peer, counts)
+  };
+
+  // It had a CPU, and yet fell behind its input. Its round trips then show only how busy it is.
+  bool overloaded = false;
+  std::vector<Link> links;
+  GIMBAL_FIELDS(overloaded, links)
 };
 
 // To a peer whose map is newer, from a shard that the coordinator has not reached.

@@ -15,9 +15,14 @@ inline constexpr Duration kPromise = 400ms;
 inline constexpr Duration kPromiseMargin = 20ms;
 
 inline constexpr Duration kReportInterval = 100ms;
+inline constexpr Duration kLinkReportInterval = 250ms;
 inline constexpr Duration kLoadInterval = 1s;
 // A move corrects its way by these reports.
 inline constexpr Duration kMoveReportInterval = 50ms;
+
+// How long a repair waits for a member that may come back. A machine that has really gone is
+// repaired this much later.
+inline constexpr Duration kAbsenteeWait = 3s;
 
 // A request is answered within 2 s, the timeout of some stock clients. The rest is for the tick
 // that notices, and for a busy machine.

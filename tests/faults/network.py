@@ -7,6 +7,7 @@ vanishes with the test's process.
 import functools
 import itertools
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -149,6 +150,19 @@ class Network:
         """Limits what reaches the host, behind a queue of 100 ms."""
         self.router.run("tc", "qdisc", "replace", "dev", f"to-{name}", "root", "tbf",
                         "rate", f"{megabits}mbit", "burst", "64k", "latency", "100ms")
+
+    def lose(self, name, percent):
+        """Drops that share of the packets that the host sends, at random."""
+        self.router.run("nft", "-f", "-", input=f"add rule ip faults forward ip saddr "
+                        f"{self.hosts[name].address} numgen random mod 100 < {percent} drop\n")
+
+    def count_bytes(self, port):
+        """Returns a function that says how many bytes have since gone to or from that port."""
+        self.router.run("nft", "-f", "-", input="".join(
+            f"add rule ip faults forward tcp {end} {port} counter\n" for end in ("sport", "dport")))
+        return lambda: sum(map(int, re.findall(
+            rf"port {port} counter packets \d+ bytes (\d+)",
+            self.router.run("nft", "list", "table", "ip", "faults").stdout)))
 
     def _socket(self):
         self._channel.send(b"?")

@@ -27,6 +27,19 @@ tests:
           - {labels: '{alertname="GimbalCopiesMissing"}', value: 1}
           - {labels: '{alertname="GimbalServerDown"}', value: 1}
 
+  - name: a server limps for a moment, and then for long
+    interval: 1m
+    input_series:
+      - {series: gimbal_coordinator_active, values: 1x20}
+      - {series: 'gimbal_coordinator_active{instance="c2"}', values: 0x20}
+      - {series: 'gimbal_server_limping{server="s1"}', values: 0 1 0x7 1x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m}
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="GimbalServerLimping"}', value: 1}
+
   - name: the last coordinator loses etcd
     interval: 1m
     input_series:

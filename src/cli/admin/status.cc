@@ -15,8 +15,10 @@ std::string ShowServers(const Json& servers) {
   std::vector<std::vector<std::string>> rows = {
       {"SERVER", "ADDRESS", "STATE", "SLOTS", "RECORDS", "MEMORY", "READS/S", "WRITES/S"}};
   for (const Json& server : servers) {
-    rows.push_back({server["name"], server["address"], server["state"],
-                    ShowCount(server["slots_owned"]), ShowCount(server["records"]),
+    std::string state = server["state"];
+    if (server.value("limping", false)) state += ", limping";
+    rows.push_back({server["name"], server["address"], state, ShowCount(server["slots_owned"]),
+                    ShowCount(server["records"]),
                     ShowBytes(server["memory_used"]) + " of " + ShowBytes(server["memory_budget"]),
                     ShowCount(server["reads_per_second"]), ShowCount(server["writes_per_second"])});
   }

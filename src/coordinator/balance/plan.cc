@@ -28,6 +28,8 @@ Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pa
       placement_(context),
       willing_(context.Willing()),
       departures_(context) {
+  std::erase_if(willing_,
+                [&](const ServerInfo* server) { return context.detector.IsLimping(server->id); });
   for (const Tablet& tablet : context.map().tablets()) {
     if (context.IsCopying(tablet)) ++copying_;
     if (!context.IsAtRest(tablet)) continue;

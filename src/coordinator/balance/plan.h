@@ -61,7 +61,7 @@ class Plan {
   const Context& context_;
   const Pace pace_;
   Placement placement_;
-  const std::vector<const ServerInfo*> willing_;
+  std::vector<const ServerInfo*> willing_;
   std::deque<Stock> stocks_;
   std::map<ServerId, std::vector<Stock*>> stocks_by_server_;
   size_t copying_ = 0;

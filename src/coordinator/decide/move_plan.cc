@@ -20,6 +20,7 @@ absl::Status CheckTarget(const Context& context, const MoveRequest& request) {
   if (target->state != ServerState::kUp) {
     return Refusal("{} is {}", request.to, NameOf(target->state));
   }
+  if (context.detector.IsLimping(target->id)) return Refusal("{} is limping", request.to);
   if (!context.reports.Hears(target->id)) {
     return absl::UnavailableError(request.to + " is not answering");
   }

@@ -93,6 +93,7 @@ std::optional<ServerId> Placement::Recruit(const Tablet& old, SlotRange slots, c
                     .shaky = context_.detector.IsShaky(id),
                     .overflow = overflow / std::max<double>(1, context_.Server(id).memory_budget),
                     .draining = context_.Server(id).state == ServerState::kDraining,
+                    .limping = context_.detector.IsLimping(id),
                     .crowding = Crowding(context_, joined),
                     .lacks_most = need == Need::kRelief && lacking > size / 2,
                     .strains_peers = StrainsPeers(joined),

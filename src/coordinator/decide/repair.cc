@@ -17,16 +17,6 @@ namespace {
 // Thousands of events would push their own cause out of the event log.
 constexpr size_t kEventsPerRoundMax = 256;
 
-Tablet ProposeAfterFault(const Tablet& old, const Nodes& members) {
-  Tablet next = Propose(old, old.slots, members);
-  for (const NodeId member : old.members) {
-    if (!Includes(members, member) && !Includes(old.filling, member)) {
-      next.absentees.push_back(member);
-    }
-  }
-  return next;
-}
-
 // The next epoch of some of a tablet's slots, with a server that would accept them for `member`.
 std::optional<Tablet> ProposeWithout(const Context& context, const Placement& placement,
                                      const Tablet& tablet, SlotRange slots, NodeId member) {
@@ -114,7 +104,7 @@ void Repair::Review() {
   for (const auto& [tablet, why] : cases) {
     if (const std::optional<Nodes> members = ChooseMembers(context_, placement, tablet)) {
       if (!tablet.started) Mark("coordinator.overtook_proposal");
-      Replace(placement, tablet, {ProposeAfterFault(tablet, *members)}, why);
+      Replace(placement, tablet, {absentees_.ProposeAfterFault(tablet, *members)}, why);
     }
   }
 }
@@ -164,11 +154,42 @@ void Repair::ReplaceLeavers() {
   }
 }
 
+void Repair::ReplaceLimpers() {
+  if (!context_.detector.IsAnyLimping()) return;
+  const auto limps = [&](NodeId node) { return context_.detector.IsLimping(node.server); };
+  std::vector<Tablet> cases;
+  for (const Tablet& tablet : context_.map().tablets()) {
+    if (std::ranges::any_of(tablet.members, limps) && HasEpochsLeft(tablet) &&
+        context_.IsSound(tablet) && !context_.IsUnavailable(tablet)) {
+      cases.push_back(tablet);
+    }
+  }
+  if (cases.empty()) return;
+  Placement placement(context_);
+  for (const Tablet& tablet : cases) {
+    const NodeId limper = *std::ranges::find_if(tablet.members, limps);
+    const Nodes kept = KeptWithout(context_, placement.census(), tablet, limper);
+    std::optional<Nodes> members =
+        placement.Complete(tablet, tablet.slots, kept, Placement::Need::kOptional, tablet.members);
+    if (!members || std::ranges::any_of(NotIn(kept, *members), limps)) {
+      const NodeId heir = kept.front();
+      if (limper != tablet.Owner() || limps(heir) || Includes(tablet.filling, heir)) continue;
+      absentees_.RememberLayout(tablet);
+      members = OwnedBy(heir, tablet.members);
+    }
+    Replace(placement, tablet, {Propose(tablet, tablet.slots, *members)},
+            context_.Server(limper.server).name + " is limping");
+  }
+}
+
 void Repair::UncapMovesFromLeavers() {
   const auto is_leaving = [&](NodeId donor) { return context_.IsLeaving(donor.server); };
   std::vector<Tablet> uncapped;
   for (const Tablet& tablet : context_.map().tablets()) {
-    if (tablet.rate_max == 0 || std::ranges::none_of(tablet.donors, is_leaving)) continue;
+    if (tablet.rate_max == 0 || tablet.AwaitsAnAbsentee() ||
+        std::ranges::none_of(tablet.donors, is_leaving)) {
+      continue;
+    }
     uncapped.emplace_back(tablet).rate_max = 0;
     context_.events.Add("move", "{} move without their --max-rate: a donor is waiting to exit",
                         Describe(tablet.slots));

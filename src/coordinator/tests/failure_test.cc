@@ -299,6 +299,28 @@ TEST_F(Failure, AProcessThatHasEndedGetsNoGrace) {
   EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s2"}); }, 400ms));
 }
 
+TEST_F(Failure, ARepairWaitsForASilentServerButNotForOneThatHasEnded) {
+  const auto any_waits = [&] {
+    return std::ranges::any_of(map().tablets(), &Tablet::AwaitsAnAbsentee);
+  };
+  Form(6);
+  for (auto& [id, server] : servers_) server.fills = false;
+  Kill("s1");
+  ASSERT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); }));
+  EXPECT_FALSE(any_waits());
+
+  server("s4").running = false;
+  ASSERT_TRUE(RunUntil([&] { return ServesWithout({"s4"}); }));
+  EXPECT_TRUE(any_waits());
+  // This is also what the end of a cut looks like.
+  Kill("s4");
+  Run(1s);
+  EXPECT_TRUE(any_waits());
+  AddServer("s4");
+  Run(1s);
+  EXPECT_FALSE(any_waits());
+}
+
 TEST_F(Failure, StatusMissesTheCopiesOfAProcessAsSoonAsItHasEnded) {
   Form(5);
   Kill(TabletAt(0).owner);

@@ -17,6 +17,15 @@ constexpr Duration kLongSilence = 2 * kUnheard;
 constexpr Duration kHeldUpCountsFor = 10min;
 constexpr Duration kLongSilenceCountsFor = 2500ms;
 constexpr Duration kBrokenLinkCountsFor = 10s;
+constexpr Duration kLimpCountsFor = 1h;
+
+bool IsFilling(const Reports::Server& server) {
+  return std::ranges::any_of(server.shards, [](const Reports::Shard& shard) {
+    return std::ranges::any_of(shard.report.copy_sizes, [](const CopySize& size) {
+      return size.bytes_whole > 0 && !size.lacks_memory;
+    });
+  });
+}
 
 std::set<ServerId> AwaitedByRepairs(const ClusterMap& map) {
   std::set<ServerId> awaited;
@@ -70,6 +79,7 @@ void FailureDetector::Review(const ClusterMap& map) {
   ReviewNetwork(map, servers, links);
   ReviewServers(std::move(servers));
   ReviewLinks(map, std::move(links));
+  if (clock_.Now() >= period_ends_at_) ReviewSpeeds();
 }
 
 void FailureDetector::MatchComplaints() {
@@ -221,6 +231,54 @@ void FailureDetector::ReviewLinks(const ClusterMap& map, SilentLinks links) {
     broken_.insert(link);
     broken_at_[link.first] = broken_at_[link.second] = now;
   }
+}
+
+void FailureDetector::ReviewSpeeds() {
+  period_ends_at_ = clock_.Now() + kSpeedPeriod;
+  std::erase_if(speeds_, [&](const auto& entry) {
+    const bool is_gone = reports_.Find(entry.first) == nullptr || reports_.HasHungUp(entry.first);
+    if (is_gone) limping_.erase(entry.first);
+    return is_gone;
+  });
+  std::map<ServerId, SpeedEvidence> period = link_quality_.EndPeriod();
+  std::erase_if(period, [&](const auto& entry) { return reports_.Find(entry.first) == nullptr; });
+  answering_slowly_.clear();
+  size_t suspects = 0;
+  for (auto& [id, latest] : period) {
+    if (HasSlowRoundTrips(latest, IsLimping(id))) answering_slowly_.insert(id);
+    latest.filling = IsFilling(*reports_.Find(id));
+    const Speed speed = JudgeSpeed(latest, IsLimping(id));
+    LimpEvidence& evidence = speeds_[id].evidence;
+    if (speed != Speed::kExcused) {
+      evidence.slow_periods = evidence.slow_periods << 1 | (speed == Speed::kSlow ? 1 : 0);
+    }
+    if (IsSuspectedOfLimping(evidence)) ++suspects;
+  }
+  for (const auto& [id, latest] : period) ReviewLimp(id, latest, suspects, period.size());
+}
+
+void FailureDetector::ReviewLimp(ServerId id, const SpeedEvidence& latest, size_t suspects,
+                                 size_t servers) {
+  auto& [evidence, changed_at] = speeds_.at(id);
+  const Duration unchanged_for = clock_.Now() - changed_at;
+  if (IsLimping(id)) evidence.limping_for = unchanged_for;
+  if (JudgeLimping(evidence, suspects, servers) == IsLimping(id)) return;
+
+  changed_at = clock_.Now();
+  const std::string& name = reports_.Find(id)->info.name;
+  if (limping_.erase(id) > 0) {
+    Mark("coordinator.limp_ended");
+    evidence.limping_for.reset();
+    return events_.Add("server", "{} is no longer limping", name);
+  }
+  Mark("coordinator.found_a_limp");
+  limping_.insert(id);
+  evidence.limps = unchanged_for < kLimpCountsFor ? evidence.limps + 1 : 1;
+  events_.Add("server",
+              "{} is limping: a round trip takes {:.1f} ms and {:.1f}% of packets are lost, "
+              "against {:.1f} ms and {:.1f}% for the others",
+              name, 1e3 * Seconds(latest.round_trip), 100 * latest.loss,
+              1e3 * Seconds(latest.typical_round_trip), 100 * latest.typical_loss);
 }
 
 ServerVerdict FailureDetector::VerdictOn(ServerId id) const {

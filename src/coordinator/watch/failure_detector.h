@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "coordinator/event_log.h"
+#include "coordinator/watch/link_quality.h"
 #include "coordinator/watch/reports.h"
 #include "coordinator/watch/verdict.h"
 #include "wire/cluster_map.h"
@@ -26,12 +27,18 @@ class FailureDetector {
 
   // Call it with each report that Reports has taken.
   void Take(NodeId from, const Report& report);
+  void Take(NodeId from, const LinkReport& report) { link_quality_.Take(from.server, report); }
   void Review(const ClusterMap& map);
 
   NetworkState network() const { return network_.state; }
   ServerVerdict VerdictOn(ServerId id) const;
   // A shard has lately called it silent.
   bool IsAccused(ServerId id) const { return accused_.contains(id); }
+  // It is up, but has been much slower than the others, and is not yet known to be well again.
+  bool IsLimping(ServerId id) const { return limping_.contains(id); }
+  bool IsAnyLimping() const { return !limping_.empty(); }
+  // Its round trips were slow in the latest period, which may be no more than a hiccup.
+  bool AnswersSlowly(ServerId id) const { return answering_slowly_.contains(id); }
   // It has, or lately had, a broken link, so it may well have others that nobody has tried.
   bool IsShaky(ServerId id) const { return broken_at_.contains(id); }
 
@@ -49,6 +56,12 @@ class FailureDetector {
     bool mutual = false;
   };
 
+  struct SpeedHistory {
+    LimpEvidence evidence;
+    // When it last began or ceased to limp.
+    Instant changed_at;
+  };
+
   // A link has an entry for each shard that complains of it.
   using SilentLinks = std::multimap<Link, LinkEvidence>;
   using SilentServers = std::map<ServerId, ServerEvidence>;
@@ -62,6 +75,8 @@ class FailureDetector {
   void ReviewNetwork(const ClusterMap& map, const SilentServers& servers, const SilentLinks& links);
   void ReviewServers(SilentServers servers);
   void ReviewLinks(const ClusterMap& map, SilentLinks links);
+  void ReviewSpeeds();
+  void ReviewLimp(ServerId id, const SpeedEvidence& latest, size_t suspects, size_t servers);
 
   const Clock& clock_;
   const Reports& reports_;
@@ -78,10 +93,15 @@ class FailureDetector {
   // Those that were silent at the last review.
   SilentServers silent_servers_;
   std::set<Link> links_in_disruption_;
+  LinkQuality link_quality_;
+  Instant period_ends_at_;
+  std::map<ServerId, SpeedHistory> speeds_;
 
   Network network_;
   std::set<Link> broken_;
   std::map<ServerId, Instant> broken_at_;
+  std::set<ServerId> answering_slowly_;
+  std::set<ServerId> limping_;
 };
 
 }  // namespace gimbal::coordination

@@ -1,6 +1,7 @@
 #include "coordinator/watch/verdict.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "coordinator/watch/reports.h"
 
@@ -27,6 +28,23 @@ constexpr Duration kLinkTimeoutInDisruption = 5s;
 constexpr Duration kLinkGracePerServer = 50ms;
 constexpr Duration kLinkGraceMax = 700ms;
 constexpr size_t kServersWithoutLinkGrace = 16;
+
+// A server is slow if a figure is this many times the typical one, plus a margin for noise.
+constexpr int kSlowFactor = 3;
+constexpr Duration kRoundTripMargin = 8ms;
+constexpr double kLossMargin = 0.004;
+constexpr double kBytesPerSecondMargin = 10e6;
+
+// It limps once it has been slow in six periods of seven, which a host that steals its CPU for a
+// second or two does not cause. It is well after 30 periods in which it was not slow at all.
+constexpr uint32_t kRecentPeriods = (1 << 7) - 1;
+constexpr int kSlowPeriodsToLimp = 6;
+constexpr uint32_t kProbationPeriods = (1 << 30) - 1;
+// A capped link or CPU looks well while it is idle, so each relapse costs four times as long.
+constexpr Duration kLimpTimeMin = 15s;
+constexpr int kRelapsesCountedMax = 4;
+// If more than one server in this many is slow, the cause is more likely one that they all share.
+constexpr size_t kServersPerLimper = 4;
 
 Duration ServerGrace(bool in_disruption, const Network& network) {
   if (network.state == NetworkState::kCongested) return kCongestionGrace;
@@ -76,6 +94,37 @@ bool IsLinkBroken(const LinkEvidence& evidence, const Network& network) {
   if (evidence.in_disruption) return silent >= std::max(kLinkTimeoutInDisruption, grace);
   // A repair has had its grace, and a second one would take it past 2 s.
   return silent >= kLinkTimeout + (evidence.delays_a_repair ? 0ms : grace);
+}
+
+bool HasSlowRoundTrips(const SpeedEvidence& evidence, bool limping) {
+  const Duration margin = limping ? kRoundTripMargin / 2 : kRoundTripMargin;
+  return evidence.round_trip > kSlowFactor * evidence.typical_round_trip + margin;
+}
+
+Speed JudgeSpeed(const SpeedEvidence& evidence, bool limping) {
+  const double loss = limping ? evidence.loss : evidence.sure_loss;
+  if (!HasSlowRoundTrips(evidence, limping) &&
+      loss <= kSlowFactor * evidence.typical_loss + kLossMargin) {
+    return Speed::kNormal;
+  }
+  const bool flooded = evidence.bytes_per_second >
+                       kSlowFactor * evidence.typical_bytes_per_second + kBytesPerSecondMargin;
+  return flooded || evidence.filling ? Speed::kExcused : Speed::kSlow;
+}
+
+bool IsSuspectedOfLimping(const LimpEvidence& evidence) {
+  return evidence.limping_for ||
+         std::popcount(evidence.slow_periods & kRecentPeriods) >= kSlowPeriodsToLimp / 2;
+}
+
+bool JudgeLimping(const LimpEvidence& evidence, size_t suspects, size_t servers) {
+  if (!evidence.limping_for) {
+    return std::popcount(evidence.slow_periods & kRecentPeriods) >= kSlowPeriodsToLimp &&
+           suspects <= std::max<size_t>(1, servers / kServersPerLimper);
+  }
+  const int relapses = std::clamp(evidence.limps - 1, 0, kRelapsesCountedMax);
+  return (evidence.slow_periods & kProbationPeriods) != 0 ||
+         *evidence.limping_for < kLimpTimeMin * (1 << 2 * relapses);
 }
 
 }  // namespace gimbal::coordination

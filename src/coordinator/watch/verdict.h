@@ -1,7 +1,7 @@
 #pragma once
 
 // The failure detector's rules: pure functions from evidence, and one state of the network, to a
-// verdict. FailureDetector gathers what they need. See journal/sitting-out-silences.md.
+// verdict. FailureDetector gathers what they need. See journal/one-failure-detector.md.
 //
 // Timeouts do not add up: the longest that applies is used. Whatever two faults can explain gets at
 // most kUnsteadyGrace, which keeps a recovery within 2 s in a cluster of any size.
@@ -91,5 +91,48 @@ struct LinkEvidence {
 };
 
 bool IsLinkBroken(const LinkEvidence& evidence, const Network& network);
+
+// A server's speed is judged once in this time.
+inline constexpr Duration kSpeedPeriod = 500ms;
+
+// What most of a server's links were like in one period, and what is typical of the cluster.
+struct SpeedEvidence {
+  // The mean round trip of a ping. It includes any time for which the server was denied its CPU.
+  Duration round_trip{};
+  Duration typical_round_trip{};
+  // The share of TCP's segments that were lost; and the same without one on each link, which on a
+  // quiet link may be chance.
+  double loss = 0;
+  double sure_loss = 0;
+  double typical_loss = 0;
+  double bytes_per_second = 0;
+  double typical_bytes_per_second = 0;
+  bool filling = false;
+};
+
+enum class Speed : uint8_t {
+  kNormal,
+  kSlow,
+  // It is slow, but has far more to do than the others, so they might do no better.
+  kExcused,
+};
+
+// A server that is limping is held to a stricter standard, so that it does not flap.
+bool HasSlowRoundTrips(const SpeedEvidence& evidence, bool limping);
+Speed JudgeSpeed(const SpeedEvidence& evidence, bool limping);
+
+struct LimpEvidence {
+  // A bit for each period that was not excused, set if the server was slow. The latest is lowest.
+  uint32_t slow_periods = 0;
+  // For how long it has been limping, if it is.
+  std::optional<Duration> limping_for;
+  // How often it has begun to limp lately, this time included.
+  int limps = 0;
+};
+
+// It is limping, or on its way to it.
+bool IsSuspectedOfLimping(const LimpEvidence& evidence);
+// `suspects` is how many of the `servers` are suspected.
+bool JudgeLimping(const LimpEvidence& evidence, size_t suspects, size_t servers);
 
 }  // namespace gimbal::coordination

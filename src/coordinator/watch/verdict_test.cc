@@ -95,5 +95,61 @@ TEST(Verdict, OnALink) {
   }
 }
 
+TEST(Verdict, OnAServersSpeed) {
+  using enum Speed;
+  const struct {
+    std::string_view what;
+    SpeedEvidence evidence;
+    Speed speed;
+    Speed if_limping = speed;
+  } rows[] = {
+      {"like the others", {200us, 200us}, kNormal},
+      {"ten times a tiny round trip", {2ms, 200us}, kNormal},
+      {"half of its CPU", {6ms, 200us}, kNormal, kSlow},
+      {"20 ms of delay", {21ms, 1ms}, kSlow},
+      {"a crowded machine", {40ms, 15ms}, kNormal},
+      {"2% loss one way", {.loss = 0.01, .sure_loss = 0.009}, kSlow},
+      {"one loss on a quiet link", {.loss = 0.01}, kNormal, kSlow},
+      {"a lossy network", {.loss = 0.02, .sure_loss = 0.02, .typical_loss = 0.01}, kNormal},
+      {"filling", {.round_trip = 50ms, .filling = true}, kExcused},
+      {"flooded", {.round_trip = 50ms, .bytes_per_second = 25e6}, kExcused},
+      {"as busy as the others",
+       {.round_trip = 50ms, .bytes_per_second = 25e6, .typical_bytes_per_second = 20e6},
+       kSlow},
+  };
+  for (const auto& row : rows) {
+    EXPECT_EQ(JudgeSpeed(row.evidence, false), row.speed) << row.what;
+    EXPECT_EQ(JudgeSpeed(row.evidence, true), row.if_limping) << row.what;
+  }
+}
+
+TEST(Verdict, OnLimping) {
+  const struct {
+    std::string_view what;
+    LimpEvidence evidence;
+    bool limping;
+    size_t suspects = 1;
+    size_t servers = 6;
+  } rows[] = {
+      {"slow for five periods", {0b11111}, false},
+      {"for six", {0b111111}, true},
+      {"with one break", {0b1110111}, true},
+      {"now and then", {0b11011011011}, false},
+      {"one of three servers", {0b111111}, true, 1, 3},
+      {"two of six", {0b111111}, false, 2, 6},
+      {"two of eight", {0b111111}, true, 2, 8},
+      {"a zone", {0b111111}, false, 20, 60},
+      {"not well for long enough", {1 << 29, 1h, 1}, true},
+      {"well", {1 << 30, 15s, 1}, false},
+      {"soon after a relapse", {0, 59s, 2}, true},
+      {"later", {0, 60s, 2}, false},
+      {"after many relapses", {0, 1h, 99}, true},
+      {"but not for ever", {0, 64min, 99}, false},
+  };
+  for (const auto& row : rows) {
+    EXPECT_EQ(JudgeLimping(row.evidence, row.suspects, row.servers), row.limping) << row.what;
+  }
+}
+
 }  // namespace
 }  // namespace gimbal::coordination

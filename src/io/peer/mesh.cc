@@ -54,6 +54,14 @@ void Mesh::Send(NodeId to, const Message& message) {
   }
 }
 
+void Mesh::TakeLinkCounts(LinkCountsByServer& counts) {
+  for (const auto& [peer, route] : routes_) {
+    if (route.in_use == nullptr || peer.IsCoordinator()) continue;
+    const LinkCounts link = route.in_use->TakeCounts();
+    if (link.segments > 0) counts[peer.server].Add(link);
+  }
+}
+
 PeerLink* Mesh::LinkTo(NodeId peer) {
   Route& route = routes_[peer];
   if (route.in_use != nullptr || loop_.Now() < route.next_dial) return route.in_use;

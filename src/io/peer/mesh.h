@@ -51,6 +51,9 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   void FlushPressing();
   bool HasUnflushed() const { return !unflushed_.empty(); }
 
+  // Adds what the connections to servers have carried and lost since the last call.
+  void TakeLinkCounts(LinkCountsByServer& counts);
+
   // Clears away connections that broke or never came up. Call it in each turn; since only sending
   // needs its results, it asks for no turns of its own.
   void Tidy();

@@ -203,6 +203,17 @@ void PeerLink::CheckProgress(Instant now) {
   }
 }
 
+LinkCounts PeerLink::TakeCounts() {
+  const TcpCounts total = TcpCountsOf(stream_.socket());
+  // The total falls when a segment that was taken for lost turns out to have arrived.
+  const auto lost = std::max(0, static_cast<int32_t>(total.segments_lost - counted_.segments_lost));
+  const LinkCounts counts{.segments = total.segments - counted_.segments,
+                          .segments_lost = static_cast<uint32_t>(lost),
+                          .bytes = total.bytes - counted_.bytes};
+  counted_ = {total.bytes, total.segments, counted_.segments_lost + counts.segments_lost};
+  return counts;
+}
+
 void PeerLink::Close() {
   if (!std::exchange(closed_, true)) owner_.OnClosed(*this);
 }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "io/net/stream.h"
+#include "io/net/tcp_counts.h"
 #include "io/peer/frame.h"
 #include "io/peer/handshake.h"
 #include "io/peer/send_queue.h"
@@ -53,6 +54,8 @@ class PeerLink final : private Watcher {
   NodeId peer() const { return peer_; }
   bool closed() const { return closed_; }
   bool HasPeerClosed() { return stream_.socket().HasPeerClosed(); }
+  // What it has carried and lost since the last call.
+  LinkCounts TakeCounts();
 
  private:
   void OnReady(Readiness ready) override;
@@ -75,6 +78,7 @@ class PeerLink final : private Watcher {
   SendQueue queue_;
   // The pieces that have come of a long message.
   std::string joined_;
+  TcpCounts counted_;
   const Instant opened_at_;
   Instant open_by_;
   Instant flushed_at_;

@@ -40,6 +40,7 @@ void to_json(Json& json, const ServerStatus& server) {
   json = {{"name", info.name},
           {"address", Endpoint{info.host, info.port}.ToString()},
           {"state", NameOf(info.state)},
+          {"limping", server.limping},
           {"zone", info.zone},
           {"threads", info.shards},
           {"records", server.records},

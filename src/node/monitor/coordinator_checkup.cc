@@ -31,6 +31,7 @@ void AddServers(Metrics& out, const std::vector<ServerStatus>& servers) {
     };
     add("server_up", "1 unless the server is down.", server.info.state != ServerState::kDown);
     add("server_draining", "1 if it is draining.", server.info.state == ServerState::kDraining);
+    add("server_limping", "1 if it is much slower than the others.", server.limping);
     add("server_slots_owned", "Slots that it owns.", server.slots_owned);
     add("server_disk_bytes", "The size of its --data-dir.", server.disk.bytes);
     add("server_disk_alarms", "Troubles with its disk.", server.disk.alarms.size());

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <ctime>
 #include <fstream>
 #include <string>
 
@@ -61,6 +62,12 @@ size_t CountCores(const Path& root) {
     cores = std::min(cores, LeastQuotaDownTo(root / "sys/fs/cgroup" / fields[1], fields[2]));
   }
   return std::max<int64_t>(cores, 1);
+}
+
+Duration ThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 CpuWaitClock::CpuWaitClock() : file_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}

@@ -24,6 +24,9 @@ std::vector<int> UsableCpus();
 // `root` has /proc and /sys.
 size_t CountCores(const std::filesystem::path& root = "/");
 
+// How long the calling thread has been on a CPU.
+Duration ThreadCpuTime();
+
 // How long the thread that made it has been ready to run, but waiting for a CPU.
 class CpuWaitClock {
  public:

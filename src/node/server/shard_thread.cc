@@ -26,6 +26,11 @@ void PauseBetweenPolls() {
   PauseCpu(kPauses);
 }
 
+ShardOptions CountedBy(KernelCounts& kernel, ShardOptions options) {
+  options.kernel = &kernel;
+  return options;
+}
+
 // Each shard hears of a shutdown, but a second signal would mean to stop at once.
 void StopTheProcess() {
   static std::once_flag once;
@@ -44,7 +49,8 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, Bulk
             setup.credentials.ForPeers()),
       bulk_(loop_, relay, setup.shard.index),
       disk_(std::move(setup.disk)),
-      shard_(setup.shard, clock_, *this, pool, disk_ == nullptr ? nullptr : disk_->setup()),
+      shard_(CountedBy(*this, setup.shard), clock_, *this, pool,
+             disk_ == nullptr ? nullptr : disk_->setup()),
       runs_(setup.await_all_loaded(disk_ == nullptr || shard_.disk()->FitsInMemory())),
       clients_(loop_, std::move(setup.listeners), setup.credentials.tls, shard_,
                std::bind_front(&Mesh::Adopt, &mesh_)),
@@ -171,6 +177,8 @@ void ShardThread::SendChunk(NodeId to, ListedChunk&& listed) {
     bulk_.SendChunk(to, {server->host, server->BulkPort()}, std::move(listed), shard_.store());
   }
 }
+
+Duration ShardThread::CpuTime() { return ThreadCpuTime(); }
 
 void ShardThread::FollowMap() {
   const ClusterMap& map = shard_.map();

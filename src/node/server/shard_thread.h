@@ -21,7 +21,7 @@
 namespace gimbal {
 
 // One shard, with its thread and its sockets. Runs from construction until destruction.
-class ShardThread final : private Mesh::Node, private Outbox {
+class ShardThread final : private Mesh::Node, private Outbox, private KernelCounts {
  public:
   struct Setup {
     ShardOptions shard;
@@ -68,6 +68,8 @@ class ShardThread final : private Mesh::Node, private Outbox {
   void SendChunk(NodeId to, ListedChunk&& listed) override;
   void OnMessage(NodeId from, const Message& message) override;
   std::optional<Address> Locate(NodeId peer) override;
+  Duration CpuTime() override;
+  void TakeLinkCounts(LinkCountsByServer& counts) override { mesh_.TakeLinkCounts(counts); }
 
   const std::vector<Endpoint> coordinators_;
   Resolver& resolver_;

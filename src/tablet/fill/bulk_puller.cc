@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/marks.h"
+#include "wire/timing.h"
 
 namespace gimbal {
 namespace {
@@ -96,7 +97,8 @@ bool BulkPuller::MayPull(Fill& fill, Instant now) {
       fill.ready.empty() || fill.waits_for_memory ? nullptr : fills_.Lineage(fill);
   if (tablet == nullptr) return false;
   const auto rate_max = static_cast<double>(context_.map.RateMaxOf(*tablet));
-  const Instant allowed = rate_max == 0 ? now : fill.rate_cap.ReadyAt(rate_max, now);
+  Instant allowed = rate_max == 0 ? now : fill.rate_cap.ReadyAt(rate_max, now);
+  if (tablet->AwaitsAnAbsentee()) allowed = fill.began_at + kAbsenteeWait;
   if (allowed > now) wake_at_ = std::min(wake_at_, allowed);
   return allowed <= now;
 }

@@ -11,6 +11,8 @@ namespace {
 
 constexpr int kUnansweredPingsMax = kSuspicion / kPingInterval;
 
+constexpr size_t kProbedServers = 3;
+
 // Ticks come a little early or late; a ping should not slip by a whole one.
 constexpr Duration kPingSlack = 5ms;
 
@@ -39,6 +41,21 @@ void Peers::Refresh() {
     const auto& [node, peer] = at;
     return !peer.needed && !(peer.silent && context_.map.IsLive(node.server));
   });
+  ChooseProbed();
+}
+
+void Peers::ChooseProbed() {
+  const auto before = std::exchange(probed_at_, {});
+  if (!replicas_.All().empty() || context_.map.tablets().empty()) return;
+  const auto& servers = context_.map.servers();
+  auto next = servers.upper_bound(context_.self.server);
+  for (size_t i = 0; i < servers.size() && probed_at_.size() < kProbedServers; ++i, ++next) {
+    if (next == servers.end()) next = servers.begin();
+    const auto& [id, server] = *next;
+    if (id == context_.self.server || server.state == ServerState::kDown) continue;
+    const NodeId node{id, static_cast<uint16_t>(context_.self.shard % server.shards)};
+    probed_at_[node] = before.contains(node) ? before.at(node) : Instant::min();
+  }
 }
 
 void Peers::PingSoon(const Nodes& nodes) {
@@ -79,12 +96,15 @@ void Peers::OnPing(NodeId from, const Ping& ping) {
 void Peers::OnPong(NodeId from, const Pong& pong) {
   const auto found = peers_.find(from);
   const Instant now = context_.clock.Now();
-  if (found == peers_.end() || pong.ping_sent_at > now) return;
+  if (pong.ping_sent_at > now || (found == peers_.end() && !probed_at_.contains(from))) return;
+  const Duration round_trip = now - std::max(pong.ping_sent_at, now - kSuspicion);
+  link_counts_[from.server].Add({.pings = 1, .ping_us = static_cast<uint64_t>(round_trip / 1us)});
+  if (found == peers_.end()) return;
   Peer& peer = found->second;
   peer.answered_ping_at = std::max(peer.answered_ping_at, pong.ping_sent_at);
   peer.unanswered = 0;
   peer.room = pong.room;
-  if (pong.ping_sent_at > now - kSuspicion) round_trips_.Record(now - pong.ping_sent_at);
+  if (round_trip < kSuspicion) round_trips_.Record(round_trip);
   if (std::exchange(peer.silent, false)) {
     context_.events.OnChanged(kAllSlots);
     context_.events.OnNews();
@@ -134,6 +154,15 @@ void Peers::Tick(Instant now) {
     peer.pinged_at = now;
     SendPing(node, peer, now);
   }
+  for (auto& [node, pinged_at] : probed_at_) {
+    if (now - (kPingInterval - kPingSlack) < pinged_at || peers_.contains(node)) continue;
+    pinged_at = now;
+    context_.outbox.Send(node, Ping{.sent_at = now, .map_version = context_.map.version()});
+  }
+}
+
+void Peers::TakeLinkCounts(LinkCountsByServer& counts) {
+  for (const auto& [server, link] : std::exchange(link_counts_, {})) counts[server].Add(link);
 }
 
 bool Peers::HasAnswered(NodeId node, Instant asked_since) const {

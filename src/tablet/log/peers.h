@@ -34,6 +34,8 @@ class Peers {
   bool HasAnswered(NodeId node, Instant asked_since) const;
   bool IsSilent(NodeId node) const;
   std::vector<ServerId> SilentServers() const;
+  // Adds the pings that have been answered since the last call.
+  void TakeLinkCounts(LinkCountsByServer& counts);
   // Of every ping that has been answered.
   const LatencyCounts& round_trips() const { return round_trips_; }
 
@@ -53,11 +55,16 @@ class Peers {
   };
 
   void Need(const Nodes& nodes);
+  void ChooseProbed();
   void SendPing(NodeId to, Peer& peer, Instant now);
 
   Context& context_;
   Replicas& replicas_;
   std::map<NodeId, Peer> peers_;
+  // A shard with no tablets pings a few others all the same, so that the coordinator knows whether
+  // it is slow. Their silence is not reported.
+  std::map<NodeId, Instant> probed_at_;
+  LinkCountsByServer link_counts_;
   LatencyCounts round_trips_;
   bool any_ping_soon_ = false;
 };
