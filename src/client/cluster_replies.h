@@ -25,8 +25,9 @@ std::optional<HostAndPort> ReadAddress(const RespValue& node);
 // [first, last, ...]
 std::optional<SlotRange> ReadSlots(const RespValue& range);
 
-// Where a MOVED or an ASK points.
+// Where a MOVED or an ASK points. The error may still have its line's end.
 inline std::optional<HostAndPort> ReadRedirect(std::string_view error) {
+  if (error.ends_with("\r\n")) error.remove_suffix(2);
   return ReadAddress(error.substr(error.rfind(' ') + 1));
 }
 
