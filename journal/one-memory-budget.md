@@ -50,7 +50,8 @@ it no longer builds a second image of a copy that it already follows, nor restor
 
 In a recovery, keeping a loaded copy in place mends only the member with the best disk. The others are a few writes behind, and cannot
 learn the deletions, so they free their copy when it is in the way, but only once another server has shown a complete one that goes further.
-Without that condition the simulator lost data in 4 runs of 12.
+Without that condition the simulator lost data in 4 runs of 12. At first both members that were behind could do so at once. A story that counts complete
+copies showed that only one was left then, in memory or on disk, so one more lost disk would have taken the whole slot. Now each waits until the members before it are complete.
 
 Two things came out of the simulator. While servers returned one by one, repair proposed members that held nothing, and the recovery kept them;
 it now prefers the servers with the disks. And keeping the copy is wrong when the map is rebuilt, since the new cluster has another hash secret.

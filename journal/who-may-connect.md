@@ -54,6 +54,10 @@ have mended only this case. The library also parses multipart bodies that way, a
 the head ourselves and pass on only the headers that our routes use, with a request line of at most 1 KiB. The library's queue of
 accepted connections had no bound either. Ours holds 256 and serves the newest first, so that a probe does not wait behind silent ones.
 
+That was not enough against a steady stream. With 100 new connections a second that each sent one byte, the newest was always the attacker's, it held
+its thread for 2 s, and 0 of 6 probes were answered. More threads would only raise the rate that is needed. So one thread now polls all the waiting
+connections, and a worker gets only a request whose head is complete.
+
 ## Reloading
 
 SIGHUP used to kill a server without a handover, and changing a password took two rolling restarts. It now reloads the users, the token and the

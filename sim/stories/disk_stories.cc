@@ -93,6 +93,15 @@ void OldDisksLastUntilTheyArePulled(Story& s) {
   s.See("GET k", "kept");
 }
 
+// The servers that have all of the story's slot, as of any moment.
+size_t CountCompleteCopies(Story& s) {
+  return std::ranges::count_if(s.cluster.servers(), [](ServerProcess& server) {
+    const Copy* copy = server.loop(0).shard().tablets().slots()[Story::kSlot].copy.get();
+    while (copy != nullptr && !copy->IsComplete()) copy = copy->older.get();
+    return copy != nullptr;
+  });
+}
+
 // Only the disk of member `kBest` has the last write, and no server has room for the slot twice.
 template <size_t kBest>
 void ARecoveryNeedsNoSlotTwice(Story& s) {
@@ -117,7 +126,13 @@ void ARecoveryNeedsNoSlotTwice(Story& s) {
   LetTheDisksCatchUp(s);
   CrashEveryServer(s);
   for (const auto& [server, disk] : behind) s.cluster.disk(server) = disk;
-  Recover(s);
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  s.Recover();
+  // Or the loss of one more disk would take the whole slot.
+  const bool has_one_copy = s.RunUntil([&] { return CountCompleteCopies(s) < 2; }, 5s);
+  Expect(!has_one_copy, "both members that were behind gave their copies up at once");
+  s.AwaitSettled();
   s.Saw("disk.made_way_for_a_better_copy");
   s.See("GET k", Story::kNil);
   for (size_t i = 0; i < count; ++i) s.See(s.console.Send({"GET", key(i)}), value);

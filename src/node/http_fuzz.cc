@@ -25,7 +25,7 @@ bool Offer(std::string_view bytes, const std::string& token) {
   const Descriptor stranger(ends[0]);
   send(stranger.get(), bytes.data(), bytes.size(), 0);
   shutdown(stranger.get(), SHUT_WR);
-  http.Serve(Socket(Descriptor(ends[1])));
+  http.Serve(http.Open(Socket(Descriptor(ends[1]))));
   return ran;
 }
 

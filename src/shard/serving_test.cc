@@ -395,6 +395,15 @@ TEST_F(ServingTest, ForwardedReadsMakeNoMoreRepliesThanAConnectionMayHold) {
   EXPECT_THAT(client.output.substr(client.output.size() - 100), HasSubstr("TRYAGAIN"));
 }
 
+TEST_F(ServingTest, ForwardedWritesMakeOnlySoManyRepliesThatAwaitTheirCommit) {
+  ASSERT_EQ(Ask(Encode({"SET", "{h}large", std::string(kMiB, 'v')})), "+OK\r\n");
+  backups_acknowledge_ = false;
+  const uint64_t before = WritesRun();
+  for (int i = 0; i < 200; ++i) Multiplex("TRANSACT h 0 3 SET {h}k v 2 GET {h}large\r\n");
+  Turns(1000);
+  EXPECT_LT(WritesRun() - before, 75);
+}
+
 TEST_F(ServingTest, AConnectionIsChargedForWhatItsDigestHasGathered) {
   const Client& client = Connect("GIMBAL DIGEST 0 16383\r\n");
   size_t most = 0;

@@ -272,6 +272,11 @@ void Session::RunAgain(Request& request) {
   if (replies_.bytes() - request.bytes + link_.Output().size() > kBufferedBytesHardMax) {
     return GiveUp(request, "too many replies are unread");
   }
+  // The reply to a forwarded write is in no connection's account until it has committed.
+  const bool is_forwarded = client_.id == 0;
+  if (is_forwarded && request.call.route.writes && services_.waitlist.IsOverfull()) {
+    return GiveUp(request, kOverloaded);
+  }
   // Under overload every write is run near its deadline, and would end as UNCERTAIN.
   if (request.delayed_by_load && request.call.route.writes &&
       services_.clock.Now() > request.deadline - kCommitTimeUnderLoad) {

@@ -22,7 +22,7 @@ struct SessionServices;
 // - Connections share the shard's time through the run queue, as ordinary ones do.
 // - A request's memory is charged to its connection, so it is dropped when that closes.
 // - A long reply to a read is refused if too many bytes are waiting to reach or leave the
-//   connection. Those of writes are bounded by the waitlist.
+//   connection. A write that has had to wait is refused while the waitlist is overfull.
 class SessionPool {
  public:
   // `services` is not used until a later call.

@@ -44,7 +44,10 @@ bool BlockingStream::Send(std::string bytes, Duration patience) {
 
 bool BlockingStream::Receive(Instant deadline) {
   const Duration patience = deadline - SystemClock().Now();
-  if (!Await(POLLIN, patience)) return false;
+  return Await(POLLIN, patience) && TakeInput(patience);
+}
+
+bool BlockingStream::TakeInput(Duration patience) {
   std::array<char, kReadBytes> buffer;  // NOLINT: written before it is read.
   const std::optional<size_t> count = socket_.Receive(buffer);
   if (!count) return false;

@@ -20,6 +20,10 @@ class BlockingStream {
   [[nodiscard]] bool Send(std::string bytes, Duration patience);
   // Waits for something from the socket. With TLS, that need not add to the input.
   [[nodiscard]] bool Receive(Instant deadline);
+  // The same for a thread that polls fd() itself. It never waits.
+  [[nodiscard]] bool ReceiveNow() { return TakeInput(/*patience=*/{}); }
+  int fd() const { return socket_.fd(); }
+  size_t MemoryBytes() const { return input_.capacity() + (tls_ ? tls_->BufferBytes() : 0); }
 
   // What has arrived. Erase what is used.
   std::string& input() { return input_; }
@@ -30,6 +34,8 @@ class BlockingStream {
 
  private:
   bool Await(int16_t events, Duration patience) const;
+  // `patience` is for sending TLS's own answer.
+  bool TakeInput(Duration patience);
   bool SendRaw(std::string_view bytes, Duration patience);
   bool Encrypt(std::string& plain, Duration patience);
 

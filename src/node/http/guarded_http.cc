@@ -12,8 +12,8 @@
 namespace gimbal {
 namespace {
 
-// For a whole request, TLS and headers included: each connection occupies a thread.
-constexpr Duration kRequestTimeMax = 2s;
+constexpr Duration kRequestTimeMax = GuardedHttp::kRequestTimeMax;
+constexpr std::string_view kEndOfHead = "\n\r\n";
 constexpr size_t kBodyBytesMax = size_t{64} * 1024;
 constexpr size_t kRequestBytesMax = 2 * kBodyBytesMax;
 
@@ -30,14 +30,13 @@ class BoundedStream final : public httplib::Stream {
 
   // Waits for the request's head, and puts what is kept of it in its place.
   bool ReadHead() {
-    constexpr std::string_view kEnd = "\n\r\n";
     std::string& input = stream_.input();
     size_t end = 0;
-    for (size_t from = 0; (end = input.find(kEnd, from)) == std::string::npos;) {
-      from = input.size() - std::min(input.size(), kEnd.size());
+    for (size_t from = 0; (end = input.find(kEndOfHead, from)) == std::string::npos;) {
+      from = input.size() - std::min(input.size(), kEndOfHead.size());
       if (!Receive()) return false;
     }
-    end += kEnd.size();
+    end += kEndOfHead.size();
     const auto head = FilterRequestHead(std::string_view(input).substr(0, end));
     if (!head) {
       httplib::Stream::write("HTTP/1.1 414 URI Too Long\r\nContent-Length: 0\r\n\r\n");
@@ -105,8 +104,13 @@ bool GuardedHttp::process_and_close_socket(socket_t fd) {
   return true;
 }
 
-bool GuardedHttp::Serve(Socket socket) {
-  BoundedStream stream({std::move(socket), identity_.credentials.tls.Accept()});
+bool GuardedHttp::HasHead(BlockingStream& stream) {
+  return stream.input().find(kEndOfHead) != std::string::npos ||
+         stream.bytes_received() > kRequestBytesMax;
+}
+
+bool GuardedHttp::Serve(BlockingStream connection) {
+  BoundedStream stream(std::move(connection));
   bool closed = false;
   return stream.ReadHead() && process_request(stream, /*close_connection=*/true, closed, nullptr);
 }

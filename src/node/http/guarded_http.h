@@ -5,6 +5,7 @@
 #include <functional>
 #include <string>
 
+#include "io/net/blocking_stream.h"
 #include "node/identity.h"
 
 namespace gimbal {
@@ -13,12 +14,21 @@ namespace gimbal {
 // token, bounds on a stranger's time and bytes, and the refusal of other origins' pages.
 class GuardedHttp final : public httplib::Server {
  public:
+  // For a request's head, TLS included, and then as long again for its body.
+  static constexpr Duration kRequestTimeMax = 2s;
+
   explicit GuardedHttp(const Identity& identity);
 
   const char* scheme() const { return identity_.credentials.tls.enabled() ? "https" : "http"; }
 
-  // Answers one request. The socket must not block.
-  bool Serve(Socket socket);
+  // The socket must not block.
+  BlockingStream Open(Socket socket) const {
+    return {std::move(socket), identity_.credentials.tls.Accept()};
+  }
+  // Whether Serve() can admit or refuse the request without waiting for more input.
+  static bool HasHead(BlockingStream& stream);
+  // Answers one request.
+  bool Serve(BlockingStream connection);
 
   // Is given each connection, on the thread that listens.
   std::function<void(Socket)> on_accept;

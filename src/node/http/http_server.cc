@@ -1,13 +1,24 @@
 #include "node/http/http_server.h"
 
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
 #include <functional>
+#include <ranges>
 #include <utility>
 
+#include "base/check.h"
 #include "base/time.h"
 #include "io/net/socket.h"
+#include "io/system_clock.h"
 
 namespace gimbal {
 namespace {
+
+// Of the waiting connections' input and unfinished TLS handshakes.
+constexpr size_t kWaitingBytesMax = size_t{16} * 1024 * 1024;
+constexpr int kDeadlineCheckMs = 100;
 
 // The library's own pool has a queue without a bound. Here its task only hands the socket over.
 class RunAtOnce final : public httplib::TaskQueue {
@@ -19,7 +30,8 @@ class RunAtOnce final : public httplib::TaskQueue {
 }  // namespace
 
 HttpServer::HttpServer(const Identity& identity, size_t threads)
-    : http_(identity), workers_(threads) {
+    : http_(identity), bell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)), workers_(threads) {
+  CHECK(bell_.valid());
   http_.new_task_queue = [] { return new RunAtOnce; };
   http_.on_accept = std::bind_front(&HttpServer::Enqueue, this);
 }
@@ -48,28 +60,77 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Listen(const Identity& i
 }
 
 void HttpServer::Enqueue(Socket socket) {
+  auto newest = std::make_shared<Waiting>(
+      Waiting{http_.Open(std::move(socket)), SystemClock().Now() + GuardedHttp::kRequestTimeMax});
   const std::lock_guard lock(mutex_);
-  if (waiting_.size() == kWaitingMax) waiting_.pop_front();
-  waiting_.push_back(std::move(socket));
-  changed_.notify_one();
+  if (waiting_.size() == kWaitingMax) waiting_.erase(waiting_.begin());
+  waiting_.push_back(std::move(newest));
+  eventfd_write(bell_.get(), 1);
 }
 
-std::optional<Socket> HttpServer::AwaitConnection() {
-  std::unique_lock lock(mutex_);
-  changed_.wait(lock, [this] { return stopping_ || !waiting_.empty(); });
+std::optional<HttpServer::WaitingList> HttpServer::ListUnread() {
+  const Instant now = SystemClock().Now();
+  const std::lock_guard lock(mutex_);
   if (stopping_) return std::nullopt;
-  Socket newest = std::move(waiting_.back());
-  waiting_.pop_back();
-  return newest;
+  WaitingList unread;
+  size_t bytes = 0;
+  for (std::shared_ptr<Waiting>& one : std::views::reverse(waiting_)) {
+    bytes += one->stream.MemoryBytes();
+    if (bytes > kWaitingBytesMax || (!one->has_head && now >= one->deadline)) {
+      one.reset();
+    } else if (!one->has_head) {
+      unread.push_back(one);
+    }
+  }
+  std::erase(waiting_, nullptr);
+  return unread;
+}
+
+void HttpServer::ReadHeads() {
+  while (const std::optional<WaitingList> unread = ListUnread()) {
+    std::vector<pollfd> polled;
+    for (const auto& one : *unread) polled.push_back({one->stream.fd(), POLLIN, 0});
+    polled.push_back({bell_.get(), POLLIN, 0});
+    poll(polled.data(), polled.size(), unread->empty() ? -1 : kDeadlineCheckMs);
+    eventfd_t rings = 0;
+    eventfd_read(bell_.get(), &rings);
+
+    for (size_t i = 0; i < unread->size(); ++i) {
+      if (polled[i].revents == 0) continue;
+      const std::shared_ptr<Waiting>& one = (*unread)[i];
+      const bool is_open = one->stream.ReceiveNow();
+      const bool has_head = is_open && GuardedHttp::HasHead(one->stream);
+      const std::lock_guard lock(mutex_);
+      one->has_head = has_head;
+      if (has_head) changed_.notify_one();
+      if (!is_open) std::erase(waiting_, one);
+    }
+  }
+}
+
+std::shared_ptr<HttpServer::Waiting> HttpServer::AwaitRequest() {
+  for (std::unique_lock lock(mutex_); !stopping_; changed_.wait(lock)) {
+    const auto newest = std::find_if(waiting_.rbegin(), waiting_.rend(),
+                                     [](const auto& one) { return one->has_head; });
+    if (newest == waiting_.rend()) continue;
+    std::shared_ptr<Waiting> taken = std::move(*newest);
+    std::erase(waiting_, nullptr);
+    return taken;
+  }
+  return nullptr;
 }
 
 void HttpServer::Start() {
   for (std::thread& worker : workers_) {
     worker = std::thread([this] {
       pthread_setname_np(pthread_self(), "http");
-      while (std::optional<Socket> socket = AwaitConnection()) http_.Serve(*std::move(socket));
+      while (const auto next = AwaitRequest()) http_.Serve(std::move(next->stream));
     });
   }
+  reader_ = std::thread([this] {
+    pthread_setname_np(pthread_self(), "http");
+    ReadHeads();
+  });
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "http");
     http_.listen_after_bind();
@@ -87,6 +148,8 @@ HttpServer::~HttpServer() {
     stopping_ = true;
   }
   changed_.notify_all();
+  eventfd_write(bell_.get(), 1);
+  reader_.join();
   for (std::thread& worker : workers_) worker.join();
 }
 

@@ -4,21 +4,22 @@
 #include <httplib.h>
 
 #include <condition_variable>
-#include <deque>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <thread>
 #include <vector>
 
+#include "io/descriptor.h"
 #include "node/http/guarded_http.h"
 
 namespace gimbal {
 
 // A process's HTTP port. Handlers run on its threads, from Start() until it is destroyed.
 //
-// Connections wait for a thread in a bounded queue. The newest is served first and the oldest is
-// closed to make room, so a pile of silent connections does not keep a probe waiting behind it all.
+// Connections wait in a bounded queue, where one thread reads the heads of all their requests. Only
+// those with a whole head get a worker, so slow or silent ones cannot keep a probe from being
+// answered. The newest is served first, and the oldest is closed to make room.
 class HttpServer {
  public:
   // Each waiting connection holds a descriptor that a client or a peer may need.
@@ -36,18 +37,34 @@ class HttpServer {
   const char* scheme() const { return http_.scheme(); }
 
  private:
+  // Until it has its head, only the reader uses the stream.
+  struct Waiting {
+    BlockingStream stream;
+    Instant deadline;
+    bool has_head = false;
+  };
+  using WaitingList = std::vector<std::shared_ptr<Waiting>>;
+
   void Enqueue(Socket socket);
+  void ReadHeads();
+  // Closes those that are late or hold too much, and returns the others that lack their head.
   // Nothing once the server is stopping.
-  std::optional<Socket> AwaitConnection();
+  std::optional<WaitingList> ListUnread();
+  // Null once the server is stopping.
+  std::shared_ptr<Waiting> AwaitRequest();
 
   GuardedHttp http_;
   int listener_ = -1;
   std::thread thread_;
+  std::thread reader_;
+  // Wakes the reader.
+  Descriptor bell_;
   std::vector<std::thread> workers_;
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::deque<Socket> waiting_;
+  // Oldest first.
+  WaitingList waiting_;
   bool stopping_ = false;
 };
 

@@ -90,5 +90,16 @@ TEST_F(HttpServerTest, WhenTooManyConnectionsWaitTheOldestIsClosed) {
   EXPECT_THAT(Answer(std::move(waiting[1])), StartsWith("HTTP/1.1 200"));
 }
 
+TEST_F(HttpServerTest, AConnectionThatHasNotSentItsHeadTakesNoThread) {
+  BlockingStream slow = Send("GET / HT");
+  for (int i = 0; i < 3; ++i) {
+    EXPECT_THAT(Answer(Send("GET / HTTP/1.1\r\n\r\n")), StartsWith("HTTP/1.1 200"));
+  }
+  // Had they waited for it to be given up, it would be closed by now.
+  ASSERT_TRUE(slow.Send("TP/1.1\r\n\r\n", 60s));
+  EXPECT_THAT(Answer(std::move(slow)), StartsWith("HTTP/1.1 200"));
+  EXPECT_EQ(Answer(Send("GET / HT")), "");
+}
+
 }  // namespace
 }  // namespace gimbal

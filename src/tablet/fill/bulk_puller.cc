@@ -26,6 +26,14 @@ constexpr size_t kFillsChosenMax = 32;
 constexpr Duration kPatienceMax = 5s;
 constexpr Duration kStuckRetryInterval = 250ms;
 
+// No member before it is still filling.
+bool IsFirstToFill(const Tablet& tablet, NodeId self) {
+  const auto first = std::ranges::find_if(tablet.members, [&](NodeId member) {
+    return member == self || Includes(tablet.filling, member);
+  });
+  return first == tablet.members.end() || *first == self;
+}
+
 }  // namespace
 
 void BulkPuller::Advance() {
@@ -199,16 +207,20 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
 // Returns false if the slot has been put aside, to be pulled later.
 bool BulkPuller::MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPart& part) {
   if (slots_.FitsBesideLoadedCopies(part.slot)) return true;
+  const Tablet* lineage = fills_.Lineage(fill);
+  const bool recovers = lineage != nullptr && lineage->accept_loss;
+  // In a recovery the members give up their copies in turn, so that two servers always have one.
+  const bool has_its_turn =
+      !recovers || Planted("disk.all_make_way_at_once") || IsFirstToFill(*lineage, context_.self);
   const bool donor_has_it_all = part.version == Version{} && pull.donor != context_.self;
-  if (donor_has_it_all || Planted("disk.makes_way_for_an_incomplete_copy")) {
+  if ((donor_has_it_all && has_its_turn) || Planted("disk.makes_way_for_an_incomplete_copy")) {
     slots_.FreeLoadedCopiesThatAreBehind(part.slot);
     return true;
   }
-  // In a recovery the owner may still need this shard's copy, so the backups wait for it to finish.
-  const Tablet* lineage = fills_.Lineage(fill);
-  if (lineage == nullptr || !lineage->accept_loss || lineage->Owner() == context_.self ||
-      part.status == SlotPart::Status::kEnd)
+  // The owner may also still need this shard's copy, so the backups wait for it to finish.
+  if (!recovers || lineage->Owner() == context_.self || part.status == SlotPart::Status::kEnd) {
     return true;
+  }
   fill.stuck.push_back({part.slot});
   pull.tasks.pop_front();
   return false;
