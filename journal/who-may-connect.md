@@ -56,7 +56,8 @@ accepted connections had no bound either. Ours holds 256 and serves the newest f
 
 That was not enough against a steady stream. With 100 new connections a second that each sent one byte, the newest was always the attacker's, it held
 its thread for 2 s, and 0 of 6 probes were answered. More threads would only raise the rate that is needed. So one thread now polls all the waiting
-connections, and a worker gets only a request whose head is complete.
+connections, and a worker gets only a request whose head is complete. Asking a coordinator for the dashboard's largest script and never reading it had the same
+effect, 0 of 6, so each socket's send buffer is now large enough for any answer that needs no token.
 
 ## Reloading
 

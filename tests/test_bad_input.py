@@ -179,3 +179,21 @@ def test_a_crowd_leaves_descriptors_for_peers_probes_and_files(new_cluster, gree
         wait_until(lambda: "file descriptors" in server.log(), "the crowd to be too large")
         assert "out of file descriptors" not in server.log()
         assert is_serving()
+
+
+def test_strangers_that_read_no_answer_take_no_http_thread(new_cluster):
+    port = new_cluster(servers=3)["c1"].port
+    script = http.get(port, "/web/chart.min.js").text.encode()
+    with contextlib.ExitStack() as stack:
+        strangers = [stack.enter_context(socket.socket()) for _ in range(40)]
+        for stranger in strangers:
+            # As on Ethernet. With loopback's huge packets the kernel would buffer megabytes anyway.
+            stranger.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+            stranger.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            stranger.connect(("127.0.0.1", port))
+            stranger.sendall(b"GET /web/chart.min.js HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        # They outnumber the threads, so a thread that waited for one would have had to give it up.
+        for stranger in strangers:
+            assert stranger.recv(1)
+        for stranger in strangers:
+            assert stack.enter_context(stranger.makefile("rb")).read().endswith(script)

@@ -124,6 +124,10 @@ void Socket::LimitUnsent(size_t bytes) {
   SetOption(fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
 }
 
+void Socket::ReserveSendBuffer(size_t bytes) {
+  SetOption(fd(), SOL_SOCKET, SO_SNDBUF, static_cast<int>(bytes));
+}
+
 bool Socket::HasPeerClosed() const {
   tcp_info info{};
   socklen_t size = sizeof info;

@@ -42,6 +42,8 @@ class Socket {
   void GiveUpAfter(Duration silence);
   // The kernel takes no more while about this much waits to be sent. Bytes in flight do not count.
   void LimitUnsent(size_t bytes);
+  // The kernel takes this much at once, however slowly the other end reads.
+  void ReserveSendBuffer(size_t bytes);
 
   // The other end has closed it, as its kernel does when a process ends: in good order or, with
   // input left unread, by a reset.

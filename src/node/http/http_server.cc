@@ -19,6 +19,10 @@ namespace {
 // Of the waiting connections' input and unfinished TLS handshakes.
 constexpr size_t kWaitingBytesMax = size_t{16} * 1024 * 1024;
 constexpr int kDeadlineCheckMs = 100;
+// Whatever needs no token fits in this, so the kernel waits for a slow reader, and no worker does.
+constexpr size_t kOpenAnswerBytesMax = size_t{256} * 1024;
+// Then the kernel drops what the other end has not taken.
+constexpr Duration kSilenceMax = 10s;
 
 // The library's own pool has a queue without a bound. Here its task only hands the socket over.
 class RunAtOnce final : public httplib::TaskQueue {
@@ -60,6 +64,8 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Listen(const Identity& i
 }
 
 void HttpServer::Enqueue(Socket socket) {
+  socket.ReserveSendBuffer(kOpenAnswerBytesMax);
+  socket.GiveUpAfter(kSilenceMax);
   auto newest = std::make_shared<Waiting>(
       Waiting{http_.Open(std::move(socket)), SystemClock().Now() + GuardedHttp::kRequestTimeMax});
   const std::lock_guard lock(mutex_);
