@@ -46,14 +46,17 @@ Giving up ownership earlier, as a first step, would be cheap, but writes would b
 | harm | what the coordinator saw | until no tablet has it and all serve |
 |---|---|---|
 | stopped for 90 ms in every 100 | 32 and 38 ms, against 0.2 to 0.5 | 3.3 and 3.4 s |
-| 2% of its packets lost, outwards | 0.8 and 0.9% on its links | 3.1 and 3.2 s |
-| a link of 7 Mbit/s, kept full | 19.5 ms | 3.2 s |
+| 2% of its packets lost, outwards | 0.8 and 0.9% on its links | 3.1, 3.2 and 4.6 s |
+| a link of 7 Mbit/s, kept full | 19.5 ms | 3.2 and 3.7 s |
 | a link of 10 Mbit/s, kept full | 9.7 ms, barely over the limit | 4.4 s |
 
 That machine's kernel cannot add delay to a link, so 20 ms of delay is tested only in the simulator, where the limit is 5 s. The simulator has no TCP, so loss is tested only on real processes.
 
 **Noise.** Six servers ran for ten minutes under load, on a machine with more work than cores, with 0.1% of all packets lost. In 101 spells one server or another lost half of its CPU for 5 s, a quarter for 8 s,
 nine tenths for 1.5 s, or all of it for 200 ms. None was found limping. Once one was silent for 300 ms and declared down; 0.8 s later the layout was as before. That was with the first meaning of a backlog. We have not run a whole hour, nor on a real network.
+
+**Under heavy load**, once each, on five servers of one shard: a hot range that saturated its owner for 10 s, at a million requests a second and a p99 of 72 ms, had nobody found limping. At 400,000 a second
+spread evenly, a server with a tenth of its CPU was found after 3.0 s.
 
 **Limits.** A link of 0.5 to 2 Mbit/s under that load fell silent within 2 to 3.5 s, and the server was removed for broken links before it could be found limping. A server is not judged while it fills, however long that takes. One
 shard that is slow among several counts for only its share of the mean. Two slow servers among fewer than eight count as many, and both stay.
