@@ -11,3 +11,39 @@ The server finds the shard from its own map, so that a client needs to know only
 
 **One request path.** A request that reaches another shard runs there in an ordinary `Session`, taken from a pool and kept until the reply is made.
 So the rules for reads, the deadlines, the meter and the run queue apply to it without a second copy of any of them.
+
+## Reaching another shard
+
+- **Forwarding** (73dd433): every request goes through an inbox to its shard's thread, and its reply comes back the same way. Each
+  shard's replies are sent as they come, so one message can get several in return.
+- **Any thread reads any slot** (e0d4fc0): each shard has a lock, which its own thread holds only inside calls into `Shard`. The thread that received a read
+  tries that lock for a few microseconds and runs the read itself. It forwards only writes, reads that must wait, and reads that found the lock taken.
+
+`./dev bench auctions --servers 15 --rate 40000 --clients 6 --bench-flags=--auction=16` gives a message about as many keys as the large shape does. These are two runs of each, in turn, on 32 cores
+with a load average over 100, so only the counts and the CPU times mean much. Idle servers used 19 to 25 µs for each key of that rate, which is subtracted here.
+
+| | a connection to each shard | forwarding | any thread reads |
+|---|---|---|---|
+| messages for an auction of 16 | 14.5, 14.3 | 4.8, 4.9 | 4.8, 4.8 |
+| connections to a server | 14, 14 | 1, 1 | 1, 1 |
+| servers' µs a key, only reads | 33, 47 | 41, 40 | **18, 23** |
+| servers' µs a key, 8 reads to a write | 44, 46 | 58, 55 | **39, 43** |
+| clients' µs a key, only reads | 21, 26 | 12, 11 | 10, 11 |
+| clients' µs a key, 8 reads to a write | 20, 22 | 12, 11 | 12, 12 |
+| median auction in µs, only reads | 3,015, 893 | 1,497, 2,252 | 485, 861 |
+
+Forwarding alone saved the servers nothing: it replaces a message by the waking of two threads, and waking is most of what a message costs. So reads take the lock, and forwarding remains only for what cannot.
+The price is one rule, that every entry into `Shard` which changes its state takes the lock. Nothing is lock-free, a visitor sends no message and leaves no work behind, and ThreadSanitizer
+runs reads from other threads through writes, expiries and moves.
+
+**Writes became dearer.** Four in five arrive at the wrong thread, and wake their shard and then the connection's thread again. With 8 reads to a write the servers use about 0.9 of what they did,
+against a goal of 0.6. What remains is the cost of a write: fewer peers for each shard, and a reply sent by the shard's own thread, have not been tried.
+
+**Prefetching.** A visitor at first read each record cold. Fetching a batch's records at every shard first took batches of 100 reads, on five servers of two shards, from 3.3 and 2.8 µs of server time a key to 1.9 and 2.0.
+
+## What was wrong at first
+
+Forty connections that asked for replies of 7 MiB and read none took a full server to 1.11 times its memory.
+A connection could have any number of costly reads under way, so it now has one. A long reply was copied into the connection's buffer, and a stopped run left its buffer uncounted.
+Mending those was not enough, and ordinary connections reached 1.10 with the same requests. The heap was trimmed only after an account had *shrunk*, but a growing reply frees each buffer that it outgrows.
+With growth counted too (c261b75), seven runs gave 1.05 to 1.06.
