@@ -169,6 +169,25 @@ TEST_F(ClientTest, APausedOwnerIsAvoidedUntilItAnswers) {
   RunUntil([&] { return Get(std::to_string(++key)) == "0"; });
 }
 
+TEST_F(ClientTest, AServerThatAnswersLateIsAvoidedWithoutHedgesUntilItsPingsAreQuick) {
+  SetMembers({0, 1, 2});
+  Connect({.timeout = 30s, .hedge_share = 0});
+  RunUntil([&] { return Get() == "0"; });
+  shards_[0].paused = true;
+  shards_[0].received.clear();
+  RunUntil([&] { return Get() != "0" && !shards_[0].received.empty(); });
+  std::this_thread::sleep_for(200ms);
+  shards_[0].paused = false;
+  shards_[0].Serve(map_);
+  client_->Poll();
+
+  shards_[0].received.clear();
+  EXPECT_THAT(Get(), MatchesRegex("[12]"));
+  EXPECT_THAT(Get(), MatchesRegex("[12]"));
+  EXPECT_THAT(shards_[0].received, IsEmpty());
+  RunUntil([&] { return Get() == "0"; });
+}
+
 TEST_F(ClientTest, AGreetingAnsweredBeforeAPauseIsNoSignOfLife) {
   SetMembers({0, 1, 2});
   Connect();
