@@ -1,6 +1,6 @@
 # One connection to a server
 
-**Problem.** An auction reads 40 keys. On 60 servers of 5 shards it sent 37.5 messages, because a client had to ask each shard at its own port.
+**Problem.** An auction reads 40 keys. On 60 servers of 5 shards that took a message for nearly every key, because a client had to ask each shard at its own port.
 A message costs both ends many times what a key does. Each client also kept two to six connections to every shard, because replies
 came in order: writes needed a connection of their own, and so did getting round a read that was held.
 
