@@ -219,7 +219,7 @@ class Swarm {
 
   // A cluster that has room must settle by itself. One that has not must once enough is deleted.
   void AwaitHealing() {
-    if (!ballast_) return scenario_.AwaitSettled();
+    if (!ballast_) return AwaitSettled();
     ExpectWithinBudgets(scenario_);
     Cluster& cluster = scenario_.cluster;
     for (Instant delete_at = scenario_.world.now() + 6s; !cluster.IsSettled();) {
@@ -237,6 +237,18 @@ class Swarm {
     ExpectWithinBudgets(scenario_);
     // A repair that has finished may rightly have left a server full for the next faults.
     ballast_->NoteFullServers();
+  }
+
+  // A leaver may save its tablets and exit just after the faults have ended. Its disk may have the
+  // last copy, so it is started again too. One that handed its tablets over is not.
+  void AwaitSettled() {
+    Cluster& cluster = scenario_.cluster;
+    scenario_.Await("every tablet to settle", [&] {
+      if (std::ranges::any_of(cluster.servers(), &ServerProcess::HasLeftWithItsTablets)) {
+        scenario_.faults.EndAll();
+      }
+      return cluster.IsSettled() && cluster.HasEveryServer();
+    });
   }
 
   // Returns as the merge is proposed. Tablets rest for a while first, which makes this costly.

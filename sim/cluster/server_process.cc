@@ -79,6 +79,10 @@ bool ServerProcess::MayStop() {
 
 void ServerProcess::StopToLeave() {
   world().trace.Note("{} stops", name());
+  left_with_tablets_ = std::ranges::any_of(loops_, [](const auto& loop) {
+    const std::optional<Departure>& departure = loop->shard().departure();
+    return departure && departure->stage() != Departure::Stage::kHandedOver;
+  });
   for (const auto& loop : loops_) loop->Post([&loop = *loop] { loop.shard().StopToLeave(); });
   ExitWhenEveryShard([](Shard& shard) {
     const std::optional<Departure>& departure = shard.departure();

@@ -58,6 +58,8 @@ class ServerProcess : public Process {
   bool HasBeenTerminated() const { return terminated_; }
   bool MayStop();
   void StopToLeave();
+  // It stopped because nobody could take its tablets, so the cluster may need its disk back.
+  bool HasLeftWithItsTablets() const { return left_with_tablets_ && !alive(); }
   // As /readyz says.
   bool IsReady();
 
@@ -76,6 +78,7 @@ class ServerProcess : public Process {
   MemoryPool pool_;
   std::vector<std::unique_ptr<ShardLoop>> loops_;
   bool terminated_ = false;
+  bool left_with_tablets_ = false;
 };
 
 }  // namespace gimbal::sim
