@@ -11,6 +11,9 @@ namespace {
 
 // While a membership changes or fills, timeouts are part of what clients wait for.
 constexpr Duration kBusyTickInterval = 10ms;
+// A tick looks at every replica, so a shard that fills thousands ticks less often. Otherwise the
+// ticks would take the time of its requests and of the repair itself.
+constexpr Duration kTickIntervalPerReplica = 10us;
 constexpr Duration kWarmingTickInterval = 1ms;
 
 }  // namespace
@@ -150,8 +153,14 @@ void Tablets::Tick(Instant now) {
   const bool starting = std::ranges::any_of(replicas_.All(), [](const Replica& replica) {
     return replica.IsOwner() && !replica.HasStarted();
   });
-  const bool busy = starting || !handovers_.empty() || fills_.AnyIncomplete();
-  next_tick_ = now + (busy ? kBusyTickInterval : kPingInterval);
+  Duration interval = kPingInterval;
+  if (starting || !handovers_.empty()) {
+    interval = kBusyTickInterval;
+  } else if (fills_.AnyIncomplete()) {
+    const Duration scaled = kTickIntervalPerReplica * std::ssize(replicas_.All());
+    interval = std::clamp(scaled, kBusyTickInterval, kPingInterval);
+  }
+  next_tick_ = now + interval;
 }
 
 void Tablets::Flush() {
