@@ -195,7 +195,7 @@ void Shard::Advance() {
   const auto lock = Lock();
   pool_.Receive();
   const Instant now = context_.clock.Now();
-  tablets_.flow().Advance(now, services_.requests, meters_.recent, scheduler_.IsNeverIdle());
+  tablets_.flow().Advance(now, meters_.recent, scheduler_.IsNeverIdle());
   if (!stopped_) tablets_.Advance(now);
   waitlist_.Expire(now);
   run_queue_.EndTurn([this] {

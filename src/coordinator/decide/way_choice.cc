@@ -15,9 +15,9 @@ constexpr double kTail = 0.01;
 // The shortest time over which the bound is meant to hold.
 constexpr Duration kShortestWindow = 200ms;
 // Batching keeps a shard's load near 1 long before it falls behind, so it counts as overloaded only
-// if most of its reads queue too.
+// if most of its reads queue too, for as long as the whole p99 that Gimbal aims for.
 constexpr double kOverloadedFrom = 0.9;
-constexpr Duration kOverloadedMedian = 1ms;
+constexpr Duration kOverloadedMedian = 3ms;
 // How fast a busy shard's spare time shrinks with what is added. This is fitted to measurements.
 constexpr double kSpareTimeDecay = 2.4;
 // A miss costs the target about as much again as the request does.

@@ -1,6 +1,5 @@
 #include "tablet/fill/flow_controller.h"
 
-#include <bit>
 #include <utility>
 
 #include "base/marks.h"
@@ -15,10 +14,10 @@ constexpr WallMs kPeriodMs = 10;
 constexpr double kRateMinForMoves = 8e6;
 constexpr double kRateMinForRepairs = 48e6;
 constexpr double kRateInitial = 200e6;
-// These steps balance when a third of the periods miss the target. Noise alone makes under a
-// quarter miss it, however wide the noise is, so it cannot hold the rate down.
+// These steps balance when two periods in five miss the target. Noise alone makes under a quarter
+// miss it, however wide the noise is, so it cannot hold the rate down.
 constexpr double kRateGrowth = 1.2;
-constexpr double kRateCut = 0.7;
+constexpr double kRateCut = 0.75;
 // Leaves room for data that comes in bursts. A lull alone takes the rate no lower than half of the
 // initial one.
 constexpr double kRateOverUseMax = 3;
@@ -28,26 +27,22 @@ constexpr Duration kRateMemory = 1s;
 constexpr Duration kRateBurst = 2ms;
 
 // The target for requests is their usual p99 and this part more, plus one slice of work.
-constexpr int kLatencyMarginDivisor = 8;
+constexpr int kLatencyMarginDivisor = 5;
 constexpr Duration kLatencyMarginMin = 20us;
 
 // A shard that is never idle need not be overloaded: it batches more as it gets busier, and has no
 // idle time left at half of its peak. This p99 is several times the one that Gimbal aims for.
 constexpr Duration kOverloadLatency = 10ms;
 
-// A pause lasts until the data under way has come and a whole period has passed without any. There
-// is one each second. A move can also raise a shard's latency by bringing it requests, which a
-// slower stream does not cure, so a shard that has gained requests and misses its target pauses
-// sooner. One that has gained none must not: it would learn the harm of its neighbours' data.
-constexpr double kRequestsGainedToPause = 1.15;
-constexpr double kRequestsMemoryPeriods = 4;
-constexpr uint32_t kLatestPeriods = 0b11111;
-constexpr int kHarmedPeriodsToPause = 3;
-constexpr WallMs kPauseGridMs = 50;
+// A move changes what is normal, since it shifts requests and replication between shards, and a
+// slower stream does not cure that. So it is measured again this often. A pause lasts until the
+// data under way has come and a whole period has passed without any.
+constexpr WallMs kPauseIntervalMs = 250;
 constexpr int kPausePeriodsMax = 4;
-// Two pauses that agree then outweigh the time before the move.
-constexpr size_t kWeightOfAPause = 9;
-constexpr double kRequestsNormalAfter = 2 * kWeightOfAPause;
+// One pause is enough to raise the target, and three to lower it.
+constexpr size_t kWeightOfAPause = 17;
+// For this long after data has flowed here, it may still flow through the shards next door.
+constexpr Duration kNeighboursTime = 50ms;
 
 // The floor, so that a fill always ends: some megabytes a second over a 1 ms round trip.
 constexpr double kWindowMin = 4 * 1024;
@@ -74,6 +69,7 @@ constexpr double kWindowCutFarOverTarget = 0.6;
 constexpr int kRoundTripMarginDivisor = 10;
 constexpr Duration kRoundTripMarginMin = 100us;
 
+constexpr WallMs kQuietProbesIntervalMs = 4 * kPauseIntervalMs;
 constexpr size_t kQuietProbes = 8;
 // A probe costs about as much as a request.
 constexpr Duration kProbeSpacing = 1ms;
@@ -87,14 +83,11 @@ FlowController::FlowController(const Clock& clock)
   ForgetLinks();
 }
 
-void FlowController::Advance(Instant now, uint64_t requests, LatencyWindow& latencies,
-                             bool never_idle) {
+void FlowController::Advance(Instant now, LatencyWindow& latencies, bool never_idle) {
   if (now < period_ends_at_) return;
-  const auto arrived = static_cast<double>(requests - std::exchange(requests_before_, requests));
-  const double periods = Seconds(now - period_began_at_) / Seconds(kPeriodMs * 1ms);
-  requests_ += (arrived / periods - requests_) * std::min(periods / kRequestsMemoryPeriods, 1.0);
   const std::optional<Duration> p99 = latencies.TakeP99();
   overloaded_ = never_idle && p99 > kOverloadLatency;
+  had_requests_ |= p99.has_value();
   EndPeriod(now, p99);
   BeginPeriod(now);
 }
@@ -105,25 +98,26 @@ void FlowController::EndPeriod(Instant now, std::optional<Duration> p99) {
     const bool is_first = pause_periods_left_-- == kPausePeriodsMax;
     if (flowed_ || is_first) return;
     pause_periods_left_ = 0;
-    if (p99 && !overloaded_) LearnLatency(*p99, kWeightOfAPause);
+    if (p99 && !overloaded_) EndPause(*p99);
     return;
   }
   if (!flowed_) {
-    // Soon after data has flowed here, it may still be flowing through the shards next door.
-    if (p99 && !overloaded_ && now > flowed_at_ + kPauseGridMs * 1ms) LearnLatency(*p99, 1);
+    if (p99 && !overloaded_ && now > flowed_at_ + kNeighboursTime) LearnLatency(*p99, 1);
     if (now > flowed_at_ + kRateMemory) rate_ = rate_used_ = kRateInitial;
     return;
   }
-  // Without a target, the pause that this leads to will find one.
-  const bool over_target = p99 && *p99 > latency_target_;
-  harmed_in_ = harmed_in_ << 1 | (over_target && !overloaded_ ? 1 : 0);
-  SteerRate(now - period_began_at_, overloaded_ || (over_target && normal_latency_.size() > 0));
+  const bool over_target = p99 > latency_target_ && normal_latency_.size() > 0;
+  SteerRate(now - period_began_at_, overloaded_ || over_target);
+}
+
+void FlowController::EndPause(Duration p99) {
+  // If requests miss the target even now, the cuts were made for something that data did not cause.
+  if (p99 > latency_target_) rate_ = std::max(rate_, kRateInitial / 2);
+  LearnLatency(p99, kWeightOfAPause);
 }
 
 void FlowController::LearnLatency(Duration p99, size_t weight) {
   for (size_t i = 0; i < weight; ++i) normal_latency_.Add(p99);
-  normal_requests_ +=
-      (requests_ - normal_requests_) * static_cast<double>(weight) / kRequestsNormalAfter;
   const Duration usual = normal_latency_.Usual();
   latency_target_ = usual + usual / kLatencyMarginDivisor + kLatencyMarginMin;
 }
@@ -138,20 +132,18 @@ void FlowController::SteerRate(Duration length, bool harmed) {
   rate_ = std::max(rate_, kRateMinForMoves);
 }
 
-bool FlowController::MayBeOutOfDate() const {
-  return std::popcount(harmed_in_ & kLatestPeriods) >= kHarmedPeriodsToPause &&
-         requests_ > normal_requests_ * kRequestsGainedToPause;
-}
-
 void FlowController::BeginPeriod(Instant now) {
   const WallMs wall = clock_.WallNow();
-  const bool is_new_second = std::exchange(second_, wall / 1000) != wall / 1000;
-  if (is_new_second) quiet_probes_due_ = kQuietProbes;
-  const bool is_due = is_new_second || (wall % kPauseGridMs < kPeriodMs && MayBeOutOfDate());
-  if (is_due && pause_periods_left_ == 0 && now < flowed_at_ + kPauseGridMs * 1ms) {
+  const WallMs before = std::exchange(period_began_at_wall_, wall);
+  const auto has_come = [&](WallMs interval) { return wall / interval != before / interval; };
+  if (has_come(kQuietProbesIntervalMs)) quiet_probes_due_ = kQuietProbes;
+  // A shard without requests has nothing to measure, and pauses only now and then for its
+  // neighbours.
+  if (has_come(had_requests_ ? kPauseIntervalMs : kQuietProbesIntervalMs) &&
+      now < flowed_at_ + kNeighboursTime) {
     Mark("flow.paused");
     pause_periods_left_ = kPausePeriodsMax;
-    harmed_in_ = 0;
+    had_requests_ = false;
   }
   period_began_at_ = now;
   period_ends_at_ = now + (kPeriodMs - wall % kPeriodMs) * 1ms;

@@ -34,9 +34,8 @@ class FlowController {
 
   explicit FlowController(const Clock& clock);
 
-  // To be called in every turn. `requests` is how many the shard has ever read. At the end of a
-  // period it empties `latencies`.
-  void Advance(Instant now, uint64_t requests, LatencyWindow& latencies, bool never_idle);
+  // To be called in every turn. At the end of a period it empties `latencies`.
+  void Advance(Instant now, LatencyWindow& latencies, bool never_idle);
   // In the last period the shard was never idle, and its requests stood in a long queue.
   bool overloaded() const { return overloaded_; }
 
@@ -87,9 +86,9 @@ class FlowController {
 
   double RateFor(Purpose purpose) const;
   void EndPeriod(Instant now, std::optional<Duration> p99);
+  void EndPause(Duration p99);
   void LearnLatency(Duration p99, size_t weight);
   void SteerRate(Duration length, bool harmed);
-  bool MayBeOutOfDate() const;
   void BeginPeriod(Instant now);
   void LearnRoundTrip(Duration round_trip);
   void SteerWindow(Duration round_trip);
@@ -99,14 +98,15 @@ class FlowController {
   // The present period, and what has happened in it.
   Instant period_began_at_;
   Instant period_ends_at_;
-  WallMs second_ = 0;
-  uint64_t requests_before_ = 0;
+  WallMs period_began_at_wall_ = 0;
   bool flowed_ = false;
   double bytes_spent_ = 0;
   bool overloaded_ = false;
   Instant flowed_at_ = Instant::min();
   // While this is positive no data may flow.
   int pause_periods_left_ = 0;
+  // Since the last pause began.
+  bool had_requests_ = false;
 
   double rate_;
   // What has really flowed in the last few periods, in bytes a second.
@@ -114,11 +114,6 @@ class FlowController {
   TokenBucket bucket_;
   Baseline<64> normal_latency_;
   Duration latency_target_{};
-  // Requests a period: lately, and when the normal latency was measured.
-  double requests_ = 0;
-  double normal_requests_ = 0;
-  // A bit for each period since the last pause, the latest lowest, set if it missed the target.
-  uint32_t harmed_in_ = 0;
 
   double window_ = 0;
   Baseline<32> normal_round_trip_;

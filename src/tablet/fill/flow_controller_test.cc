@@ -59,7 +59,7 @@ class Link : public Clock {
   // The shard always wants more than its window, and has no requests of its own.
   size_t Window(Shard& shard) {
     LatencyWindow no_requests;
-    shard.flow.Advance(now_, 0, no_requests, false);
+    shard.flow.Advance(now_, no_requests, false);
     shard.flow.NextPullBytes(Purpose::kMove, shard.flow.window_bytes());
     return shard.flow.NextPullBytes(Purpose::kMove, 0) == 0 ? 0 : shard.flow.window_bytes();
   }
@@ -141,7 +141,7 @@ class Machine : public Clock {
       double step_bytes = 0;
       const bool has_data = random_() % steps_per_burst == 0;
       for (Shard& shard : shards_) {
-        shard.flow.Advance(now_, requests_, shard.requests, never_idle);
+        shard.flow.Advance(now_, shard.requests, never_idle);
         for (int i = 0; i < kChunksPerStepMax; ++i) {
           if (!purpose || !has_data || shard.flow.ReadyAt(*purpose, now_) > now_) break;
           shard.flow.Spend(kChunkBytes);
@@ -149,12 +149,11 @@ class Machine : public Clock {
         }
       }
       bytes += step_bytes;
-      requests_ += requests_per_step;
       recent_rate_ += (step_bytes / Seconds(kStep) - recent_rate_) / 10;
       const double slowness = 1 + recent_rate_ / rate_that_doubles_latency;
       for (Shard& shard : shards_) {
         const Duration stall = random_() % 1000 < stalls_per_1000_steps ? 5ms : 0ms;
-        for (int i = 0; i < requests_per_step; ++i) {
+        for (int i = 0; i < 10; ++i) {
           const auto latency =
               stall + std::chrono::round<Duration>(mean_latency * slowness * spread_(random_));
           shard.requests.Record(latency);
@@ -169,7 +168,6 @@ class Machine : public Clock {
 
   // Data comes to the shard in bursts of at most 256 KB, one in this many steps.
   unsigned steps_per_burst = 1;
-  int requests_per_step = 10;
   Duration mean_latency = 100us;
   double rate_that_doubles_latency = 1e9;
   unsigned stalls_per_1000_steps = 0;
@@ -187,7 +185,6 @@ class Machine : public Clock {
 
   Instant now_;
   std::deque<Shard> shards_;
-  uint64_t requests_ = 0;
   double recent_rate_ = 0;
   std::mt19937 random_{1};
   std::exponential_distribution<double> spread_;
@@ -223,12 +220,11 @@ TEST(FlowController, IsNotHeldDownByStallsWhenDataComesInBursts) {
   EXPECT_GT(machine.Run(20s, Purpose::kMove).bytes_per_second, Machine::kRateMax / 50 / 2);
 }
 
-TEST(FlowController, LearnsThatAMoveHasBroughtMoreRequests) {
+TEST(FlowController, LearnsThatAMoveHasChangedWhatIsNormal) {
   Machine machine;
   machine.rate_that_doubles_latency = 1e12;
   machine.Run(1s, std::nullopt);
   machine.mean_latency *= 2;
-  machine.requests_per_step *= 2;
   machine.Run(500ms, Purpose::kMove);
   EXPECT_GT(machine.Run(400ms, Purpose::kMove).bytes_per_second, Machine::kRateMax / 2);
 }
