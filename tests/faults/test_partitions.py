@@ -1,5 +1,6 @@
 """Servers are paused or cut off, while clients go on asking them."""
 
+import re
 import time
 
 import pytest
@@ -45,16 +46,26 @@ def test_partition_ends_in_a_membership_that_works_and_stays(cluster, cut):
     load.assert_promises_kept("--available-within-ms", 2000)
 
 
+def owners_after(cluster, epoch):
+    """Those who have served the first tablet in a later epoch, by the servers' logs."""
+    logs = "".join(cluster.network.processes[name].log.read_text() for name in cluster.servers)
+    served = re.findall(r"slots 0-\d+ epoch (\d+) (?:started|settled): members (\w+)/", logs)
+    return {owner for later, owner in served if int(later) > epoch}
+
+
 def test_paused_owner_wakes_and_answers_nothing_stale(cluster):
     """Stale clients' requests wait in its sockets while its successor takes newer writes."""
     load = cluster.load("--stale-percent", 40, "--hot-keys", 48)
     for seconds in (0.15, 0.3, 0.5, 1.5):
-        owner = cluster.wait_healthy()["tablets"][0]["owner"]
+        tablet = cluster.wait_healthy()["tablets"][0]
+        owner = tablet["owner"]
         cluster.faults.pause(owner)
         time.sleep(seconds)
         cluster.faults.resume(owner)
         time.sleep(0.5)
-    assert cluster.wait_healthy()["tablets"][0]["owner"] != owner
+    cluster.wait_healthy()
+    # A server that is back may be given its tablet again, so the map no longer shows its successor.
+    assert owners_after(cluster, tablet["epoch"]) - {owner}
     load.assert_promises_kept("--available-within-ms", 2000)
 
 
