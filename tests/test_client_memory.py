@@ -28,6 +28,8 @@ ATTACKS = {
     "replies larger than the limit": (10, encode("MGET", *[KEY] * 60)),
     "unread pipelines": (10, encode("GET", KEY) * 20 + encode("ECHO", LARGE) * 25),
     "unread multiplexed replies": (40, encode("GIMBAL", "MULTIPLEX") + encode("MGET", *[KEY] * 7) * 100),
+    "unread replies to multiplexed writes": (
+        10, encode("GIMBAL", "MULTIPLEX") + encode("TRANSACT", KEY, 0, 4, "MGET", *[KEY] * 3, 2, "GETEX", KEY) * 100),
 }
 
 

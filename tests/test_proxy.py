@@ -165,6 +165,16 @@ def test_idle_clients_cannot_take_the_descriptors_that_reach_the_cluster(cluster
     assert first.scan("COUNT", 1000) == ["k"]
 
 
+def test_a_transaction_that_only_reads_stores_nothing(new_cluster):
+    cluster = new_cluster(servers=3, memory="64M", disks=False)
+    proxy, large = cluster.connect(cluster.add_proxy().name), "v" * MIB
+    assert proxy.call("SET", "k", large) == "OK"
+    for watches in ([0], [1, "k", *proxy.call("STAMP", "k")]):
+        for _ in range(70):
+            assert proxy.call("TRANSACT", "k", *watches, 2, "GET", "k") == [large]
+    assert proxy.call("TRANSACT", "k", 0, 2, "STRLEN", "k", 2, "DEL", "k") == [MIB, 1]
+
+
 def test_a_request_that_is_too_large_to_relay_is_refused_alone(cluster, proxy):
     assert proxy.call("DEL", *["k"] * 65_535).startswith("ERR request too large")
     assert proxy.call("PING") == "PONG"

@@ -81,7 +81,7 @@ bool Client::Call(Words command, Callback done, Timeout timeout) {
   Router& router = parts_->router;
   Operation operation{
       .verb = Verb::kAskShard, .key = FirstKeyOf(command), .timeout = timeout, .words = command};
-  switch (command.empty() ? CommandKind::kOfAConnection : KindOf(command[0])) {
+  switch (KindOf(command)) {
     case CommandKind::kRead:
       operation.verb = Verb::kRead;
       break;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <initializer_list>
 #include <unordered_map>
 
@@ -35,6 +36,27 @@ Kinds ListKinds() {
   return kinds;
 }
 
+// A number that is malformed counts as 0.
+size_t CountIn(std::string_view word) {
+  size_t count = 0;
+  std::from_chars(word.begin(), word.end(), count);
+  return count;
+}
+
+// The words are the name, a key, the number of watches, the watches and the commands.
+CommandKind KindOfTransaction(Words words) {
+  const size_t watches = words.size() < 3 ? words.size() : CountIn(words[2]);
+  if (watches >= words.size()) return CommandKind::kWrite;
+  CommandKind kind = watches == 0 ? CommandKind::kRead : CommandKind::kReadAtOwner;
+  for (size_t at = 3 + 2 * watches; at < words.size();) {
+    const size_t length = CountIn(words[at]);
+    if (length == 0 || length >= words.size() - at) return CommandKind::kWrite;
+    kind = std::max(kind, KindOf(words[at + 1]));
+    at += 1 + length;
+  }
+  return std::min(kind, CommandKind::kWrite);
+}
+
 }  // namespace
 
 CommandKind KindOf(std::string_view name) {
@@ -44,6 +66,13 @@ CommandKind KindOf(std::string_view name) {
   std::ranges::transform(name, lower.begin(), Lower);
   const auto found = kinds.find({lower.data(), name.size()});
   return found == kinds.end() ? CommandKind::kWrite : found->second;
+}
+
+CommandKind KindOf(Words command) {
+  if (command.empty()) return CommandKind::kOfAConnection;
+  const bool is_transaction =
+      std::ranges::equal(command[0], std::string_view("transact"), {}, Lower);
+  return is_transaction ? KindOfTransaction(command) : KindOf(command[0]);
 }
 
 bool HasItsOwnName(Words command) {

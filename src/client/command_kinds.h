@@ -27,6 +27,10 @@ enum class CommandKind : uint8_t {
 // In any case of letters.
 CommandKind KindOf(std::string_view name);
 
+// The same, but a TRANSACT is a write only if a command in it is. The servers keep the reply to a
+// write, and a user who may only read must not be able to fill their memory with those.
+CommandKind KindOf(Words command);
+
 // Before the words of the command that it carries.
 inline constexpr size_t kWordsOfOnce = 4;
 

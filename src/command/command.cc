@@ -161,6 +161,10 @@ MeteredRun RunMetered(WorkMeter& meter, WorkBudget budget, const Reply& reply, R
   } catch (const WorkMeter::Exhausted& exhausted) {
     undo();
     own.Discard();
+    if (exhausted.reply_too_large && budget.is_congested) {
+      ReplyTryAgain(own, "too many replies are unread");
+      return {meter.used()};
+    }
     if (budget.time < kRequestWorkMax) return {std::min(meter.used(), budget.time), true};
     if (!exhausted.reply_too_large) {
       own.Error(kTooMuchWork);
@@ -174,6 +178,11 @@ MeteredRun RunMetered(WorkMeter& meter, WorkBudget budget, const Reply& reply, R
 }
 
 }  // namespace
+
+void ReplyTryAgain(Reply& reply, std::string_view why) {
+  constexpr int kRetryHintMs = 50;
+  reply.Error(fmt::format("TRYAGAIN {} {}", kRetryHintMs, why));
+}
 
 std::string_view NameOf(const Command& command) { return command.name; }
 

@@ -84,6 +84,8 @@ class NodeView {
   virtual void OnScan() = 0;
 };
 
+void ReplyTryAgain(Reply& reply, std::string_view why);
+
 // A row of the command table.
 struct Command;
 std::string_view NameOf(const Command& command);

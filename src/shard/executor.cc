@@ -11,8 +11,6 @@ namespace {
 
 using View = SlotTransaction::View;
 
-constexpr int kRetryHintMs = 50;
-
 Executor::Result Hold(Slot slot) { return {{Wait::For::kChange, slot}}; }
 
 Executor::Result HoldForRoom(Slot slot) {
@@ -50,10 +48,6 @@ bool HasLostItsLog(const ClusterMap& map, const Tablet& tablet, Slot slot) {
 }
 
 }  // namespace
-
-void ReplyTryAgain(Reply& reply, std::string_view why) {
-  reply.Error(fmt::format("TRYAGAIN {} {}", kRetryHintMs, why));
-}
 
 Executor::Result Executor::ReplyOverloaded(Reply& reply) {
   ReplyTryAgain(reply, "too many requests are waiting");

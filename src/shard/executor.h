@@ -10,8 +10,6 @@
 
 namespace gimbal {
 
-void ReplyTryAgain(Reply& reply, std::string_view why);
-
 // Decides, for a request with keys, whether it may run here and now, runs it, and says what its
 // reply must wait for. The rules for linearizable reads and writes are all applied here.
 class Executor {

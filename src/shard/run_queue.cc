@@ -59,16 +59,21 @@ void RunQueue::Restart() {
 
 void RunQueue::Serve(Lane lane) {
   std::deque<Task*>& tasks = lanes_[static_cast<size_t>(lane)];
+  const void* served_last = nullptr;
   while (!tasks.empty() && !memory_.IsExceeded() && BeginSlice()) {
     Task& task = *tasks.front();
     tasks.pop_front();
     task.lane_ = nullptr;
+    served_last = task.connection_;
     serving_ = true;
     task.RunSlice();
     serving_ = false;
     // A slice that ran nothing still took time.
     Charge({});
   }
+  if (served_last == nullptr) return;
+  std::stable_partition(tasks.begin(), tasks.end(),
+                        [&](const Task* task) { return task->connection_ != served_last; });
 }
 
 }  // namespace gimbal

@@ -38,8 +38,13 @@ class RunQueue {
     // Runs requests until it has none or SliceIsSpent().
     virtual void RunSlice() = 0;
 
+   protected:
+    // The tasks that work for one connection together get the turns that one task would.
+    void ShareTurnsWith(const void* connection) { connection_ = connection; }
+
    private:
     friend class RunQueue;
+    const void* connection_ = nullptr;
     std::deque<Task*>* lane_ = nullptr;
   };
 
@@ -101,7 +106,7 @@ class RunQueue {
 
   const Clock& clock_;
   const ClientMemory& memory_;
-  // Each has at most one entry for each connection.
+  // Each has at most one entry for each connection, and for each request that was forwarded.
   std::array<std::deque<Task*>, 3> lanes_;
   // Of the present budget; the clock is not read until its first slice begins.
   Instant began_ = Instant::max();

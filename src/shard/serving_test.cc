@@ -404,6 +404,39 @@ TEST_F(ServingTest, ForwardedWritesMakeOnlySoManyRepliesThatAwaitTheirCommit) {
   EXPECT_LT(WritesRun() - before, 75);
 }
 
+TEST_F(ServingTest, ForwardedWritesMakeNoMoreRepliesThanAConnectionMayHold) {
+  ASSERT_EQ(Ask(Encode({"SET", "large", std::string(kMiB, 'v')})), "+OK\r\n");
+  backups_acknowledge_ = false;
+  const Client& client = Multiplex(Repeat("TRANSACT large 0 2 GET large 2 INCR {large}n\r\n", 50));
+  Turns(150, 1ms);
+  EXPECT_LT(RequestsWaiting(), 6);
+  backups_acknowledge_ = true;
+  Turns(3);
+  EXPECT_LT(client.output.size(), 6 * kMiB);
+  const size_t applied = Count("*2\r\n", client.output);
+  EXPECT_EQ(Count("-TRYAGAIN", client.output), 50 - applied);
+  EXPECT_EQ(Ask("INCRBY {large}n 0\r\n"), fmt::format(":{}\r\n", applied));
+}
+
+TEST_F(ServingTest, AConnectionWithUnreadRepliesStillHasItsShortOnes) {
+  ASSERT_EQ(Ask(Encode({"SET", "large", std::string(kMiB, 'v')})), "+OK\r\n");
+  const Client& client = Multiplex(Repeat("GETEX large\r\n", 50) + "SETRANGE large 0 x\r\n");
+  Turns(150, 1ms);
+  EXPECT_LT(client.output.size(), 6 * kMiB);
+  EXPECT_EQ(Count(":50\r\n:1048576\r\n", client.output), 1);
+}
+
+TEST_F(ServingTest, AMultiplexedConnectionHasOneShareOfTheTimeForCostlyRequests) {
+  ASSERT_EQ(Ask(Encode({"SET", "large", std::string(kMiB, 'v')})), "+OK\r\n");
+  const Client& hog = Multiplex(Repeat("SETRANGE large 0 x\r\n", 300));
+  for (int turn = 0; turn < 300 && Count(":1048576", hog.output) < 10; ++turn) Turn();
+  const size_t before = Count(":1048576", hog.output);
+  const Client& other = Connect("GET large\r\n");
+  for (int turn = 0; turn < 1000 && other.output.empty(); ++turn) Turn();
+  EXPECT_GT(other.output.size(), kMiB);
+  EXPECT_LT(Count(":1048576", hog.output), before + 5);
+}
+
 TEST_F(ServingTest, AConnectionIsChargedForWhatItsDigestHasGathered) {
   const Client& client = Connect("GIMBAL DIGEST 0 16383\r\n");
   size_t most = 0;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "shard/session_pool.h"
 
 namespace gimbal {
 namespace {
@@ -143,8 +144,8 @@ void Session::RunForwarded(const ForwardedRequest& forwarded) {
   ++services_.requests;
   client_.protocol = forwarded.call.protocol;
   forwarded_ = &forwarded;
+  ShareTurnsWith(forwarded.from.get());
   if (Start(forwarded.call, forwarded.args.args(), link_.Output())) NoteAnsweredAtOnce();
-  forwarded_ = nullptr;
   Settle();
 }
 
@@ -196,19 +197,23 @@ void Session::Queue(const Call& call, Args args, const Executor::Result& result,
   Advance(request, result);
 }
 
+WorkBudget Session::Budget() const {
+  WorkBudget budget = services_.run_queue.RequestBudget();
+  if (forwarded_ != nullptr) services_.pool.LimitReply(*forwarded_, budget);
+  return budget;
+}
+
 Executor::Result Session::RunOnSlot(const Call& call, Args args, bool may_wait, std::string& out) {
-  const Executor::Attempt attempt{services_.run_queue.RequestBudget(), awaiting_commit_ > 0,
-                                  may_wait};
+  const Executor::Attempt attempt{Budget(), awaiting_commit_ > 0, may_wait};
   const Executor::Result result = services_.executor.Run(call, args, attempt, out);
   services_.run_queue.Charge(services_.executor.work());
   return result;
 }
 
 Executor::Result Session::RunOnNode(const Call& call, Args args, bool may_wait, std::string& out) {
-  const WorkBudget budget = services_.run_queue.RequestBudget();
   Reply reply(out, call.protocol);
   const MeteredRun run =
-      services_.commands.RunOnNode(*call.route.command, args, client_, out, budget);
+      services_.commands.RunOnNode(*call.route.command, args, client_, out, Budget());
   services_.run_queue.Charge(run.work);
   if (client_.multiplexed && !multiplexer_) {
     multiplexer_ = std::make_unique<Multiplexer>(services_, static_cast<Multiplexer::Owner&>(*this),
@@ -271,11 +276,6 @@ void Session::RunHeldRequests() {
 void Session::RunAgain(Request& request) {
   if (replies_.bytes() - request.bytes + link_.Output().size() > kBufferedBytesHardMax) {
     return GiveUp(request, "too many replies are unread");
-  }
-  // The reply to a forwarded write is in no connection's account until it has committed.
-  const bool is_forwarded = client_.id == 0;
-  if (is_forwarded && request.call.route.writes && services_.waitlist.IsOverfull()) {
-    return GiveUp(request, kOverloaded);
   }
   // Under overload every write is run near its deadline, and would end as UNCERTAIN.
   if (request.delayed_by_load && request.call.route.writes &&

@@ -78,6 +78,8 @@ class Session final : private Waiter, private RunQueue::Task, private Multiplexe
   // Runs a request that a multiplexed connection has sent. The session must be idle.
   void RunForwarded(const ForwardedRequest& forwarded);
 
+  size_t BytesAwaitingCommit() const { return awaiting_commit_ > 0 ? replies_.bytes() : 0; }
+
   // A hint that this will soon be given to Receive().
   void Expect(std::string_view input) { services_.lookahead.Note(input); }
 
@@ -133,6 +135,7 @@ class Session final : private Waiter, private RunQueue::Task, private Multiplexe
   }
   Executor::Result RunOnSlot(const Call& call, Args args, bool may_wait, std::string& out);
   Executor::Result RunOnNode(const Call& call, Args args, bool may_wait, std::string& out);
+  WorkBudget Budget() const;
   bool MayWait(Args args) const;
   bool MustFollowHeld(const Call& call, Args args, const Request* self) const;
   void RunHeldRequests();
@@ -154,7 +157,7 @@ class Session final : private Waiter, private RunQueue::Task, private Multiplexe
   ReplyQueue replies_;
   RequestDeadlines deadlines_;
   std::unique_ptr<Multiplexer> multiplexer_;
-  // Set during RunForwarded().
+  // In a session of the pool, the request that it is running. Not to be used while it is idle.
   const ForwardedRequest* forwarded_ = nullptr;
   // A procedure's steps share one deadline, so that it is answered as soon as any request is.
   Instant procedure_deadline_;

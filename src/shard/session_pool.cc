@@ -38,11 +38,18 @@ class SessionPool::Worker final : private ClientLink {
   // It is in `answered_`.
   bool is_answered = false;
 
+  void CountUncommitted(size_t bytes) {
+    pool_.uncommitted_bytes_ -= uncommitted_bytes_;
+    uncommitted_bytes_ = bytes > kShortReplyBytes ? bytes : 0;
+    pool_.uncommitted_bytes_ += uncommitted_bytes_;
+  }
+
  private:
   std::string& Output() override { return request == nullptr ? no_output_ : request->reply; }
   void Reoffer() override {}
 
   void Wake() override {
+    CountUncommitted(session.BytesAwaitingCommit());
     if (request == nullptr || request->reply.empty() || std::exchange(is_answered, true)) return;
     pool_.answered_.push_back(this);
   }
@@ -50,6 +57,7 @@ class SessionPool::Worker final : private ClientLink {
   SessionPool& pool_;
   // The session may get a slice that it asked for before its last request timed out.
   std::string no_output_;
+  size_t uncommitted_bytes_ = 0;
 };
 
 class SessionPool::Backlog final : public RunQueue::Task {
@@ -89,6 +97,15 @@ void SessionPool::Send(uint16_t shard, std::unique_ptr<ForwardedRequest> request
 
 void SessionPool::AnnounceClosing() {
   for (size_t shard = 0; shard < group_.size(); ++shard) group_.inbox(shard).PostClosing();
+}
+
+void SessionPool::LimitReply(const ForwardedRequest& request, WorkBudget& budget) const {
+  const ReturnAddress& from = *request.from;
+  const size_t unread = uncommitted_bytes_ + from.bytes_on_the_way + from.bytes_unsent +
+                        group_.inbox(from.shard).reply_bytes();
+  if (unread <= kUnreadBytesMax) return;
+  budget.reply_bytes = kShortReplyBytes;
+  budget.is_congested = true;
 }
 
 void SessionPool::Receive() {
@@ -132,23 +149,18 @@ void SessionPool::Run(std::unique_ptr<ForwardedRequest> request) {
   if (worker.session.Idle()) return Finish(worker);
   // A run that was stopped may have grown it, and nothing would count that while it waits.
   worker.request->reply.shrink_to_fit();
+  worker.CountUncommitted(worker.session.BytesAwaitingCommit());
 }
 
 void SessionPool::Finish(Worker& worker) {
   std::unique_ptr<ForwardedRequest> request = std::move(worker.request);
   std::unique_ptr<Worker> freed = TakeFromBusy(worker);
   if (idle_.size() < kIdleWorkersMax) idle_.push_back(std::move(freed));
-
-  const ReturnAddress& from = *request->from;
-  if (!request->call.route.writes && request->reply.size() > kShortReplyBytes &&
-      from.bytes_on_the_way + from.bytes_unsent + group_.inbox(from.shard).reply_bytes() >
-          kUnreadBytesMax) {
-    return Refuse(std::move(request), "too many replies are unread");
-  }
   Return(std::move(request));
 }
 
 std::unique_ptr<SessionPool::Worker> SessionPool::TakeFromBusy(Worker& worker) {
+  worker.CountUncommitted(0);
   busy_.back()->index = worker.index;
   std::swap(busy_[worker.index], busy_.back());
   std::unique_ptr<Worker> taken = std::move(busy_.back());

@@ -21,8 +21,8 @@ struct SessionServices;
 //
 // - Connections share the shard's time through the run queue, as ordinary ones do.
 // - A request's memory is charged to its connection, so it is dropped when that closes.
-// - A long reply to a read is refused if too many bytes are waiting to reach or leave the
-//   connection. A write that has had to wait is refused while the waitlist is overfull.
+// - While too many bytes of replies wait for a commit, or to reach or leave the connection, a
+//   request whose reply would be long is refused, and changes nothing.
 class SessionPool {
  public:
   // `services` is not used until a later call.
@@ -35,6 +35,9 @@ class SessionPool {
   void Send(uint16_t shard, std::unique_ptr<ForwardedRequest> request);
   // Has every shard drop the requests of the connections that are closed.
   void AnnounceClosing();
+
+  // For each run of a request.
+  void LimitReply(const ForwardedRequest& request, WorkBudget& budget) const;
 
   // Runs the requests that have arrived, and delivers the replies.
   void Receive();
@@ -67,6 +70,8 @@ class SessionPool {
   std::vector<std::unique_ptr<Worker>> busy_;
   // Those among `busy_` that have their reply.
   std::vector<Worker*> answered_;
+  // Of the long replies that wait for a commit, which no connection's account shows.
+  size_t uncommitted_bytes_ = 0;
 };
 
 }  // namespace gimbal

@@ -41,12 +41,9 @@ void Waitlist::Await(Request& request, const Wait& wait) {
   if (wait.what != Wait::For::kNothing) TableFor(wait).Add(request);
 }
 
-bool Waitlist::IsFull() const { return waiting_.size() >= kRequestsMax || FillsIt(bytes_); }
-
-bool Waitlist::IsOverfull() const { return FillsIt(bytes_ - std::min(bytes_, kRequestBytesMax)); }
-
-bool Waitlist::FillsIt(size_t bytes) const {
-  return bytes >= kBytesMax || (bytes >= kRequestBytesMax && bytes >= memory_.BurstBytesMax());
+bool Waitlist::IsFull() const {
+  return waiting_.size() >= kRequestsMax || bytes_ >= kBytesMax ||
+         (bytes_ >= kRequestBytesMax && bytes_ >= memory_.BurstBytesMax());
 }
 
 void Waitlist::Wake(Request& request) {

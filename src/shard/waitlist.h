@@ -24,8 +24,6 @@ class Waitlist {
 
   // Too many are waiting to take one more.
   bool IsFull() const;
-  // It is past that by more than the largest request, because those that wait have made replies.
-  bool IsOverfull() const;
   void AddBytes(ptrdiff_t bytes) { bytes_ += bytes; }
   size_t size() const { return waiting_.size(); }
 
@@ -40,7 +38,6 @@ class Waitlist {
   WaitTable& TableFor(const Wait& wait) {
     return wait.what == Wait::For::kCommit ? by_commit_ : by_hindrance_;
   }
-  bool FillsIt(size_t bytes) const;
   void Wake(Request& request);
 
   const ClientMemory& memory_;

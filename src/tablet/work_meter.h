@@ -15,6 +15,8 @@ inline constexpr size_t kReplyBytesMax = size_t{16} * 1024 * 1024;
 struct WorkBudget {
   Duration time = kRequestWorkMax;
   size_t reply_bytes = kReplyBytesMax;
+  // That limit is low only until other replies have been sent, so a longer one may be tried again.
+  bool is_congested = false;
 };
 
 // Adds up the work of one run of a command, and stops the run when that passes its budget.
