@@ -1,6 +1,7 @@
 """`gimbal proxy`, as one plain connection sees it."""
 
 import contextlib
+import itertools
 import os
 import random
 import re
@@ -118,6 +119,22 @@ def test_a_late_key_is_a_tryagain_element_and_never_nil(new_cluster):
     for name in stopped:
         cluster[name].resume()
     wait_until(lambda: proxy.call("GET", late) == "v", "the key to be served again")
+
+
+def test_the_timeout_counts_from_arrival_also_behind_writes_to_the_same_key(cluster):
+    proxy = cluster.connect(cluster.add_proxy("--timeout-ms", 10).name)
+    wait_until(lambda: proxy.call("SET", "k", 0) == "OK", "the proxy to connect")
+    # They go one at a time, and each is a round trip to the owner and another to its backups.
+    assert proxy.pipeline([("INCR", "k")] * 500)[-1].code == "TRYAGAIN"
+
+
+def test_flushall_empties_a_full_cluster(new_cluster):
+    cluster = new_cluster(servers=3, memory="64M", disks=False)
+    proxy, number = cluster.connect(cluster.add_proxy().name), itertools.count()
+    for size in (100_000, 1000, 1):
+        while proxy.call("SET", key_in(0, next(number)), "v" * size) == "OK":
+            pass
+    assert proxy.pipeline([("FLUSHALL",), ("DBSIZE",)]) == ["OK", 0]
 
 
 def test_large_replies_wait_for_a_client_that_sends_all_before_it_reads(cluster):

@@ -77,6 +77,7 @@ class Flush : public std::enable_shared_from_this<Flush> {
     const std::vector<Reply>& keys = result.reply->elements[1].elements;
     if (!keys.empty()) {
       next_slot_ = SlotOfKey(keys[0].text);
+      deleted_any_ = false;
       while (next_slot_ < kSlotCount && in_flight_ < kSlotsFlushedAtOnce && router_.room() > 0) {
         Empty(next_slot_++, 0);
       }
@@ -98,10 +99,19 @@ class Flush : public std::enable_shared_from_this<Flush> {
 
   void OnEmptied(Slot slot, const Result& result) {
     --in_flight_;
-    if (NoteOutcome(result) && result.reply->elements[0].integer != 0) {
-      return Empty(slot, result.reply->elements[0].integer);
+    if (result.outcome == Outcome::kRefused && result.error.starts_with("OOM")) {
+      // A full server refuses to store the reply of a step that deletes nothing.
+      next_slot_ = std::min(next_slot_, slot);
+      lacked_memory_ = result.error;
+    } else if (NoteOutcome(result)) {
+      deleted_any_ |= result.reply->elements[1].integer > 0;
+      const int64_t cursor = result.reply->elements[0].integer;
+      if (cursor != 0) return Empty(slot, cursor);
     }
     if (in_flight_ > 0) return;
+    const std::string refusal = std::exchange(lacked_memory_, {});
+    if (!refusal.empty() && !deleted_any_)
+      NoteOutcome({.outcome = Outcome::kRefused, .error = refusal});
     if (!error_.empty() || next_slot_ == kSlotCount) return Finish();
     ScanFrom(std::to_string((uint64_t{next_slot_} << 32) + 1));
   }
@@ -126,6 +136,10 @@ class Flush : public std::enable_shared_from_this<Flush> {
   Slot next_slot_ = 0;
   size_t in_flight_ = 0;
   std::string error_;
+  // Since the last scan. Slots that were refused for lack of memory are scanned again, as long as
+  // there is progress.
+  bool deleted_any_ = false;
+  std::string lacked_memory_;
 };
 
 }  // namespace

@@ -93,7 +93,12 @@ size_t Session::Receive(std::string_view input) {
   now_ = services_.clock.Now();
   if (CanResendFirst()) {
     // The time that the client took to read is not the cluster's.
-    requests_.front().deadline = DeadlineFor(requests_.front(), now_);
+    for (RelayedRequest& request : requests_) {
+      const bool keeps_its_deadline = request.is_read && services_.timeouts.read;
+      if (&request == &requests_.front() || !keeps_its_deadline) {
+        request.deadline = DeadlineFor(request, now_);
+      }
+    }
     unblocked_.push_back(&requests_.front());
   }
   Spread();
@@ -287,23 +292,17 @@ RelayedRequest* Session::Finish(RelayedRequest& request, uint64_t sent_in_round,
 
   RelayedRequest* twin = nullptr;
   order_.Remove(request, [&](RelayedRequest& follower) {
-    if (is_late || is_uncertain) return unblocked_.push_back(&follower);
     // Both were waiting when the read left, so its result is a right one for both.
-    if (twin == nullptr && follower.round <= sent_in_round && IsSameRead(request, follower)) {
+    if (!is_late && twin == nullptr && follower.round <= sent_in_round &&
+        IsSameRead(request, follower)) {
       twin = &follower;
     } else {
-      Unblock(follower);
+      unblocked_.push_back(&follower);
     }
   });
   request.args.Clear();
   Recount(request);
   return twin;
-}
-
-// A long pipeline on one key does not time out while it gets on. A deadline for reads stays.
-void Session::Unblock(RelayedRequest& request) {
-  if (!request.is_read || !services_.timeouts.read) request.deadline = DeadlineFor(request, now_);
-  unblocked_.push_back(&request);
 }
 
 // Sends the requests that have become free to go, and passes on the replies that are next.
@@ -321,7 +320,7 @@ void Session::Settle() {
     last_runs_alone_ &= !requests_.empty();
     if (last_runs_alone_ && passed_any && requests_.size() == 1 &&
         --requests_.front().blockers == 0) {
-      Unblock(requests_.front());
+      unblocked_.push_back(&requests_.front());
     }
   } while (!unblocked_.empty());
 }

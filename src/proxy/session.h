@@ -18,7 +18,7 @@
 namespace gimbal::proxy {
 
 struct Timeouts {
-  // For a request with all its retries.
+  // For a request with all its retries, counted from its arrival.
   Duration request = 3s;
   // For a read of keys, counted from its arrival. Without it, reads have the other one.
   std::optional<Duration> read;
@@ -123,7 +123,6 @@ class Session {
   // Returns the next request that may have the same result, if there is one.
   RelayedRequest* Finish(RelayedRequest& request, uint64_t sent_in_round,
                          const client::Result& result);
-  void Unblock(RelayedRequest& request);
   void Settle();
   void Recount(RelayedRequest& request);
 
