@@ -47,3 +47,12 @@ Forty connections that asked for replies of 7 MiB and read none took a full serv
 A connection could have any number of costly reads under way, so it now has one. A long reply was copied into the connection's buffer, and a stopped run left its buffer uncounted.
 Mending those was not enough, and ordinary connections reached 1.10 with the same requests. The heap was trimmed only after an account had *shrunk*, but a growing reply frees each buffer that it outgrows.
 With growth counted too (c261b75), seven runs gave 1.05 to 1.06.
+
+**What a hostile reading found.** The first limit on unread replies applied only to reads, after they had run. But `GETEX`, or a `TRANSACT` with a watch, is routed
+as a write and can have as long a reply. Three connections that sent those and read nothing took a full server of 512 MiB to 1.39 times its memory, and a fourth
+took it to 2.58 times while its thread stood still for 200 ms. Refusing writes while the waitlist was overfull bounded only the replies that awaited a commit.
+Now the limit is part of the request's budget, so the meter stops any request before it has an effect. The same attack then gave 1.14 times at 512 MiB, where the
+full server had 1.05 before it, and 1.04 times at 1 GiB.
+
+Each forwarded request also had its own place in the run queue, so one connection could have thousands. Another client's `GET` of 1 MiB waited up to 549 ms behind
+them. Now a connection's requests go to the back of their lane together, and that `GET` took 15 ms at most.
