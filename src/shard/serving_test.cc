@@ -1,6 +1,7 @@
 // How a shard shares its time among connections. Its clock stands still unless a test moves it, so
 // only the meter's estimates count.
 
+#include "base/slot.h"
 #include "shard/serving_testing.h"
 
 namespace gimbal {
@@ -117,6 +118,22 @@ TEST_F(ServingTest, AClientThatWaitsForEachReplyIsNeverTakenForLate) {
     Turns(2);
     EXPECT_EQ(std::exchange(client.output, {}), "+OK\r\n:2\r\n");
   }
+}
+
+// The first slot is flushed last, and its step is costly.
+TEST_F(ServingTest, AFlushMayUseAllItsTimeThoughAStepIsCostly) {
+  std::vector<std::string> words{"MSET"};
+  for (int i = 0; i < 2000; ++i) {
+    words.insert(words.end(), {fmt::format("{{{}}}{}", ShortKeyOf(0), i), "v"});
+  }
+  ASSERT_EQ(Ask(Encode(words)), "+OK\r\n");
+  ASSERT_EQ(Ask(Encode({"SET", std::string(ShortKeyOf(kAllSlots.last)), "v"})), "+OK\r\n");
+  backups_acknowledge_ = false;
+  const Client& client = Connect("FLUSHALL\r\n");
+  Turns(22, 50ms);
+  backups_acknowledge_ = true;
+  Turns(2000);
+  EXPECT_EQ(client.output, "+OK\r\n");
 }
 
 TEST_F(ServingTest, ADigestYields) {

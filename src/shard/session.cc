@@ -277,8 +277,10 @@ void Session::RunAgain(Request& request) {
   if (replies_.bytes() - request.bytes + link_.Output().size() > kBufferedBytesHardMax) {
     return GiveUp(request, "too many replies are unread");
   }
-  // Under overload every write is run near its deadline, and would end as UNCERTAIN.
+  // Under overload every write is run near its deadline, and would end as UNCERTAIN. A
+  // procedure decides for itself when to stop, since refusing a step does not undo the others.
   if (request.delayed_by_load && request.call.route.writes &&
+      request.call.route.procedure == nullptr &&
       services_.clock.Now() > request.deadline - kCommitTimeUnderLoad) {
     return GiveUp(request, kOverloaded);
   }
