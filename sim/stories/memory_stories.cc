@@ -205,7 +205,7 @@ void ACopyIsSplitToFit(Story& s) {
 }
 
 // A slot of a third of a server's budget cannot be split, and fits nowhere as things stand.
-void OtherCopiesMakeRoomForARepair(Story& s) {
+void CrashWithASlotThatFitsNowhere(Story& s) {
   Ballast(s, {Story::kSlot}, kBallastBytesMax).FillTo(0.1);
   // The servers that have no copy of it are filled to about three quarters.
   std::vector<Slot> slots;
@@ -217,8 +217,40 @@ void OtherCopiesMakeRoomForARepair(Story& s) {
   }
   Ballast(s, slots, kBallastBytesMax).FillTo(0.75);
   s.Crash(s.tablet().Owner());
+}
+
+void OtherCopiesMakeRoomForARepair(Story& s) {
+  CrashWithASlotThatFitsNowhere(s);
   s.AwaitSettled();
   s.Saw("coordinator.made_room_for_a_repair");
+}
+
+// A newcomer may be cut off from the old owner, and could then not serve until a lease has run out.
+void AnOwnerThatMakesRoomHandsOverToABackup(Story& s) {
+  CrashWithASlotThatFitsNowhere(s);
+  s.AwaitEpochAfter(s.tablet().epoch);
+  // The filler is made the owner of the copies that it could give away.
+  const NodeId filler = s.tablet().filling.front();
+  std::vector<Tablet> owned;
+  std::ranges::copy_if(
+      s.cluster.map().tablets(), std::back_inserter(owned),
+      [&](const Tablet& tablet) { return tablet.IsSettled() && Includes(tablet.members, filler); });
+  for (const Tablet& tablet : owned) {
+    if (tablet.Owner() == filler) continue;
+    s.OrderMove({.slots = tablet.slots, .to = NameOf(NumberOf(filler))});
+  }
+  s.AwaitSettled();
+  s.Saw("coordinator.made_room_for_a_repair");
+
+  bool an_owner_left = false;
+  for (const Tablet& before : owned) {
+    for (const Tablet& after : s.cluster.map().Overlapping(before.slots)) {
+      an_owner_left |= !Includes(after.members, filler);
+      Expect(Includes(before.members, after.Owner()), "a newcomer took over slot {}",
+             after.slots.first);
+    }
+  }
+  Expect(an_owner_left, "no owner had to make room");
 }
 
 }  // namespace
@@ -234,6 +266,8 @@ std::vector<Script> MemoryStories() {
           {"a-member-that-returns-needs-no-room-for-two-copies",
            AMemberThatReturnsNeedsNoRoomForTwoCopies, small},
           {"other-copies-make-room-for-a-repair", OtherCopiesMakeRoomForARepair, small},
+          {"an-owner-that-makes-room-hands-over-to-a-backup",
+           AnOwnerThatMakesRoomHandsOverToABackup, small},
           {"a-copy-is-split-to-fit", ACopyIsSplitToFit, small},
           {.name = "owners-side-by-side-keep-to-the-budget",
            .tell = OwnersSideBySideKeepToTheBudget,

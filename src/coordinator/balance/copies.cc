@@ -7,6 +7,7 @@
 #include "coordinator/balance/goals.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
+#include "coordinator/decide/succession.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -127,17 +128,18 @@ void ShedACopy(Plan& plan, ServerId giver, const Nodes& avoid) {
     const std::optional<NodeId> leaver = NodeOn(tablet.members, giver);
     if (!leaver || stock.used_up || plan.census().memory().SizeOf(stock.slots) == 0) continue;
     if (plan.context().draft.Age(tablet) < kRestBeforeShedding) continue;
+    // If the giver is the owner, a backup takes over. The newcomer may be unable to reach the
+    // giver, and would then serve nothing until the giver's lease has run out.
+    const Nodes kept = KeptWithout(plan.context(), plan.census(), tablet, *leaver);
     std::optional<SlotRange> slots = stock.slots;
     for (; slots; slots = plan.census().memory().FirstHalf(*slots, giver)) {
-      const std::optional<Nodes> completed = plan.placement().Complete(
-          tablet, *slots, Without(tablet.members, *leaver), Placement::Need::kOptional, avoid);
-      if (!completed) continue;
-      const Nodes members =
-          Substitute(plan, tablet, tablet.members, giver, completed->back().server);
+      const std::optional<Nodes> members =
+          plan.placement().Complete(tablet, *slots, kept, Placement::Need::kOptional, avoid);
+      if (!members) continue;
       // The fills that wait would otherwise use up the copies that the giver may take part in.
-      if (!plan.MayCopy(stock, *slots, members, /*urgent=*/true)) break;
+      if (!plan.MayCopy(stock, *slots, *members, /*urgent=*/true)) break;
       Mark("coordinator.made_room_for_a_repair");
-      return plan.Step(stock, *slots, members,
+      return plan.Step(stock, *slots, *members,
                        plan.context().Server(giver).name + " needs the memory for a repair");
     }
   }
