@@ -30,6 +30,7 @@ They have one cause. Nobody knew how much memory a fill still needed, so nobody 
 
 **What went wrong.**
 
+- A full server of 4 MiB came back with its old copies, and never finished, though the data had shrunk to 90% of its budget. Seven half-copied slots held 42 KB beside their old copies, 1 KB was free, and the parts that did not fit stayed at the head of the queue. A slot is now begun only if all that are begun can end; the others are put off, so that small slots go first and free their memory.
 - A copy that left to make room took its ownership along. The swarm found a newcomer that was cut off from the old owner, so the tablet served nothing while that owner's lease, of which 379 ms were left, ran out. A backup now takes over, as when a server leaves.
 - The first version still filled the three survivors, and 100 of 100 writes were refused. "All my fills fit" was tested as each size came in, when it was true of those known so far. That rule was then applied only to a fill that was a second old.
 - A story found a move that lost its room in spite of its reservation: writes had gone about 130 KB past their limit on a server of 8 MiB. A backup that got an `Append` out of order took its smaller claim at once, and so gave up the memory for entries that were still on their way. It now takes no claim from beyond a gap.

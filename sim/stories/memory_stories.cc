@@ -1,5 +1,9 @@
 // Servers that run out of memory.
 
+#include <algorithm>
+#include <functional>
+#include <iterator>
+
 #include "sim/stories/stories.h"
 
 namespace gimbal::sim {
@@ -171,14 +175,12 @@ void RepairLeavesRoomToServe(Story& s) {
   s.Saw("fill.waited_for_memory");
 }
 
-void AMemberThatReturnsNeedsNoRoomForTwoCopies(Story& s) {
-  Ballast ballast = BallastEverywhere(s);
-  ballast.FillTo(0.8);
-  const NodeId away = s.tablet().members[1];
+void LeaveAndReturn(Story& s, NodeId away, const std::function<void()>& meanwhile) {
   const Epoch epoch = s.tablet().epoch;
   const auto stalled = s.Lose<SlotChunk>([&](const Envelope& to) { return to.to != away; });
   s.Pause(away);
   s.AwaitEpochAfter(epoch);
+  meanwhile();
   // The others keep no horizon, as after many deletions, so every slot is copied whole.
   const auto whole = s.Lose<SlotPull>([&](const Envelope& envelope) {
     SlotPull pull = *envelope.As<SlotPull>();
@@ -192,6 +194,20 @@ void AMemberThatReturnsNeedsNoRoomForTwoCopies(Story& s) {
   s.faults.EndAll();
   s.AwaitSettled();
   ExpectWithinBudgets(s);
+}
+
+void AMemberThatReturnsNeedsNoRoomForTwoCopies(Story& s) {
+  Ballast ballast = BallastEverywhere(s);
+  ballast.FillTo(0.8);
+  LeaveAndReturn(s, s.tablet().members[1], [] {});
+}
+
+// It has the room to hold only one or two slots twice, so it must not begin to copy many at once.
+void AFullMemberThatReturnsFinishesTheSlotsThatItBegins(Story& s) {
+  Ballast ballast = BallastEverywhere(s);
+  ballast.FillTo(1);
+  LeaveAndReturn(s, s.tablet().members[1], [&] { ballast.Delete(0.1); });
+  s.Saw("fill.put_off_a_slot_that_would_not_fit");
 }
 
 // Each tablet is a quarter of a server's budget, and no survivor has that much room.
@@ -265,6 +281,8 @@ std::vector<Script> MemoryStories() {
           {"repair-leaves-room-to-serve", RepairLeavesRoomToServe, small},
           {"a-member-that-returns-needs-no-room-for-two-copies",
            AMemberThatReturnsNeedsNoRoomForTwoCopies, small},
+          {"a-full-member-that-returns-finishes-the-slots-that-it-begins",
+           AFullMemberThatReturnsFinishesTheSlotsThatItBegins, small},
           {"other-copies-make-room-for-a-repair", OtherCopiesMakeRoomForARepair, small},
           {"an-owner-that-makes-room-hands-over-to-a-backup",
            AnOwnerThatMakesRoomHandsOverToABackup, small},

@@ -34,6 +34,15 @@ bool IsFirstToFill(const Tablet& tablet, NodeId self) {
   return first == tablet.members.end() || *first == self;
 }
 
+// The memory that a slot's new copy may still take before its old one can be freed. A copy that was
+// loaded from disk does not count, since it can make way.
+size_t BytesUntilReplaced(const Copy* copy) {
+  if (copy == nullptr || copy->IsComplete() || copy->older == nullptr || copy->older->loaded)
+    return 0;
+  const size_t old_bytes = copy->older->records->NeededBytes();
+  return old_bytes - std::min(old_bytes, copy->records->NeededBytes());
+}
+
 }  // namespace
 
 void BulkPuller::Advance() {
@@ -226,6 +235,27 @@ bool BulkPuller::MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPa
   return false;
 }
 
+// A slot that replaces an old copy gives its memory back only when it is complete. So its sweep
+// begins only if it and all those that have begun can end.
+bool BulkPuller::AdmitBesideOldCopy(const SlotPart& part) {
+  const auto remaining = [&](Slot slot) { return BytesUntilReplaced(slots_[slot].copy.get()); };
+  std::erase_if(replacing_,
+                [&](Slot slot) { return slots_[slot].replica == nullptr || remaining(slot) == 0; });
+  if (remaining(part.slot) == 0 || replacing_.contains(part.slot)) return true;
+  const bool ends = part.status == SlotPart::Status::kEnd;
+  size_t needed = ends ? part.records.size() : remaining(part.slot);
+  if (!ends) {
+    for (const Slot slot : replacing_) needed += remaining(slot);
+  }
+  // The old size is only an estimate, so when nothing else gets on, one slot is tried anyway.
+  const bool is_last_resort =
+      replacing_.empty() && context_.clock.Now() - admitted_at_ > 2 * kStuckRetryInterval;
+  if (needed > context_.pool.RoomForCopies() && !is_last_resort) return false;
+  if (!ends) replacing_.insert(part.slot);
+  admitted_at_ = context_.clock.Now();
+  return true;
+}
+
 bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
   SlotTask& task = pull.tasks.front();
   if ((part.slot != task.slot || part.from != task.cursor) && !Planted("fill.mixes_two_sweeps")) {
@@ -242,6 +272,13 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     return true;
   }
   if (copy.older != nullptr && !MakeRoomBesideLoadedCopies(fill, pull, part)) return false;
+  if (copy.older != nullptr && !AdmitBesideOldCopy(part)) {
+    Mark("fill.put_off_a_slot_that_would_not_fit");
+    fills_.NoteLackOfRoom(context_.clock.Now());
+    fill.stuck.push_back(std::move(task));
+    pull.tasks.pop_front();
+    return false;
+  }
   if (part.records.size() > context_.pool.RoomForCopies()) {
     room_lacked_ = part.records.size();
     return false;
@@ -329,6 +366,7 @@ void BulkPuller::Tick(Instant now) {
   }
   if (pulls_.empty() && !fills_.AnyIncomplete()) {
     donors_.Forget();
+    admitted_at_ = now;
     flow_.ForgetLinks();
   }
 

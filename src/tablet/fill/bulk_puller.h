@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "tablet/fill/donor_choice.h"
 #include "tablet/fill/fill.h"
@@ -53,6 +54,7 @@ class BulkPuller {
   size_t BytesInFlight() const;
   void GiveUp(Fill& fill, const Tablet& lineage, SlotTask task);
   bool MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPart& part);
+  bool AdmitBesideOldCopy(const SlotPart& part);
   bool Merge(Fill& fill, Pull& pull, const SlotPart& part);
   bool HasCaughtUp(Slot slot, Version donors_commit);
   // Puts back the tasks that it did not finish.
@@ -77,6 +79,9 @@ class BulkPuller {
   Instant stuck_retried_at_;
   // The size of a part that was dropped for want of memory.
   size_t room_lacked_ = 0;
+  // The slots whose sweeps have begun beside an old copy, and when the last such was admitted.
+  std::set<Slot> replacing_;
+  Instant admitted_at_;
 
   static constexpr Duration kPatienceMin = 300ms;
 };
