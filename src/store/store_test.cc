@@ -134,7 +134,8 @@ TEST(StoreTest, FreedPagesAreKeptUntilAnotherShardNeedsTheBudget) {
   for (int look = 0; look < 100; ++look) {
     giver.store.Warm(8 * kMiB);
     std::this_thread::sleep_for(1ms);
-    ASSERT_GT(ResidentBytes(), before + held);
+    // The rest of the process, such as its heap, may shrink a little meanwhile.
+    ASSERT_GT(ResidentBytes(), before + held - 4 * kMiB);
   }
 
   NumberedRecords taker(pool, 1);
