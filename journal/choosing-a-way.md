@@ -57,7 +57,10 @@ It took 4 of 8 tablets ownership first for relief, and ended a move to a loaded 
 5. **"Three bad reports in a row mean a bad way."** The p99 of 50 ms varied fourfold within one move that kept the bound on the whole, and
    half of the tablets in a relief changed their way for nothing. A change now needs more evidence, and the pooled p99 over the bound too.
 
-## Not measured
+## The revised rules, measured
 
-The revised rules have been checked against those same figures (`way_choice_test.cc`), but not yet on a quiet machine. Neither has the
-choice between machines, or what a change of way costs a thousand clients with maps of their own.
+One run of three moves a row, on a quiet machine. With a median of 1 ms as the sign of overload, an ordinary relief under auctions still sent 4 to 7 tablets of 12 through the backups, because its source's median was that high. With 3 ms (8343afc), all 12 went ownership first,
+at 1.30 times the reference, and so did all those under Gimbal's client. For a loaded target 8 and 10 of 12 ended as copy first, at 1.13 and 0.72. Three or four in each of those runs began as ownership first, so the prediction is still too hopeful there.
+An emergency (23c8ea8, two moves) went through the backups. The range's p99 first came within 1.5 times its final value after 0.25 s, but stayed there only after 2.0 and 2.8 s.
+
+The choice between machines has not been measured, nor what a change of way costs a thousand clients with maps of their own.

@@ -56,3 +56,18 @@ full server had 1.05 before it, and 1.04 times at 1 GiB.
 
 Each forwarded request also had its own place in the run queue, so one connection could have thousands. Another client's `GET` of 1 MiB waited up to 549 ms behind
 them. Now a connection's requests go to the back of their lane together, and that `GET` took 15 ms at most.
+
+## Old and new on a machine of their own
+
+One run each of `./dev bench auctions`: 60 servers of 5 shards on 32 cores, with 300,000 keys a second offered. The old client and server are those of 7c6fe87, and the new those of d7cef9f.
+
+| reads only / 8 reads to a write | old | new |
+|---|---|---|
+| keys served a second | 207,000 / 170,000 | 299,000 / 300,000 |
+| messages for an auction | 36.7 / 51.1 | 15.1 / 18.0 |
+| connections to a server | 14.4 | 1 |
+| servers' CPU for a key, µs | 70 / 105 | 41 / 70 |
+| clients' CPU for a key, µs | 37 / 43 | 13 / 14.5 |
+
+The old code could not keep up, so its latencies mean nothing, and its costs are those of an overloaded machine. The new code with writes was near the machine's limit too: 4% of auctions were late before any fault, and 4 to 44% between faults.
+So this run says nothing about late auctions after a fault, and the servers' 0.66 misses the goal of 0.6. Sixty servers need more than one machine.

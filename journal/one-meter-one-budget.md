@@ -64,6 +64,9 @@ Of the time that an 8 MiB write takes, much is page faults, because jemalloc unm
 about 50 ms instead of 120 on a busy machine. But the owner's peak resident memory in the hostile test rose from 520 and 532 MiB to 555 and 585, on a budget of 512, which breaks
 the bound of 1.1 times. So it is not set. Even without it the peak reached 555 MiB in later runs, since the heap was trimmed only on servers of 1 GiB or more. Trimmed on all, three runs gave 503, 523 and 538.
 
+On a quiet machine, at d7cef9f, one run of twelve attacks gave no error, and no server was declared down. Nine kept the slowest answer under 36 ms. **Three missed the 50 ms**, all with the largest writes: one at a time 70 ms, from 200
+connections 80 ms, and multiplexed 107 ms. The hot hash served 448 increments a second to 2 clients, and 489, 520 and 496 to 30, 300 and 2,000.
+
 ## Not solved
 
 - A short write waits behind an 8 MiB entry of its own tablet until three servers have that entry.

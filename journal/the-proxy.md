@@ -68,7 +68,7 @@ The machine had 32 cores and a load average of 110 to 140, so these figures are 
 | the proxy, as 40 pipelined `GET`s | 528 | 492 | 490 | 465 | 493 |
 | added | 204 | 160 | 146 | 129 | 129 |
 
-The goal is 150 µs, and this neither shows that it is met nor that it is missed. The proxy used about 0.7 s of CPU for each 3,000 auctions. In a profile 44% of that
+On a quiet machine, in three turns, the library took 350, 338 and 339 µs and the proxy 544, 523 and 496. So it adds 157 to 194 µs, and **misses the goal of 150**. The proxy used about 0.7 s of CPU for each 3,000 auctions. In a profile 44% of that
 was the kernel's, and no function of the proxy's own had more than 2%.
 
 The start of an `MGET`'s reply is sent as soon as it is known, which costs a send and wakes the client for nothing. Holding it until the reply is whole was tried, and
