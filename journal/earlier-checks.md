@@ -2,13 +2,25 @@
 
 Newest first, roughly. [promises.md](../docs/promises.md#latest-evidence) has the latest.
 
+**At `787afb7`, every check passed.** Each was run once.
+
+| check | result |
+|---|---|
+| `./dev test`, and the exhaustive fault tests | passed, with 96 and 32 fault tests |
+| A recorder and judge written apart from `gimbal check`, and not in this repository. Twelve clusters had 126 faults, landing on moves of every mode: kills, pauses, cuts, old, empty, full and hung disks, lost coordinators and etcd members, shutdowns, drains, and TLS. | 14,731,318 operations, no violation. The slowest answer took 1.76 s, and the longest outage within two faults 0.78 s. |
+| the same, with 21 cuts of 6 s, each followed by a move to the server that came back | 3,769,171 operations, no violation |
+| the simulator: `swarm` seeds 1 to 100,000, the stories and the aimed cases | no failure in 154 M operations, 305,537 moves and 410,686 faults. Outages: median 420 ms, p99 790, longest 1,410. |
+
+- **The long cuts had failed just before**: a replaced server answered `CLUSTERDOWN` after a single fault. That, and [two more bugs](after-a-long-cut.md), were fixed. None lost data or gave a wrong value.
+- That recorder runs on one machine. It does not try overload, full memory, slow links or `SCAN`; another did, and passed two fixes earlier. Neither faults clocks.
+
 **At `2598842`, every check passed**, though it had [three bugs](after-a-long-cut.md). Each was run once.
 
 | check | result |
 |---|---|
 | `./dev test`, from a fresh clone on a bare Debian | passed, with 96 fault tests |
 | The second recorder, with 14 clusters: the nine below, and its five others | 10,206,765 operations, no violation. The slowest answer took 1.78 s, and the longest gap in writes 1.50 s. |
-| A third recorder, as [described with the latest](../docs/promises.md#latest-evidence) | 14,967,771 operations, no violation; 1.69 s, and 0.87 s. **A variant with longer cuts then FAILED**, with the first bug cured. |
+| A third recorder, as described above | 14,967,771 operations, no violation; 1.69 s, and 0.87 s. **A variant with longer cuts then FAILED**, with the first bug cured. |
 | the simulator: `swarm` seeds 1 to 100,000, the stories and the aimed cases | no failure in 154 M operations. Outages: median 420 ms, p99 790, longest 1,540. |
 
 - Beside the second recorder, stock clients that were not judged saw outages of 2.26 and 2.43 s. The first fits their own wait of 2 s for a silent server; the second, at saturation, was not explained.
