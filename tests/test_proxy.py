@@ -150,7 +150,7 @@ def test_every_command_at_its_largest_harms_nobody_else(new_cluster):
     cluster = new_cluster(servers=3, memory="1G", disks=False)
     process = cluster.add_proxy("--memory", "256M", "--timeout-ms", 30_000)
     with hostile.innocent_client(process.port) as answers:
-        for _ in hostile.attack(process.port, serves_all=True):
+        for _ in hostile.attack(process.port):
             pass
     assert answers and [answer for answer in answers if answer[3] is not None] == []
     assert process.peak_resident_bytes() <= 1.1 * 256 * MIB

@@ -85,27 +85,22 @@ def requests_of(name, syntax):
                 yield key, b"*%d\r\n%b%b" % (len(name) + cut + count, head, body)
 
 
-def exchange(port, payloads, read_after=0, serves_all=False):
+def exchange(port, payloads, read_after=0):
     """Sends each payload on a connection of its own, all at once, and reads until the server has closed them all.
 
     Nothing is read for the first `read_after` seconds. The server may close a connection early. Returns the seconds taken.
-
-    A server refuses what it cannot do soon, so the whole exchange has a time limit. One that `serves_all`, as a proxy with a long
-    timeout does, takes as long as the machine needs for the work, so there the limit counts from its last answer.
     """
-    began = waiting_since = time.monotonic()
+    began = time.monotonic()
     with selectors.DefaultSelector() as selector:
         for payload in payloads:
             connection = socket.create_connection(("127.0.0.1", port), PATIENCE)
             connection.setblocking(False)
             selector.register(connection, selectors.EVENT_READ | selectors.EVENT_WRITE, memoryview(payload))
         while selector.get_map():
-            assert time.monotonic() < waiting_since + PATIENCE, "the server neither answered nor closed the connection"
+            assert time.monotonic() < began + PATIENCE, "the server neither answered nor closed the connection"
             reading = time.monotonic() >= began + read_after
             for key, events in selector.select(1):
                 _advance(selector, key, events if reading else events & selectors.EVENT_WRITE)
-                if serves_all and reading and events & selectors.EVENT_READ:
-                    waiting_since = time.monotonic()
             if not reading:
                 time.sleep(0.001)
     return time.monotonic() - began
@@ -143,8 +138,8 @@ def _carried(number, request):
     return 2 * (b"*%d\r\n%b%b" % (7 + copies * (words + 1), head, each * copies))
 
 
-def attack(port, connections=200, serves_all=False):
-    """Yields (manner, command) before each attack. `port` is that of the owner of SLOT. See exchange() for `serves_all`."""
+def attack(port, connections=200):
+    """Yields (manner, command) before each attack. `port` is that of the owner of SLOT."""
     def store(*keys):
         exchange(port, [b"".join(TARGETS[key] for key in keys)])
 
@@ -201,7 +196,7 @@ def attack(port, connections=200, serves_all=False):
     ]:
         store(*TARGETS)
         yield manner, "all"
-        exchange(port, payloads, read_after, serves_all)
+        exchange(port, payloads, read_after)
 
 
 def _be_innocent(port, stop, results):
