@@ -109,6 +109,18 @@ class Counters:
         return [int(n) for n in cluster.client().pipeline([("GET", key) for key in self.keys])]
 
 
+def test_a_server_that_a_cancelled_move_left_empty_shuts_down(cluster):
+    write(cluster, "x" * 2000)
+    cluster.admin("drain", "s5")
+    cluster.admin("drain", "s5", "--cancel")
+    move = cluster.admin("move", "0-16383", "--to", "s5", "--copy-first", "--max-rate", "20M", "--no-wait")
+    wait_until(lambda: any(server["name"] == "s5" and server["records"] > KEYS // 4 for server in cluster.status()["servers"]),
+               "a part of the copy")
+    cluster.admin("cancel", move["id"])
+    cluster.wait_settled()
+    shut_down(cluster)
+
+
 def test_shutdown_under_load_in_mid_move_loses_nothing(cluster):
     write(cluster, "x" * 200)
     cluster.client().pipeline([("DEL", f"k{i}") for i in range(0, KEYS, 2)])

@@ -96,8 +96,11 @@ bool Saver::IsCatchingUp() const {
 }
 
 bool Saver::WantsToSweep() const {
-  if (stream_.run() == 0 || images_.empty()) return false;
-  if (sweep_ || !completed_.empty() || IsCatchingUp()) return true;
+  if (stream_.run() == 0) return false;
+  // Even if the shard has no copy left, since only Work() takes dropped copies off this list.
+  if (!completed_.empty()) return true;
+  if (images_.empty()) return false;
+  if (sweep_ || IsCatchingUp()) return true;
   // Under steady writes the stream settles at twice what it holds. The second limit is for data
   // that has gone away.
   const size_t held = context_.store.LiveBytes() + images_.size() * kImageBytes;
