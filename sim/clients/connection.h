@@ -2,7 +2,8 @@
 
 #include <absl/functional/any_invocable.h>
 
-#include <deque>
+#include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -23,7 +24,7 @@ class Connection : public Socket,
   using Done = absl::AnyInvocable<void(std::optional<std::string_view>)>;
 
   // Longer than a server may take, so that the judge sees a late answer as late.
-  static constexpr Duration kPatience = 2200ms;
+  static constexpr Duration kTimeout = 2200ms;
 
   // The server must be alive.
   static std::shared_ptr<Connection> Open(Host client, ShardLoop& loop);
@@ -34,7 +35,9 @@ class Connection : public Socket,
   uint64_t calls() const { return calls_; }
   const Process& server() const { return loop_.process(); }
   void Call(std::span<const std::string> arguments, Done done);
-  // From the client's end. Requests that are on their way may still run.
+  // Later calls may be for any of the server's shards, and are answered in any order.
+  void Multiplex();
+  // Closes the connection from the client's end. Requests that are on their way may still run.
   void Break();
 
  private:
@@ -42,7 +45,7 @@ class Connection : public Socket,
   struct Stream {
     Host from;
     Host to;
-    // Told that `arrived` has grown.
+    // This is called when `arrived` has grown.
     void (Connection::*on_arrival)();
     std::string travelling;
     std::string arrived;
@@ -74,7 +77,10 @@ class Connection : public Socket,
   std::string output_;
   bool stalled_ = false;
   bool closed_at_server_ = false;
-  std::deque<Done> waiting_;
+  // By the call's position, counted from 0.
+  std::map<uint64_t, Done> waiting_;
+  // The first call whose reply is numbered.
+  uint64_t multiplexed_from_ = UINT64_MAX;
   uint64_t calls_ = 0;
   bool broken_ = false;
 };

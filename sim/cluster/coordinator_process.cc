@@ -1,5 +1,9 @@
 #include "sim/cluster/coordinator_process.h"
 
+#include <utility>
+
+#include "base/marks.h"
+
 namespace gimbal::sim {
 
 CoordinatorProcess::CoordinatorProcess(World& world, Host host, uint16_t index,
@@ -28,7 +32,13 @@ Instant CoordinatorProcess::EndTurn() {
       events_shown_ = event.sequence;
     }
   }
-  watcher_(coordinator_->map());
+  const ClusterMap& map = coordinator_->map();
+  const bool changed = std::exchange(checked_version_, map.version()) != map.version();
+  if (!AnyPlanted()) {
+    coordinator_->CheckInvariants();
+    if (changed) map.CheckInvariants();
+  }
+  watcher_(map);
   return coordinator_->NextDeadline();
 }
 

@@ -3,12 +3,12 @@
 #include <string>
 #include <vector>
 
-#include "disk/memory_folder.h"
+#include "persistence/memory_folder.h"
 #include "sim/world/random.h"
 
 namespace gimbal::sim {
 
-// One shard's files, in memory. A copy of it is a backup of the disk.
+// One shard's files, in memory. Copying the object takes a snapshot of the disk.
 class FakeFolder : public MemoryFolder {
  public:
   enum class Health : uint8_t { kSound, kFailing, kHung };
@@ -17,10 +17,10 @@ class FakeFolder : public MemoryFolder {
   absl::Status Sync() override;
   absl::Status Remove(const std::string& name) override;
 
-  // Of what was never synced, some of the front may be left.
+  // Drops what was never synced, except perhaps its first part.
   void LosePower(Random& random);
   void DamageAnywhere(Random& random);
-  // Wherever those bytes are.
+  // Corrupts these bytes, wherever they are in the files.
   void Damage(std::string_view bytes);
 
   size_t removed() const { return removed_; }

@@ -39,8 +39,9 @@ void Ballast::FillTo(double fullness) {
 }
 
 void Ballast::NoteFullServers() {
+  nearly_full_.clear();
   for (const ServerProcess& server : scenario_.cluster.servers()) {
-    has_been_nearly_full_ |= server.pool().Room() < server.pool().Budget() / 10;
+    if (server.pool().Room() < server.pool().Budget() / 10) nearly_full_.insert(server.info().id);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -27,14 +28,14 @@ class Ballast {
 
   // Some keys that are stored in these slots, all in the same one; none if there are none.
   std::vector<std::string> KeysIn(SlotRange slots, size_t count_max) const;
-  // The caller is going to delete it.
+  // Stops tracking a key that the caller is going to delete.
   void Forget(const std::string& key);
 
   // The share of the running servers' budgets that three copies of the data take.
   double Fullness() const;
-  // Whether some server has been close to its limit after FillTo(), or at a call of this.
+  // Notes which servers are close to their limits now. FillTo() does so too.
   void NoteFullServers();
-  bool HasBeenNearlyFull() const { return has_been_nearly_full_; }
+  bool WasNearlyFull(ServerId server) const { return nearly_full_.contains(server); }
 
  private:
   struct Stored {
@@ -51,7 +52,7 @@ class Ballast {
   const size_t value_bytes_max_;
   std::vector<Stored> stored_;
   size_t written_ = 0;
-  bool has_been_nearly_full_ = false;
+  std::set<ServerId> nearly_full_;
 };
 
 }  // namespace gimbal::sim

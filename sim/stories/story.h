@@ -14,7 +14,7 @@ class Obstacle {
  public:
   using Filter = std::function<bool(const Envelope&)>;
 
-  // With no `hold`, they are lost.
+  // If `hold` is zero, the messages are lost.
   Obstacle(Network& network, Filter filter, Duration hold);
   Obstacle(const Obstacle&) = delete;
   ~Obstacle() { Lift(); }
@@ -69,7 +69,7 @@ class Story : public Scenario {
   NodeId MoveTo(ServerNumber target, bool new_backups = false);
   NodeId AwaitEpochAfter(Epoch epoch);
 
-  // Only gives the order.
+  // Orders the drain, and does not wait for it.
   void Drain(ServerNumber server);
 
   void Crash(NodeId node) { faults.Crash(ServerOf(node)); }

@@ -8,7 +8,7 @@
 #include <memory>
 #include <typeinfo>
 
-#include "wire/codec.h"
+#include "protocol/codec.h"
 
 namespace gimbal::sim {
 namespace {

@@ -6,7 +6,8 @@ namespace gimbal {
 
 inline constexpr size_t kCacheLineBytes = 64;
 
-// Loops over records fetch a typical record's worth, this far ahead.
+// How many cache lines to prefetch for a typical record, and how far ahead loops over records do
+// so.
 inline constexpr size_t kLinesPerRecord = 4;
 inline constexpr size_t kPrefetchBytes = 2048;
 

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "gimbal/client.h"
-#include "node/credentials.h"
+#include "server/credentials.h"
 
 namespace gimbal {
 

@@ -14,24 +14,25 @@ namespace gimbal::client {
 enum class CommandKind : uint8_t {
   kRead,
   kReadAtOwner,
-  // Also any command that the library has not heard of.
+  // A command that the library does not know also counts as a write.
   kWrite,
   kKeyless,
-  // It changes or describes a connection, and the library's connections are shared.
+  // The command changes or describes a connection, and the library's connections are shared.
   kOfAConnection,
   kScan,
   kCountKeys,
   kFlush,
 };
 
-// In any case of letters.
+// The name may be in any case of letters.
 CommandKind KindOf(std::string_view name);
 
-// The same, but a TRANSACT is a write only if a command in it is. The servers keep the reply to a
-// write, and a user who may only read must not be able to fill their memory with those.
+// Like the other KindOf(), but a TRANSACT is a write only if a command in it is. The servers keep
+// the reply to a write, and a user who may only read must not be able to fill their memory with
+// those.
 CommandKind KindOf(Words command);
 
-// Before the words of the command that it carries.
+// How many words ONCE puts before those of the command that it carries.
 inline constexpr size_t kWordsOfOnce = 4;
 
 // Whether the command is a ONCE already.

@@ -1,1 +1,1 @@
-gimbal_layer(coordinator gimbal_wire)
+gimbal_layer(coordinator gimbal_protocol)

@@ -1,10 +1,10 @@
 #pragma once
 
 #include "coordinator/admin.h"
-#include "coordinator/decide/context.h"
+#include "coordinator/placement/context.h"
 namespace gimbal::coordination {
 
-// All but the coordinator's name.
+// Fills in the whole status except the coordinator's name.
 ClusterStatus DescribeCluster(const Context& context);
 
 size_t CountUnavailable(const Context& context);

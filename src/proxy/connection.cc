@@ -17,6 +17,8 @@ constexpr size_t kReadAheadBytesMax = 32 * kMiB;
 // Enough to keep the output buffer of an auction for the next one.
 constexpr size_t kSpareBytes = 32 * kKiB;
 constexpr size_t kIdleBytesMax = 128 * kKiB;
+// The servers answer a batch of reads within about this long of each other.
+constexpr Duration kOutputHoldMax = 300us;
 
 }  // namespace
 
@@ -26,7 +28,7 @@ Connection::Connection(Services& services, Socket socket, std::unique_ptr<TlsSes
               kSpareBytes),
       session_(std::make_unique<Session>(services.sessions, static_cast<Link&>(*this))),
       account_(services.memory, *this),
-      stranger_(services.strangers.Add(*this, services.loop.Now())) {
+      unauthenticated_place_(services.unauthenticated.Add(*this, services.loop.Now())) {
   AskForTurn();
 }
 
@@ -73,11 +75,13 @@ bool Connection::ShouldReadAhead() const {
 }
 
 bool Connection::FinishTurn(Instant now) {
-  if (broken_ || !stream_.Flush() || !MayStay()) return false;
+  const bool holds = HoldsOutput(now);
+  if (broken_ || (!holds && !stream_.Flush()) || !MayStay()) return false;
   const bool answered = session_->Idle() && stream_.Unsent() == 0;
   if (answered && (session_->Finished() || (input_ended_ && !HasInputWaiting()))) return false;
 
   woken_ = false;
+  if (holds) AskForTurn(*held_until_);
   if (CanResume()) {
     if (!services_.memory.IsExceeded()) Resume();
     AskForTurn();
@@ -91,13 +95,26 @@ bool Connection::FinishTurn(Instant now) {
   return true;
 }
 
+// Sending each server's part of an auction as it comes would delay the last part, by the time of
+// those system calls, and would wake the client for nothing.
+bool Connection::HoldsOutput(Instant now) {
+  if (stream_.Unsent() > 0 && stream_.Unsent() < kSpareBytes && session_->IsInMidBatch()) {
+    if (!held_until_) held_until_ = now + kOutputHoldMax;
+    if (now < *held_until_) return true;
+  }
+  held_until_.reset();
+  return false;
+}
+
+bool Connection::IsBulky() const { return account_.buffered_bytes() > 2 * kIdleBytesMax; }
+
 bool Connection::MayStay() {
   if (account_.admitted()) return true;
   if (!session_->Authenticated() || (stream_.tls() != nullptr && !stream_.tls()->Established())) {
     return stream_.Unconsumed().size() + stream_.BytesAhead() + stream_.Unsent() <=
-           Strangers<Connection>::kBytesMax;
+           UnauthenticatedConnections<Connection>::kBytesMax;
   }
-  services_.strangers.Remove(stranger_);
+  services_.unauthenticated.Remove(unauthenticated_place_);
   if (!TakesAReservedDescriptor(stream_.socket()) && account_.Admit(FixedBytes())) return true;
   if (session_->Idle()) {
     stream_.Output() += "-ERR max number of clients reached\r\n";
@@ -125,7 +142,8 @@ void Connection::Wake() {
   if (services_.memory.IsExceeded()) services_.memory.Reclaim(services_.loop.Now());
 }
 
-void Connection::AskForTurn() {
+void Connection::AskForTurn(Instant by) {
+  services_.turn_due_at = std::min(services_.turn_due_at, by);
   if (!std::exchange(woken_, true)) services_.woken.push_back(this);
 }
 
@@ -136,7 +154,7 @@ void Connection::ReleaseSpareMemory() {
 }
 
 void Connection::TurnAway() {
-  services_.strangers.Remove(stranger_);
+  services_.unauthenticated.Remove(unauthenticated_place_);
   broken_ = true;
   session_->Close();
   std::string().swap(stream_.Output());

@@ -5,9 +5,9 @@
 #include <string_view>
 
 #include "base/time.h"
-#include "disk/shard_disk.h"
-#include "tablet/slots/slot_table.h"
-#include "wire/cluster_map.h"
+#include "persistence/shard_disk.h"
+#include "protocol/cluster_map.h"
+#include "replication/slots/slot_table.h"
 
 namespace gimbal {
 
@@ -19,15 +19,16 @@ namespace gimbal {
 class Departure {
  public:
   enum class Stage : uint8_t {
-    // It goes on serving.
+    // The server goes on serving.
     kHandingOver,
     kLacksServers,
     kLacksCoordinator,
-    // It may stop serving.
+    // The server may stop serving.
     kHandedOver,
     kSavesForLackOfServers,
     kSavesForLackOfCoordinator,
-    // It has stopped serving, for good: its disk may already say that it took nothing more.
+    // The server has stopped serving for good, since its disk may already say that it took nothing
+    // more.
     kSaving,
     kCannotSave,
     kMayExit,
@@ -40,11 +41,11 @@ class Departure {
 
   // The active coordinator answers each report of a server that is leaving.
   void OnCoordinatorHeard(Instant now);
-  // The shard has been sealed, and its disk is closing.
+  // Call this once the shard has been sealed and its disk is closing.
   void OnStopped() { stage_ = Stage::kSaving; }
   void Advance(Instant now);
 
-  // It can change back, if the server is given a tablet again before it has stopped.
+  // This can become false again, if the server is given a tablet before it has stopped.
   bool MayStop() const { return stage_ >= Stage::kHandedOver; }
   bool MayExit() const { return stage_ == Stage::kMayExit; }
   Stage stage() const { return stage_; }
@@ -67,7 +68,7 @@ class Departure {
   Instant next_review_;
 };
 
-// For the log.
+// Describes the stage for the log.
 std::string_view Describe(Departure::Stage stage);
 
 // Whether one more server may be stopped or killed: every tablet's members are live, and none is

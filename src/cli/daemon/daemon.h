@@ -8,12 +8,15 @@
 #include <functional>
 #include <string>
 
-#include "node/identity.h"
+#include "scheduler/scheduler.h"
+#include "server/identity.h"
 
 namespace gimbal {
 
-// With --config, and so before any other flag.
+// Adds these flags and --config, so call it before adding any other flag.
 void AddIdentityFlags(CLI::App& app, Identity& identity);
+
+void AddBusyPollFlag(CLI::App& app, BusyPoll& busy_poll, const std::string& help);
 
 // Sets up logging and signals. Call it before any thread starts.
 void BeginDaemon(const std::string& name);

@@ -28,16 +28,17 @@ struct LocalPlan {
     int first_port = 0;
     int port_count = 0;
     std::vector<std::string> command;
-    // It starts only once the first coordinator is active, so that the dashboard is found there.
+    // A standby starts only once the first coordinator is active, so that the dashboard is found
+    // there.
     bool standby = false;
   };
 
   static absl::StatusOr<LocalPlan> For(const LocalOptions& options);
 
-  // In the order in which to start them.
+  // The processes, in the order in which to start them.
   std::vector<Process> processes;
   std::vector<Endpoint> coordinators;
-  // The same, for --at.
+  // The coordinators' addresses as one string, for --at.
   std::string coordinator_list;
 };
 

@@ -13,7 +13,8 @@ namespace handlers {
 
 // connection.cc
 NodeHandler Ok, Ping, Echo, Quit, Select, Hello, Auth, ReadOnly, ReadWrite;
-NodeHandler ClientId, ClientGetName, ClientSetName, ClientSetInfo, ClientCapa, ClientInfo;
+NodeHandler ClientId, ClientGetName, ClientSetName, ClientSetInfo, ClientCapa, ClientTracking,
+    ClientInfo;
 NodeHandler GimbalMultiplex;
 
 // cluster.cc
@@ -21,9 +22,9 @@ NodeHandler ClusterSlots, ClusterShards, ClusterNodes, ClusterInfo, ClusterMyId,
 NodeHandler GimbalMap, GimbalDigest;
 
 // server.cc
-NodeHandler Info, ConfigGet, ShowRole;
+NodeHandler Info, ConfigGet, ShowRole, Time;
 
-// sweeps.cc
+// keyspace.cc
 NodeHandler Scan, GimbalScan, FlushAll, DbSize, Wait;
 
 // slow_log.cc

@@ -9,9 +9,10 @@
 
 #include "coordinator/balance/levels.h"
 #include "coordinator/balance/plan.h"
-#include "coordinator/decide/context.h"
-#include "coordinator/decide/moves.h"
-#include "coordinator/decide/roster.h"
+#include "coordinator/balance/speeds.h"
+#include "coordinator/placement/context.h"
+#include "coordinator/reconcile/moves.h"
+#include "coordinator/reconcile/roster.h"
 
 namespace gimbal::coordination {
 
@@ -54,12 +55,13 @@ class Balancer {
   const Context& context_;
   Roster& roster_;
   Moves& moves_;
+  Speeds speeds_;
   Instant next_round_;
   Instant calm_at_ = Instant::min();
   Trigger memory_;
-  Trigger ownership_;
+  Trigger work_;
   // Only during a scan: who is over its share with the handovers that wait, and who by too much.
-  Trigger present_requests_;
+  Trigger present_work_;
   std::set<NodeId> overloaded_;
   // An operator has asked for a rebalance, which is not yet finished.
   bool asked_ = false;

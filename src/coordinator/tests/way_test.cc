@@ -4,7 +4,7 @@
 #include <set>
 
 #include "coordinator/tests/rig.h"
-#include "wire/timing.h"
+#include "protocol/timing.h"
 
 namespace gimbal::coordination {
 namespace {

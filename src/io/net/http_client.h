@@ -18,7 +18,8 @@ inline std::unique_ptr<httplib::Client> MakeHttpClient(const Endpoint& to,
                     : std::make_unique<httplib::Client>(to.host, to.port);
   if (tls && !tls->ca.empty()) {
     client->set_ca_cert_path(tls->ca);
-    // The library reads it at the first connection, and by then the file may have been spoilt.
+    // The library would read the CA file only at the first connection, by when it may have been
+    // damaged.
     if (SSL_CTX* context = client->ssl_context())
       SSL_CTX_load_verify_file(context, tls->ca.c_str());
   }

@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "wire/codec.h"
+#include "protocol/codec.h"
 
 namespace gimbal {
 namespace {

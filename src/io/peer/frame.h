@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "wire/message.h"
+#include "protocol/message.h"
 
 namespace gimbal {
 

@@ -1,0 +1,1 @@
+"""One experiment on many machines. See docs/fleet.md."""

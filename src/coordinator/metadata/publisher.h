@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "base/time.h"
+#include "protocol/cluster_map.h"
+#include "protocol/message.h"
+
+namespace gimbal::coordination {
+
+// Sends the recorded map to the shards. Those that a change concerns get it at once. In a large
+// cluster the others get it in answer to their next report, together with all else that they have
+// missed.
+class Publisher {
+ public:
+  // `updates` are those that led to `map`.
+  Publisher(const Clock& clock, Outbox& outbox, const ClusterMap& map,
+            const std::vector<MapUpdate>& updates);
+
+  // Sends out an update that has just been applied to the map.
+  void Publish(const MapUpdate& update);
+  // Sends the shard what it lacks, given that it says it has this version.
+  void CatchUp(NodeId shard, MapVersion version);
+
+  // How many servers keep reporting, and yet do not take what is sent to them.
+  size_t CountDeafServers() const;
+
+ private:
+  struct Follower {
+    MapVersion reported = 0;
+    MapVersion sent = 0;
+    // Since when the shard has owed an answer: when it was sent an update while it had all the
+    // earlier ones, or was last sent one again.
+    Instant waiting_since;
+    Instant reported_at;
+    int repeats = 0;
+  };
+
+  void Push(NodeId shard);
+  void Send(NodeId shard, Follower& follower);
+  const Message& UpdateFrom(MapVersion version);
+
+  const Clock& clock_;
+  Outbox& outbox_;
+  const ClusterMap& map_;
+  std::deque<MapUpdate> recent_;
+  // Updates to the current version, by the version that they start from.
+  std::map<MapVersion, Message> prepared_;
+  std::map<NodeId, Follower> followers_;
+};
+
+}  // namespace gimbal::coordination

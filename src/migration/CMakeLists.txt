@@ -1,0 +1,1 @@
+gimbal_layer(migration gimbal_replication gimbal_scheduler)

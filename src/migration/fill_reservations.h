@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "migration/fill.h"
+
+namespace gimbal {
+
+// Reserves the memory for each of a shard's fills. A fill asks a holder of a complete copy how
+// large the tablet is, and reserves what this shard lacks of that.
+//
+// - A granted reservation lasts as long as its fill, and writes cannot take its memory.
+// - A fill whose reservation is refused stores no pulled records. It still follows the log and
+//   serves requests, and the coordinator looks for a server that has the room.
+// - While no holder answers, a fill goes on without a reservation. The holders may be of an older
+//   format, or the data may be lost, which only pulling can show.
+class FillReservations {
+ public:
+  FillReservations(Context& context, SlotTable& slots, Fills& fills)
+      : context_(context), slots_(slots), fills_(fills) {}
+
+  void OnQuery(NodeId from, const SizeQuery& query);
+  void OnReply(const SizeReply& reply);
+  // Measures the copies of these tablets that this shard keeps without being a member: as a donor,
+  // or from its disk. It needs little more memory to become a member of those.
+  void OnMapChanged(std::span<const Tablet> changed);
+  // Starts reserving for a tablet in which the shard has just been installed.
+  void Begin(const TabletRef& tablet);
+  void Tick(Instant now);
+
+  // For the coordinator: the copies that this shard is filling, and those that it keeps.
+  std::vector<CopySize> CopySizes() const;
+
+ private:
+  // Grants the fill's reservation if it fits now, and asks for the tablet's size if that is due.
+  void Review(Fill& fill, Instant now);
+  void Ask(Fill& fill, Instant now);
+  size_t CountCompleteCopies(const Fill& fill) const;
+  uint64_t BytesHeld(SlotRange slots) const;
+
+  Context& context_;
+  SlotTable& slots_;
+  Fills& fills_;
+  // The sizes of the copies that the shard keeps as a donor, by their first slot.
+  std::map<Slot, CopySize> kept_;
+  size_t loaded_when_measured_ = 0;
+  Instant next_measuring_at_;
+  Instant next_freeing_at_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,1 @@
+gimbal_layer(protocol gimbal_record)

@@ -1,0 +1,1 @@
+gimbal_layer(record gimbal_base xxhash)

@@ -1,0 +1,1 @@
+gimbal_layer(replication gimbal_protocol gimbal_store)

@@ -1,0 +1,232 @@
+#include "replication/peers.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+#include "protocol/timing.h"
+
+namespace gimbal {
+namespace {
+
+constexpr int kUnansweredPingsMax = kSuspicion / kPingInterval;
+
+constexpr size_t kProbedServers = 3;
+
+// Ticks come a little early or late; a ping should not slip by a whole one.
+constexpr Duration kPingSlack = 5ms;
+
+// An earlier ping would leave a longer gap before the next, in which a failure goes unnoticed.
+constexpr Duration kPingEarlyAfter = kPingInterval / 2;
+
+}  // namespace
+
+void Peers::Need(const Nodes& nodes) {
+  for (const NodeId node : nodes) {
+    if (node != context_.self) peers_[node].needed = true;
+  }
+}
+
+void Peers::Refresh() {
+  for (auto& [node, peer] : peers_) peer.needed = false;
+  for (const Replica& replica : replicas_.All()) Need(replica.members());
+  for (const Tablet& tablet : context_.map.tablets()) {
+    // The tablet's requests wait on the donors, so the coordinator must learn if this shard cannot
+    // reach them.
+    if (tablet.Owner() == context_.self && tablet.filling.size() == tablet.members.size()) {
+      Need(tablet.donors);
+    }
+    if (!Includes(tablet.members, context_.self)) continue;
+    // The coordinator must learn of a broken link before it reinstates a member that has returned.
+    for (const NodeId absent : tablet.absent_members) {
+      if (context_.map.IsLive(absent.server)) Need({absent});
+    }
+    if (tablet.started) continue;
+    Need(tablet.members);
+    if (tablet.Owner() != context_.self) continue;
+    for (const Membership& earlier : tablet.history) Need(earlier.members);
+  }
+  std::erase_if(peers_, [&](const auto& at) {
+    const auto& [node, peer] = at;
+    return !peer.needed && !(peer.silent && context_.map.IsLive(node.server));
+  });
+  ChooseProbed();
+}
+
+void Peers::ChooseProbed() {
+  const auto before = std::exchange(probed_at_, {});
+  if (!replicas_.All().empty() || context_.map.tablets().empty()) return;
+  const auto& servers = context_.map.servers();
+  auto next = servers.upper_bound(context_.self.server);
+  for (size_t i = 0; i < servers.size() && probed_at_.size() < kProbedServers; ++i, ++next) {
+    if (next == servers.end()) next = servers.begin();
+    const auto& [id, server] = *next;
+    if (id == context_.self.server || server.state == ServerState::kDown) continue;
+    const NodeId node{id, static_cast<uint16_t>(context_.self.shard % server.shards)};
+    probed_at_[node] = before.contains(node) ? before.at(node) : Instant::min();
+  }
+}
+
+void Peers::PingSoon(const Nodes& nodes) {
+  Need(nodes);
+  for (const NodeId node : nodes) {
+    if (node != context_.self) peers_[node].ping_soon = any_ping_soon_ = true;
+  }
+}
+
+void Peers::PingAheadOfEntries() {
+  std::optional<Instant> now;
+  for (Replica* replica : replicas_.touched()) {
+    const Owner* owner = replica->AsOwner();
+    if (owner == nullptr || !owner->HasUnsentEntries()) continue;
+    if (!now) now = context_.clock.Now();
+    for (const NodeId member : owner->members()) PingIfNearlyDue(member, *now);
+  }
+}
+
+void Peers::PingIfNearlyDue(NodeId node, Instant now) {
+  const auto found = peers_.find(node);
+  if (found == peers_.end()) return;
+  Peer& peer = found->second;
+  if (peer.pinged_early || peer.unanswered > 0 || now - kPingEarlyAfter < peer.pinged_at) return;
+  peer.pinged_early = true;
+  peer.unanswered = 1;
+  SendPing(node, peer, now);
+}
+
+void Peers::SendPing(NodeId to, Peer& peer, Instant now) {
+  Ping ping{.sent_at = now, .map_version = context_.map.version()};
+  for (Replica& replica : replicas_.All()) {
+    if (!Includes(replica.members(), to)) continue;
+    ping.tablets.push_back(replica.ref());
+    if (Owner* owner = replica.AsOwner()) owner->SendLastCommit(to);
+  }
+  context_.outbox.Send(to, ping);
+  peer.ping_soon = false;
+}
+
+void Peers::OnPing(NodeId from, const Ping& ping) {
+  const Instant now = context_.clock.Now();
+  Pong pong{ping.sent_at, context_.map.version(), context_.OwnRoom()};
+  for (const TabletRef& tablet : ping.tablets) {
+    Replica* replica = replicas_.Find(tablet);
+    if (replica == nullptr || !Includes(replica->members(), from)) {
+      if (Planted("lease.given_when_sealed")) pong.leased.push_back(tablet);
+      continue;
+    }
+    // A silent peer gets no lease. It is unlikely to hear this answer, and its successor would have
+    // to wait the lease out.
+    if (IsSilent(from)) continue;
+    replica->leases().Give(from, now);
+    pong.leased.push_back(tablet);
+    // The peer has just been installed, perhaps after this shard first asked it for a lease.
+    if (!replica->leases().EverHeldFrom(from)) PingSoon({from});
+  }
+  context_.outbox.Send(from, pong);
+}
+
+void Peers::OnPong(NodeId from, const Pong& pong) {
+  const auto found = peers_.find(from);
+  const Instant now = context_.clock.Now();
+  if (pong.ping_sent_at > now || (found == peers_.end() && !probed_at_.contains(from))) return;
+  const Duration round_trip = now - std::max(pong.ping_sent_at, now - kSuspicion);
+  link_counts_[from.server].Add({.pings = 1, .ping_us = static_cast<uint64_t>(round_trip / 1us)});
+  in_touch_at_ = std::max(in_touch_at_, pong.ping_sent_at);
+  if (found == peers_.end()) return;
+  Peer& peer = found->second;
+  peer.answered_ping_at = std::max(peer.answered_ping_at, pong.ping_sent_at);
+  peer.room = pong.room;
+  if (round_trip < kSuspicion) round_trips_.Record(round_trip);
+  // An answer that is too late to renew a lease does not show that the link works again.
+  if (peer.silent && now - pong.ping_sent_at >= kLease &&
+      !Planted("peer.late_answer_ends_silence")) {
+    Mark("peer.answered_too_late");
+  } else {
+    peer.unanswered = 0;
+    if (std::exchange(peer.silent, false)) {
+      context_.events.OnChanged(kAllSlots);
+      context_.events.OnNews();
+    }
+  }
+  for (const TabletRef& tablet : pong.leased) {
+    Replica* replica = replicas_.Find(tablet);
+    if (replica == nullptr) continue;
+    const bool held = replica->leases().HoldsAll(now);
+    replica->leases().Take(from, Planted("lease.counted_from_answer") ? now : pong.ping_sent_at);
+    if (!held) context_.events.OnChanged(tablet.slots);
+    if (Owner* owner = replicas_.FindOwner(tablet)) owner->OnRoom(from, pong.room);
+  }
+  for (Replica& replica : replicas_.All()) {
+    if (replica.HasStarted()) continue;
+    if (Owner* owner = replica.AsOwner()) owner->OnPong(from, pong.ping_sent_at);
+  }
+  if (!peer.needed && !peer.silent) peers_.erase(found);
+}
+
+void Peers::TellRoom(Owner& owner) const {
+  for (const NodeId member : owner.members()) {
+    const auto found = peers_.find(member);
+    if (found == peers_.end()) continue;
+    if (const std::optional<Room>& room = found->second.room) owner.OnRoom(member, *room);
+  }
+}
+
+void Peers::Flush() {
+  if (!std::exchange(any_ping_soon_, false)) return;
+  const Instant now = context_.clock.Now();
+  for (auto& [node, peer] : peers_) {
+    if (peer.ping_soon) SendPing(node, peer, now);
+  }
+}
+
+void Peers::Tick(Instant now) {
+  if (peers_.empty() && probed_at_.empty()) in_touch_at_ = now;
+  for (auto& [node, peer] : peers_) {
+    if (now - (kPingInterval - kPingSlack) < peer.pinged_at) continue;
+    peer.pinged_at = now;
+    if (std::exchange(peer.pinged_early, false)) continue;
+    if (peer.unanswered < kUnansweredPingsMax) {
+      ++peer.unanswered;
+    } else if (!std::exchange(peer.silent, true)) {
+      Mark("peer.fell_silent");
+      context_.events.OnNews();
+    }
+    SendPing(node, peer, now);
+  }
+  for (auto& [node, pinged_at] : probed_at_) {
+    if (now - (kPingInterval - kPingSlack) < pinged_at || peers_.contains(node)) continue;
+    pinged_at = now;
+    context_.outbox.Send(node, Ping{.sent_at = now, .map_version = context_.map.version()});
+  }
+}
+
+void Peers::TakeLinkCounts(LinkCountsByServer& counts) {
+  for (const auto& [server, link] : std::exchange(link_counts_, {})) counts[server].Add(link);
+}
+
+bool Peers::HasAnswered(NodeId node, Instant asked_since) const {
+  const auto found = peers_.find(node);
+  return node == context_.self ||
+         (found != peers_.end() && found->second.answered_ping_at >= asked_since);
+}
+
+bool Peers::IsSilent(NodeId node) const {
+  const auto found = peers_.find(node);
+  return found != peers_.end() && found->second.silent;
+}
+
+Duration Peers::OwnLinkDelay(Instant now) const {
+  return std::max(now - in_touch_at_ - kPingInterval, Duration{});
+}
+
+std::vector<ServerId> Peers::SilentServers() const {
+  std::vector<ServerId> silent;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.silent && (silent.empty() || silent.back() != node.server)) {
+      silent.push_back(node.server);
+    }
+  }
+  return silent;
+}
+
+}  // namespace gimbal

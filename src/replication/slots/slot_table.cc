@@ -1,0 +1,240 @@
+#include "replication/slots/slot_table.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "base/check.h"
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+// Handing a slot's store to the discard queue touches a few cache lines.
+constexpr size_t kSlotsFreedPerSlice = 64;
+
+// Folding this much takes about a millisecond. One slot usually gathers far less in a short
+// absence.
+constexpr size_t kFoldedBytesMax = 2 * 1024 * 1024;
+constexpr size_t kFoldedAfterLossBytesMax = 8 * kFoldedBytesMax;
+
+LogTail TailWithoutEntries(Slot slot, const Copy* copy, Instant now) {
+  LogTail tail{.slots = {slot, slot}};
+  if (copy == nullptr) return tail;
+  tail.installed = copy->installed;
+  tail.commit = copy->through;
+  for (const GivenLease& lease : *copy->sealed().leases) {
+    if (lease.until > now) tail.leases.push_back({lease.holder, lease.until - now});
+  }
+  return tail;
+}
+
+bool HaveSameLog(const Copy* a, const Copy* b) {
+  if (a == nullptr || b == nullptr) return a == b;
+  return a->installed == b->installed && a->through == b->through &&
+         a->sealed().leases == b->sealed().leases;
+}
+
+}  // namespace
+
+Copy& SlotTable::StartCopy(Slot slot, Version commit) {
+  auto copy = std::make_unique<Copy>();
+  copy->id = ++copies_made_;
+  copy->slot = slot;
+  copy->watcher = watcher_;
+  copy->since = copy->through = commit;
+  // Activate() follows, but a loss of power may leave only this state on the disk.
+  copy->installed = EpochOf(commit);
+  copy->records = context_.store.Create();
+  copy->records->KeepTombstones(!copy->IsComplete() && !Planted("fill.drops_tombstones"));
+  copy->older = std::move(slots_[slot].copy);
+  slots_[slot].copy = std::move(copy);
+  if (watcher_ != nullptr) watcher_->OnStarted(*slots_[slot].copy);
+  return *slots_[slot].copy;
+}
+
+void SlotTable::Activate(Copy& copy, Epoch epoch, const Version& commit) {
+  if (copy.sealed().loaded) {
+    Mark("disk.copy_adopted");
+    --loaded_count_;
+  }
+  copy.state = Copy::ActiveState{&commit};
+  copy.installed = epoch;
+  copy.NoteAdvance();
+}
+
+bool SlotTable::FoldIntoOlder(Slot slot, bool after_loss) {
+  const Copy& newer = *slots_[slot].copy;
+  Copy& older = *newer.older;
+  // A map that was rebuilt from the disks is of a new cluster, with another order of keys.
+  if (!older.records->HashesLike(*newer.records)) return false;
+  if (newer.records->MemoryBytes() > (after_loss ? kFoldedAfterLossBytesMax : kFoldedBytesMax))
+    return false;
+  if (!older.CatchUp(newer.since, context_.events)) return false;
+  Mark("copy.folded_into_an_older_one");
+  // Apply the changes as one entry, so that the disk has all of them or none.
+  Entry changes{.slot = slot, .version = newer.through};
+  LogCursor cursor{};
+  newer.records->Export(cursor, std::numeric_limits<size_t>::max(), {}, changes.records);
+  older.Apply(changes, context_.events);
+  older.through = newer.through;
+  older.sole_owner = newer.sole_owner;
+  Activate(older, newer.installed, *std::get<Copy::ActiveState>(newer.state).commit);
+  FreeIf(slots_[slot].copy, [id = newer.id](const Copy& copy) { return copy.id == id; });
+  if (watcher_ != nullptr) watcher_->OnCompleted(older);
+  return true;
+}
+
+bool SlotTable::FitsBesideLoadedCopies(Slot slot) const {
+  const Copy& copy = *slots_[slot].copy;
+  size_t loaded_bytes = 0;
+  for (const Copy* older = copy.older.get(); older != nullptr; older = older->older.get()) {
+    if (older->IsLoaded()) loaded_bytes = std::max(loaded_bytes, older->records->NeededBytes());
+  }
+  return loaded_bytes <= copy.records->NeededBytes() + context_.pool.RoomForCopies();
+}
+
+void SlotTable::FreeLoadedCopiesThatAreBehind(Slot slot) {
+  Copy& copy = *slots_[slot].copy;
+  Mark("disk.made_way_for_a_better_copy");
+  FreeIf(copy.older, [&](const Copy& older) {
+    return older.IsLoaded() && std::max(older.through, older.Reach()) < copy.since;
+  });
+}
+
+void SlotTable::AddLoaded(std::unique_ptr<Copy> copy) {
+  copies_made_ = std::max(copies_made_, copy->id);
+  copy->sealed().loaded = true;
+  ++loaded_count_;
+  std::unique_ptr<Copy>* link = &slots_[copy->slot].copy;
+  while (*link != nullptr && (*link)->id > copy->id) link = &(*link)->older;
+  copy->older = std::move(*link);
+  *link = std::move(copy);
+}
+
+void SlotTable::SetWatcher(CopyWatcher* watcher) {
+  watcher_ = watcher;
+  for (SlotState& state : slots_) {
+    for (Copy* copy = state.copy.get(); copy != nullptr; copy = copy->older.get()) {
+      copy->watcher = watcher;
+    }
+  }
+}
+
+bool SlotTable::IsSuperseded(const TabletRef& tablet) const {
+  if (Planted("seal.forgets_the_fence")) return false;
+  return std::ranges::any_of(context_.map.Overlapping(tablet.slots),
+                             [&](const Tablet& known) { return known.epoch > tablet.epoch; }) ||
+         std::ranges::any_of(tablet.slots.Each(),
+                             [&](Slot slot) { return slots_[slot].fence > tablet.epoch; });
+}
+
+std::vector<LogTail> SlotTable::Tails(SlotRange slots) const {
+  const Instant now = context_.clock.Now();
+  std::vector<LogTail> tails;
+  for (const Slot slot : slots.Each()) {
+    CHECK(slots_[slot].replica == nullptr);
+    const Copy* copy = slots_[slot].copy.get();
+    if (tails.empty() || !HaveSameLog(copy, slots_[slot - 1].copy.get())) {
+      tails.push_back(TailWithoutEntries(slot, copy, now));
+    }
+    LogTail& tail = tails.back();
+    tail.slots.last = slot;
+    if (copy != nullptr) {
+      const std::vector<Entry>& pending = copy->sealed().pending;
+      tail.pending.insert(tail.pending.end(), pending.begin(), pending.end());
+    }
+  }
+  return tails;
+}
+
+void SlotTable::ScheduleFreeing(SlotRange slots) {
+  const bool holds_any =
+      std::ranges::any_of(slots.Each(), [&](Slot slot) { return slots_[slot].copy != nullptr; });
+  if (holds_any) to_free_.insert(slots);
+}
+
+void SlotTable::FreeSome() {
+  const SlotRange range = to_free_.extract(to_free_.begin()).value();
+  const size_t count = std::min(range.Size(), kSlotsFreedPerSlice);
+  const SlotRange slice{range.first, static_cast<Slot>(range.first + count - 1)};
+  if (slice.last < range.last) to_free_.insert({static_cast<Slot>(slice.last + 1), range.last});
+  for (const Tablet& tablet : context_.map.Overlapping(slice)) {
+    const bool early = Planted("donor.frees_before_lineage_ends") && tablet.started;
+    const Epoch settled = early ? tablet.epoch : tablet.settled;
+    const bool may_free_loaded = MayFreeLoaded(tablet);
+    const bool in_the_way = may_free_loaded && AreOldCopiesInTheWay(tablet);
+    for (const Slot slot : slice.Intersect(tablet.slots).Each()) {
+      SlotState& state = slots_[slot];
+      CHECK(state.replica == nullptr || state.copy->installed >= settled);
+      // A member that was away frees its old copy now too, so nobody needs these tombstones.
+      if (state.copy != nullptr && state.copy->installed <= settled) state.copy->ForgetDeletions();
+      FreeIf(state.copy, [&](const Copy& copy) {
+        const bool is_old = copy.installed < settled;
+        return copy.IsLoaded() ? in_the_way || (is_old && may_free_loaded) : is_old;
+      });
+    }
+  }
+}
+
+bool SlotTable::MayFreeLoaded(const Tablet& tablet) const {
+  if (Includes(tablet.donors, context_.self) && !Planted("disk.frees_what_a_recovery_needs")) {
+    return false;
+  }
+  const ServerInfo* server = context_.map.FindServer(context_.self.server);
+  return server != nullptr && server->may_free_loaded;
+}
+
+bool SlotTable::AreOldCopiesInTheWay(const Tablet& tablet) const {
+  const MemoryPool& pool = context_.pool;
+  return tablet.started && context_.map.CountCompleteCopies(tablet) >= 2 &&
+         (pool.Room() < pool.Budget() / 2 || pool.Awaited() > 0);
+}
+
+void SlotTable::FreeReplacedCopies(const Tablet& tablet, Slot slot) {
+  Copy& copy = *slots_[slot].copy;
+  if (copy.older == nullptr || Planted("copy.outlives_its_replacement")) return;
+  if (watcher_ == nullptr || AreOldCopiesInTheWay(tablet)) FreeOlderThan(copy);
+}
+
+void SlotTable::FreeOlderThan(Copy& copy) {
+  FreeIf(copy.older, [](const Copy&) { return true; });
+}
+
+void SlotTable::FreeAllLoaded() {
+  for (SlotState& state : slots_)
+    FreeIf(state.copy, [](const Copy& copy) { return copy.IsLoaded(); });
+}
+
+void SlotTable::FreeIf(std::unique_ptr<Copy>& first,
+                       absl::FunctionRef<bool(const Copy&)> unwanted) {
+  for (std::unique_ptr<Copy>* link = &first; *link != nullptr;) {
+    if (!unwanted(**link)) {
+      link = &(*link)->older;
+      continue;
+    }
+    Mark("donor.freed");
+    const std::unique_ptr<Copy> copy = std::exchange(*link, std::move((*link)->older));
+    if (copy->IsLoaded()) --loaded_count_;
+    if (watcher_ != nullptr) watcher_->OnDropped(*copy);
+    context_.store.Discard(std::move(copy->records));
+  }
+}
+
+void SlotTable::CheckInvariants(SlotRange slots) const {
+  size_t loaded = 0;
+  for (const Slot slot : slots.Each()) {
+    const SlotState& state = slots_[slot];
+    CHECK((state.replica != nullptr) == (state.copy != nullptr && !state.copy->IsSealed()));
+    for (const Copy* copy = state.copy.get(); copy != nullptr; copy = copy->older.get()) {
+      copy->CheckInvariants();
+      CHECK(copy->slot == slot && copy->watcher == watcher_ && copy->id <= copies_made_);
+      CHECK(!copy->IsSealed() || copy->sealed().leases != nullptr);
+      CHECK(copy->IsLoaded() || copy->installed <= state.fence);
+      loaded += copy->IsLoaded() ? 1 : 0;
+    }
+  }
+  CHECK(slots == kAllSlots ? loaded == loaded_count_ : loaded <= loaded_count_);
+}
+
+}  // namespace gimbal

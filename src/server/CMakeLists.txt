@@ -1,0 +1,16 @@
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
+
+gimbal_layer(server gimbal_io gimbal_shard gimbal_coordinator PkgConfig::prometheus)
+target_compile_definitions(gimbal_server PRIVATE GIMBAL_VERSION="${PROJECT_VERSION}")
+
+find_file(CHART_JS chart.min.js PATHS /usr/share/javascript/chart.js REQUIRED)
+file(GLOB web_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/*)
+gimbal_embed_web(gimbal_server ${CHART_JS} ${web_files})
+
+gimbal_fuzzer(admin gimbal_server)
+gimbal_fuzzer(bulk gimbal_server)
+gimbal_fuzzer(credentials gimbal_server)
+gimbal_fuzzer(etcd gimbal_server)
+gimbal_fuzzer(http gimbal_server)
+gimbal_fuzzer(messages gimbal_server)

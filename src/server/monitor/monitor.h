@@ -1,0 +1,32 @@
+#pragma once
+
+// What every process answers over HTTP for those who watch it; see docs/monitoring.md.
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <string>
+
+#include "server/http/http_server.h"
+#include "server/monitor/metrics.h"
+
+namespace gimbal {
+
+// The health and the metrics of a process at one moment.
+struct HealthReport {
+  // What the process is doing, or why it cannot serve.
+  absl::StatusOr<std::string> serving;
+  // As `serving`, but it also fails until a rolling restart may go on to the next process.
+  absl::StatusOr<std::string> readiness;
+  Metrics metrics;
+};
+
+// A thread that takes longer to answer is stuck.
+inline constexpr Duration kHealthCheckTimeout = 2s;
+
+// Adds /metrics, /healthz, /servingz and /readyz. `examine` runs on HTTP threads, and fails
+// only if the process is stuck.
+void AddMonitorRoutes(HttpServer& http,
+                      const std::function<absl::StatusOr<HealthReport>()>& examine);
+
+}  // namespace gimbal

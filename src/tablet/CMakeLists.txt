@@ -1,1 +1,0 @@
-gimbal_layer(tablet gimbal_base gimbal_store gimbal_wire)

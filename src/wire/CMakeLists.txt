@@ -1,1 +1,0 @@
-gimbal_layer(wire gimbal_base gimbal_store)
