@@ -19,8 +19,7 @@ find_package(GTest REQUIRED)
 enable_testing()
 
 # Each layer may use only those listed before it.
-foreach(layer base crypto record store protocol scheduler replication migration persistence command
-              shard coordinator io client server proxy tools cli)
+foreach(layer base crypto store wire scheduler tablet disk command shard coordinator io client transfer check bench node proxy cli)
   add_subdirectory(src/${layer})
 endforeach()
 add_subdirectory(sim)

@@ -11,13 +11,12 @@ import shutil
 import sys
 from pathlib import Path
 
-from . import (auctions, broken_move, bulk, connections, crowd, day, disk, elements, failover, grow, handover, hostile,
-               memory, move, move_report, noise, page, priority_pulls, proxy, saturation, share, steady, tls)
+from . import (auctions, broken_move, bulk, connections, crowd, day, disk, failover, grow, handover, hostile, memory,
+               move, move_report, priority_pulls, saturation, share, steady, tls)
 from .rig import table
 from .rig.generator import GENERATOR
 
 BENCHMARKS = {
-    "page": page,
     "move": move,
     "move-report": move_report,
     "bulk": bulk,
@@ -25,7 +24,6 @@ BENCHMARKS = {
     "saturation": saturation,
     "connections": connections,
     "hostile": hostile,
-    "elements": elements,
     "share": share,
     "tls": tls,
     "handover": handover,
@@ -35,8 +33,6 @@ BENCHMARKS = {
     "grow": grow,
     "crowd": crowd,
     "auctions": auctions,
-    "proxy": proxy,
-    "noise": noise,
     "memory": memory,
     "disk": disk,
     "priority-pulls": priority_pulls,
@@ -53,19 +49,16 @@ def parse_args():
     for name, module in BENCHMARKS.items():
         own = names.add_parser(name, help=module.__doc__.splitlines()[0], description=module.__doc__,
                                formatter_class=HelpFormatter)
-        own.add_argument("--servers", type=int, default=5, help="Start this many servers.")
-        own.add_argument("--threads", type=int, default=2, help="Give each server this many shards.")
-        own.add_argument("--background-cpus", type=int, default=0,
-                         help="Give each server this many CPUs besides those of its shards.")
-        own.add_argument("--generators", type=int, default=14, help="Send the load from at most this many threads.")
-        own.add_argument("--no-pin", action="store_true",
-                         help="Do not pin processes to CPUs. This suits a quick try on a busy machine.")
-        own.add_argument("--no-disk", action="store_true", help="Run the servers without a --data-dir.")
-        own.add_argument("--server-flags", default="", help="Add these flags to every gimbal server.")
-        own.add_argument("--proxy-flags", default="", help="Add these flags to every gimbal proxy.")
-        own.add_argument("--bench-flags", default="", help="Add these flags to every gimbal bench.")
+        own.add_argument("--servers", type=int, default=5, help="how many")
+        own.add_argument("--threads", type=int, default=2, help="of each server")
+        own.add_argument("--background-cpus", type=int, default=0, help="of each server, besides its shards'")
+        own.add_argument("--generators", type=int, default=14, help="the most threads that send load")
+        own.add_argument("--no-pin", action="store_true", help="for a quick try on a busy machine")
+        own.add_argument("--no-disk", action="store_true", help="run the servers without a --data-dir")
+        own.add_argument("--server-flags", default="", help="added to every Gimbal server's")
+        own.add_argument("--bench-flags", default="", help="added to every gimbal bench's")
         own.add_argument("--out", type=Path, default=GENERATOR.parent / "bench",
-                         help="Write logs, summaries and pictures to the folder OUT/NAME, replacing what is there.")
+                         help="logs, summaries and pictures replace the folder OUT/NAME")
         module.define(own)
     return parser.parse_args()
 

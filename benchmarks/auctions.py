@@ -1,16 +1,14 @@
 """Auctions of 40 uniform keys from many of Gimbal's clients, on 60 servers that share this machine's CPUs.
 
 It counts messages and connections, and divides the CPU time of whole processes by the keys served. Then it makes one
-server after another slow, paused or dead, counts the late auctions, and times how soon a stock client's reads and writes
-are back to normal. To measure another release, name its program in both $GIMBAL and $GIMBAL_GENERATOR.
+server after another slow, paused or dead, and counts the late auctions. To measure another release, name its program in
+both $GIMBAL and $GIMBAL_GENERATOR.
 """
 
 import collections
 import contextlib
-import math
 import os
 import re
-import statistics
 import subprocess
 import threading
 import time
@@ -19,19 +17,12 @@ from pathlib import Path
 from .rig.bad_link import bad_link, enter_private_network
 from .rig.cores import Cores
 from .rig.generator import Generator
-from .rig.gimbal import await_command, gimbal_cluster, proxy_for
+from .rig.gimbal import await_command, gimbal_cluster
 
 AUCTION_KEYS = 40
 # Clients are given this long to notice that a server is slow.
 GRACE_SECONDS = 0.2
 CALM_SECONDS = 2
-# Of each client to the proxy. Replies come in order, so an auction needs a connection on which no write is waiting.
-POOL_CONNECTIONS = 40
-# The stock client. With half of its requests writes, over 1% of them involve any one server of sixty.
-STOCK_FLAGS = ["--client", "stock", "--writes", 0.5, "--threads", 1, "--timeout", 10, "--other-writers"]
-WINDOW_SECONDS = 0.25
-# It is back to normal when this many windows in a row have a p99 within 1.5 times that of the median window before.
-NORMAL_WINDOWS = 3
 
 
 def link(**impairment):
@@ -77,16 +68,12 @@ FAULTS = {**SLOWNESS, "pause": paused, "kill": killed}
 def define(parser):
     parser.set_defaults(servers=60, threads=5, generators=8, no_pin=True, no_disk=True, server_flags="--busy-poll off")
     add = parser.add_argument
-    add("--records", type=int, default=3_000_000, help="Load this many records in all.")
-    add("--rate", type=float, default=300_000, help="Send this many keys a second.")
-    add("--clients", type=int, default=24, help="Run this many clients, each with its own map and connections.")
-    add("--seconds", type=float, default=5, help="Make each measurement last this many seconds.")
-    add("--stock-rate", type=float, default=8000,
-        help="During the faults, also send this many requests a second from a stock client.")
-    add("--faults-only", action="store_true", help="Do not measure messages and CPU time first.")
-    add("--through-proxy", action="store_true", help="Send the auctions through a proxy, and measure only the faults.")
+    add("--records", type=int, default=3_000_000, help="in all")
+    add("--rate", type=float, default=300_000, help="keys a second")
+    add("--clients", type=int, default=24, help="each with its own map and connections")
+    add("--seconds", type=float, default=5, help="of each measurement")
     add("--faults", nargs="*", choices=FAULTS, default=list(FAULTS),
-        help="Cause these faults. They are 20 ms of delay, 2%% loss, a cap of 4 Mbit/s, a tenth of the CPU, a pause, and a kill.")
+        help="20 ms of delay, 2%% loss, a cap of 4 Mbit/s, a tenth of the CPU, a pause, and a kill")
 
 
 def sockets_of(pid):
@@ -139,27 +126,11 @@ def measure_steady(args, cluster, generator, name, *flags):
     }
 
 
-def seconds_until_normal(summary):
-    """Counted from the fault. It is None if the measurement ended first."""
-    phases, window = summary["events"][0]["phases"], summary["timeline"]["window_seconds"]
-    p99s = [math.inf if p99 is None else p99 for p99 in summary["timeline"]["all"]]
-    began, length = phases["during"]["at_seconds"], phases["during"]["seconds"]
-    bound = 1.5 * statistics.median(p99s[int(phases["before"]["at_seconds"] / window):int(began / window)])
-    for first in range(int(began / window), int((began + length) / window) - NORMAL_WINDOWS + 1):
-        if max(p99s[first:first + NORMAL_WINDOWS]) <= bound:
-            return max(0, first * window - began)
-    return None
-
-
-def measure_fault(args, cluster, generator, stock, name, victim):
-    with (generator.driven(name) as tell,
-          stock.driven(f"{name}-stock", "--rate", args.stock_rate, "--window", WINDOW_SECONDS) as tell_stock):
-        tell_stock(f"event {name}")
+def measure_fault(args, cluster, generator, name, victim):
+    with generator.driven(name) as tell:
         time.sleep(CALM_SECONDS / 2)
         tell("before")
-        tell_stock("before")
         time.sleep(CALM_SECONDS)
-        tell_stock("during")
         tell("unmeasured" if name in SLOWNESS else "during")
         with FAULTS[name](victim, args):
             if name in SLOWNESS:
@@ -167,7 +138,6 @@ def measure_fault(args, cluster, generator, stock, name, victim):
                 tell("during")
             time.sleep(args.seconds)
             tell("unmeasured")
-            tell_stock("unmeasured")
     subprocess.run(await_command(cluster), shell=True, check=True)
     phases = generator.summary(name)["phases"]
     during = phases["during"]
@@ -176,35 +146,24 @@ def measure_fault(args, cluster, generator, stock, name, victim):
         "auctions' p50 / p99 us": (during["auctions"]["p50_us"], during["auctions"]["p99_us"]),
         "late auctions, %": late_percent(during),
         "late just before, %": late_percent(phases["before"]),
-        "stock client normal after, s": seconds_until_normal(stock.summary(f"{name}-stock")),
     }
-
-
-def measure_costs(args, cluster, generator):
-    time.sleep(CALM_SECONDS)
-    [idle] = cpus_busy(CALM_SECONDS, [server.pid for server in cluster.servers])
-    rows = [measure_steady(args, cluster, generator, "reads", "--writes", 0),
-            measure_steady(args, cluster, generator, "8-to-1")]
-    return [{**row, "of which idle servers use": 1e6 * idle / row["keys/s"]} for row in rows]
 
 
 def run(args, folder):
     enter_private_network()
     cores = Cores(args, crowded=True)
-    with gimbal_cluster(args, cores, folder, "512M") as cluster, contextlib.ExitStack() as stack:
-        seed, keys = cluster["s1"].address, ["--keys", args.records]
-        auctions = [*keys, "--auction", AUCTION_KEYS, "--rate", args.rate, "--maps", args.clients, "--other-writers"]
-        connections = args.clients * args.threads
-        Generator(args, cores, folder, seed, *keys).load()
-        if args.through_proxy:
-            proxy, rest = stack.enter_context(proxy_for(args, cores, cluster))
-            generator = Generator(args, rest, folder, proxy.address, *auctions, connections=connections * POOL_CONNECTIONS)
-            rows = []
-        else:
-            generator = Generator(args, cores, folder, seed, *auctions, "--client", "gimbal", connections=connections)
-            rows = [] if args.faults_only else measure_costs(args, cluster, generator)
-        stock = Generator(args, cores, folder, seed, *keys, *STOCK_FLAGS, connections=args.threads)
+    with gimbal_cluster(args, cores, folder, "512M") as cluster:
+        Generator(args, cores, folder, cluster["s1"].address, "--keys", args.records).load()
+        generator = Generator(args, cores, folder, cluster["s1"].address, "--keys", args.records, "--client", "gimbal",
+                              "--auction", AUCTION_KEYS, "--rate", args.rate, "--maps", args.clients, "--other-writers",
+                              connections=args.clients * args.threads)
+        time.sleep(CALM_SECONDS)
+        [idle] = cpus_busy(CALM_SECONDS, [server.pid for server in cluster.servers])
+        rows = [measure_steady(args, cluster, generator, "reads", "--writes", 0),
+                measure_steady(args, cluster, generator, "8-to-1")]
+        for row in rows:
+            row["of which idle servers use"] = 1e6 * idle / row["keys/s"]
         # In the order of FAULTS, since a kill leaves the cluster smaller.
         faults = [name for name in FAULTS if name in args.faults]
-        return rows + [measure_fault(args, cluster, generator, stock, name, victim)
+        return rows + [measure_fault(args, cluster, generator, name, victim)
                        for name, victim in zip(faults, reversed(cluster.servers))]

@@ -11,10 +11,8 @@ from .rig.gimbal import Shuttle, await_command, await_records_command, budget_fo
 
 
 def define(parser):
-    parser.add_argument("--size", type=size, default="20G",
-                        help="Move a range with this many bytes of keys and values.")
-    parser.add_argument("--rate", type=int, default=60_000,
-                        help="Send this many keys a second, all to the moving range.")
+    parser.add_argument("--size", type=size, default="20G", help="of the range's keys and values")
+    parser.add_argument("--rate", type=int, default=60_000, help="keys a second, all in the range")
     parser.set_defaults(background_cpus=1)
 
 

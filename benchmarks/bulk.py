@@ -26,13 +26,12 @@ METRICS = {"shard": "background_slice_duration_seconds_sum", "slices": "backgrou
 
 
 def define(parser):
-    parser.add_argument("--size", type=size, default=size("1G"),
-                        help="Move a range with this many bytes of keys and values.")
+    parser.add_argument("--size", type=size, default=size("1G"), help="of the range's keys and values")
     parser.add_argument("--shape", nargs="+", default=["200:0", "200:8", "20:0", "20000:0"], metavar="VALUE:SLOTS",
-                        help="Each shape gives the bytes in a value and the slots in the range. With 0 slots, the range has as many as one owner has in a row.")
-    parser.add_argument("--moves", type=int, default=5, help="Make this many moves.")
-    parser.add_argument("--pause", type=float, default=1, help="Wait this many seconds between moves.")
-    parser.add_argument("--tls", action="store_true", help="Use TLS on every connection.")
+                        help="bytes in a value, and slots in the range; 0 for as many as one owner has in a row")
+    parser.add_argument("--moves", type=int, default=5, help="how many")
+    parser.add_argument("--pause", type=float, default=1, help="seconds between moves")
+    parser.add_argument("--tls", action="store_true", help="on every connection")
     parser.set_defaults(generators=8, background_cpus=1)
 
 

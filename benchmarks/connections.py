@@ -12,17 +12,13 @@ from .rig.gimbal import budget_for, gimbal_cluster
 
 
 def define(parser):
-    parser.add_argument("--keys", type=int, default=2_000_000,
-                        help="Load this many keys. There are eight reads for each write.")
-    parser.add_argument("--few", type=int, default=100,
-                        help="The smaller number of clients. Each connects to every shard.")
-    parser.add_argument("--many", type=int, default=4000, help="The larger number of clients.")
-    parser.add_argument("--maps", type=int, default=4000,
-                        help="Let the clients keep at most this many copies of the map among them.")
-    parser.add_argument("--rate", type=int, default=40_000,
-                        help="Send each shard this many unpipelined requests a second.")
-    parser.add_argument("--seconds", type=float, default=2, help="Make each measurement last this many seconds.")
-    parser.add_argument("--rounds", type=int, default=5, help="Measure few and many clients in turn this many times.")
+    parser.add_argument("--keys", type=int, default=2_000_000, help="read 8 times for each write")
+    parser.add_argument("--few", type=int, default=100, help="clients, each connected to every shard")
+    parser.add_argument("--many", type=int, default=4000, help="likewise")
+    parser.add_argument("--maps", type=int, default=4000, help="the most copies of the map that they keep between them")
+    parser.add_argument("--rate", type=int, default=40_000, help="unpipelined requests a second, for each shard")
+    parser.add_argument("--seconds", type=float, default=2, help="of each measurement")
+    parser.add_argument("--rounds", type=int, default=5, help="of few and many in turn")
     parser.set_defaults(servers=3, threads=1)
 
 

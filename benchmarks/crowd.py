@@ -22,9 +22,9 @@ HEADROOM = 1.2
 def define(parser):
     parser.set_defaults(servers=60, threads=1, generators=7)
     add = parser.add_argument
-    add("--records", type=int, default=1_000_000, help="Load this many records for each server to own.")
-    add("--load", type=float, default=0.5, help="Send this share of the saturation rate.")
-    add("--steady", type=float, default=5, help="Measure steady traffic for this many seconds before each event.")
+    add("--records", type=int, default=1_000_000, help="owned by each server")
+    add("--load", type=float, default=0.5, help="as a share of saturation")
+    add("--steady", type=float, default=5, help="seconds before each event")
 
 
 def moves(cluster):

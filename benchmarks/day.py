@@ -1,7 +1,7 @@
 """A day in minutes: one region after another turns hot under auctions, with the balancer on and off.
 
-Each region is a range of slots that takes a share of all traffic for one shift. Shards are
-compared by the time that they are busy.
+Each region is a range of slots that takes a share of all traffic for one shift. Servers' request
+rates are the coordinator's, which are smoothed over two seconds.
 """
 
 import concurrent.futures
@@ -9,7 +9,7 @@ import math
 import statistics
 import time
 
-from .rig.balancing import busy_seconds, steps
+from .rig.balancing import peak_requests, steps
 from .rig.cores import Cores
 from .rig.generator import RECORD_BYTES, Generator
 from .rig.gimbal import budget_for, gimbal_cluster
@@ -18,7 +18,6 @@ REGIONS = ["1000-1299", "9000-9099", "4000-5999", "14000-14499", "7000-7199",
            "11000-11999", "2500-2599", "15500-15899", "6200-6999", "12500-12749"]
 WARMUP_SECONDS = 3
 STEADY_SECONDS = 15
-SAMPLE_SECONDS = 2
 EVEN = 1.2
 FLAT = 1.5
 
@@ -26,16 +25,13 @@ FLAT = 1.5
 def define(parser):
     parser.set_defaults(background_cpus=1)
     add = parser.add_argument
-    add("--keys", type=int, default=2_000_000,
-        help="Load this many keys over all slots. Each region gets a tenth as many more.")
-    add("--rate", type=int, default=600_000, help="Send this many keys a second.")
-    add("--shifts", type=int, default=10, choices=range(1, len(REGIONS) + 1),
-        help="Make this many regions hot, one after another.")
-    add("--shift-seconds", type=int, default=60, help="Keep each region hot for this long.")
-    add("--ramp", type=int, default=10, help="Take this many seconds to shift the traffic from one region to the next.")
-    add("--balancer", nargs="+", choices=("on", "off"), default=["on", "off"],
-        help="Run one day with each of these settings of the balancer.")
-    add("--hot-share", type=float, default=0.5, help="Send this share of all traffic to the hot region.")
+    add("--keys", type=int, default=2_000_000, help="over all slots; each region has a tenth more")
+    add("--rate", type=int, default=600_000, help="keys a second")
+    add("--shifts", type=int, default=10, choices=range(1, len(REGIONS) + 1), help="how many")
+    add("--shift-seconds", type=int, default=60, help="the length of each")
+    add("--ramp", type=int, default=10, help="seconds at a shift's start in which one region rises and the last falls")
+    add("--balancer", nargs="+", choices=("on", "off"), default=["on", "off"], help="a day for each")
+    add("--hot-share", type=float, default=0.5, help="of all traffic, for the hot region")
 
 
 def ranges(args):
@@ -48,20 +44,16 @@ def ranges(args):
 
 
 def watch_shift(args, cluster, start):
-    """Seconds until the shards were even for good, their peak at the end, and the late steps."""
+    """Seconds until the servers were even for good, their peak at the end, and the late steps."""
     time.sleep(max(0, start - time.time()))
     uneven_until, steps_by_half_time = 0.0, 0
-    totals = busy_seconds(cluster)
     # It stops short, so as not to see the next shift begin.
-    while time.time() - start < args.shift_seconds - 2 * SAMPLE_SECONDS:
-        time.sleep(SAMPLE_SECONDS)
-        elapsed = time.time() - start
-        earlier, totals = totals, busy_seconds(cluster)
-        busy = [after - before for before, after in zip(earlier, totals)]
-        if (ratio := max(busy) / statistics.mean(busy)) > EVEN:
+    while (elapsed := time.time() - start) < args.shift_seconds - 2:
+        if (ratio := peak_requests(cluster)) > EVEN:
             uneven_until = elapsed
         if elapsed < args.shift_seconds / 2:
             steps_by_half_time = len(steps(cluster))
+        time.sleep(0.25)
     late_steps = len(steps(cluster)) - steps_by_half_time
     return uneven_until, ratio, late_steps
 
@@ -97,7 +89,7 @@ def run_day(args, cores, folder, balancer):
         return {
             "balancer": balancer,
             f"seconds until within {EVEN}x of the mean, worst shift": max(seconds),
-            "busiest shard over the mean as a shift ends, worst": max(ratios),
+            "busiest server over the mean as a shift ends, worst": max(ratios),
             "steps: all / in the second halves of shifts": (len(steps(cluster)), sum(late_steps)),
             "p99 us: steady / the day / its worst second": (
                 steady, phases["during"]["all"]["p99_us"], summary["worst_second"]["all"]["p99_us"]),

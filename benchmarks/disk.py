@@ -20,12 +20,10 @@ IN_FLIGHT_PER_SHARD = 32
 
 
 def define(parser):
-    parser.add_argument("--keys", type=int, default=3_000_000,
-                        help="Load this many keys of 22 bytes, with values of 200.")
-    parser.add_argument("--seconds", type=float, default=3, help="Make each measurement last this many seconds.")
-    parser.add_argument("--rounds", type=int, default=5, help="Repeat each measurement this many times.")
-    parser.add_argument("--load", type=float, default=0.5,
-                        help="Measure p99 at this share of the saturation rate without disks.")
+    parser.add_argument("--keys", type=int, default=3_000_000, help="of 22 bytes, with 200-byte values")
+    parser.add_argument("--seconds", type=float, default=3, help="of each measurement")
+    parser.add_argument("--rounds", type=int, default=5, help="of each measurement")
+    parser.add_argument("--load", type=float, default=0.5, help="for the p99, as a share of the diskless saturation")
     parser.set_defaults(servers=3, background_cpus=1)
 
 

@@ -19,14 +19,10 @@ from .rig.workloads import WORKLOADS
 
 def define(parser):
     add = parser.add_argument
-    add("--fault", nargs="+", choices=FAULTS, default=list(FAULTS),
-        help="Cause these faults, which are described above.")
-    add("--size", nargs="+", type=size, default=[size("100M"), size("5G")],
-        help="Measure with each of these amounts of data on each server.")
-    add("--keys", nargs="+", choices=["uniform", "zipf"], default=["uniform"],
-        help="Measure with each of these distributions of the keys' popularity.")
-    add("--load", type=float, default=0.5,
-        help="Send this share of the rate that would saturate the surviving servers.")
+    add("--fault", nargs="+", choices=FAULTS, default=list(FAULTS), help="see above")
+    add("--size", nargs="+", type=size, default=[size("100M"), size("5G")], help="held by each server")
+    add("--keys", nargs="+", choices=["uniform", "zipf"], default=["uniform"], help="their popularity")
+    add("--load", type=float, default=0.5, help="as a share of saturation, scaled down to the survivors")
     parser.set_defaults(background_cpus=1)
 
 

@@ -1,7 +1,7 @@
-"""Adds servers under load, and drains the new ones again.
+"""Doubles the servers under load, and drains the new ones again.
 
-Keys are spread evenly, so what is copied is counted in slots. The least possible is the new servers'
-share of all copies when growing, and what they hold when draining.
+Keys are spread evenly, so what is copied is counted in slots. The least possible is half of all
+copies when growing, and what the new servers hold when draining.
 """
 
 from harness import COPIES, GIMBAL, SLOTS
@@ -16,13 +16,10 @@ SLOT_COPIES = COPIES * SLOTS
 
 def define(parser):
     parser.set_defaults(servers=10, threads=1, background_cpus=1)
-    parser.add_argument("--added", type=int,
-                        help="Add this many of the servers later. Without it, half of them are added.")
-    parser.add_argument("--keys", type=int, default=5_000_000, help="Load this many keys.")
-    parser.add_argument("--rate", type=int, default=200_000, help="Send this many keys a second.")
-    parser.add_argument("--rounds", type=int, default=3, help="Grow and drain this many times.")
-    parser.add_argument("--steady", type=float, default=5,
-                        help="Measure steady traffic for this many seconds before each event.")
+    parser.add_argument("--keys", type=int, default=5_000_000, help="how many")
+    parser.add_argument("--rate", type=int, default=200_000, help="keys a second")
+    parser.add_argument("--rounds", type=int, default=3, help="of growing and draining")
+    parser.add_argument("--steady", type=float, default=5, help="seconds before each")
 
 
 def measure(args, cluster, generator, name, commands, least_share):
@@ -45,7 +42,7 @@ def measure(args, cluster, generator, name, commands, least_share):
 
 def run(args, folder):
     cores = Cores(args)
-    first = args.servers - args.added if args.added else args.servers // 2
+    first = args.servers // 2
     memory = budget_for(COPIES * args.keys * RECORD_BYTES / first)
     with gimbal_cluster(args, cores, folder, memory, servers=first) as cluster:
         generator = Generator(args, cores, folder, cluster.servers[0].address, "--keys", args.keys)

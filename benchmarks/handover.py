@@ -12,10 +12,9 @@ from .rig.gimbal import Shuttle, await_command, budget_for, gimbal_cluster
 
 
 def define(parser):
-    parser.add_argument("--size", nargs="+", type=size, default=[size("10M"), size("5G")],
-                        help="Move a range of each of these sizes.")
-    parser.add_argument("--moves", type=int, default=10, help="Make this many moves, which must be an even number.")
-    parser.add_argument("--rate", type=int, default=50_000, help="Send this many keys a second.")
+    parser.add_argument("--size", nargs="+", type=size, default=[size("10M"), size("5G")], help="of the range")
+    parser.add_argument("--moves", type=int, default=10, help="an even number")
+    parser.add_argument("--rate", type=int, default=50_000, help="keys a second")
     parser.set_defaults(generators=4, background_cpus=1)
 
 

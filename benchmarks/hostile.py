@@ -15,12 +15,10 @@ from .rig.gimbal import gimbal_cluster
 
 
 def define(parser):
-    parser.add_argument("--connections", type=int, default=200,
-                        help="Open this many connections in the attacks that use many.")
-    parser.add_argument("--memory", default="1G", help="Give each server this --memory.")
-    parser.add_argument("--crowds", type=int, nargs="+", default=[2, 30, 300, 2000],
-                        help="Measure with each of these numbers of clients on the one hash.")
-    parser.add_argument("--seconds", type=float, default=4, help="Run each crowd for this many seconds.")
+    parser.add_argument("--connections", type=int, default=200, help="of the attacks that use many")
+    parser.add_argument("--memory", default="1G", help="of each server")
+    parser.add_argument("--crowds", type=int, nargs="+", default=[2, 30, 300, 2000], help="clients on the one hash")
+    parser.add_argument("--seconds", type=float, default=4, help="of each crowd")
     parser.set_defaults(servers=3, threads=1, background_cpus=2, generators=1)
 
 

@@ -16,11 +16,9 @@ SETTLING_SECONDS = 8
 
 
 def define(parser):
-    parser.add_argument("--keys", type=int, default=10_000_000,
-                        help="Load this many keys of 22 bytes, with values of 200.")
-    parser.add_argument("--full", type=float, default=0.85,
-                        help="Choose --memory so that the records take this share of it.")
-    parser.add_argument("--seconds", type=float, default=20, help="Overwrite for this many seconds.")
+    parser.add_argument("--keys", type=int, default=10_000_000, help="of 22 bytes, with 200-byte values")
+    parser.add_argument("--full", type=float, default=0.85, help="the share of the budget that they take")
+    parser.add_argument("--seconds", type=float, default=20, help="of overwriting")
     parser.set_defaults(servers=3, generators=6)
 
 

@@ -9,8 +9,8 @@ from .rig.generator import merge
 
 
 def define(parser):
-    parser.add_argument("folder", type=Path, help="The folder of results that the run wrote.")
-    parser.add_argument("others", nargs="*", type=Path, help="The files that the other machines wrote with --save.")
+    parser.add_argument("folder", type=Path, help="that the run left")
+    parser.add_argument("others", nargs="*", type=Path, help="the files that the other machines saved")
 
 
 def run(args, folder):

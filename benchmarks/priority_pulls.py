@@ -22,11 +22,10 @@ REPORT_SECONDS = 0.5
 
 def define(parser):
     add = parser.add_argument
-    add("--rate", type=int, default=50_000, help="Send this many reads a second.")
-    add("--seconds", type=float, default=10, help="Read for this many seconds.")
-    add("--round-trip", type=float, default=1.0, help="Give the slow link a round trip of this many milliseconds.")
-    add("--keys", type=int, default=10_000_000,
-        help="Load this many keys, which should be so many that few are read twice.")
+    add("--rate", type=int, default=50_000, help="reads a second")
+    add("--seconds", type=float, default=10, help="of reading")
+    add("--round-trip", type=float, default=1.0, help="milliseconds")
+    add("--keys", type=int, default=10_000_000, help="so many that few are read twice")
     parser.set_defaults(servers=4, generators=4)
 
 

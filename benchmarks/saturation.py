@@ -20,10 +20,9 @@ SYSTEMS = ["gimbal", "diskless", "redis", "floor"]
 
 
 def define_load(parser):
-    parser.add_argument("--keys", type=int, default=2_000_000,
-                        help="Load this many keys. There are eight reads for each write.")
-    parser.add_argument("--seconds", type=float, default=2, help="Make each measurement last this many seconds.")
-    parser.add_argument("--rounds", type=int, default=5, help="Repeat each measurement this many times.")
+    parser.add_argument("--keys", type=int, default=2_000_000, help="read 8 times for each write")
+    parser.add_argument("--seconds", type=float, default=2, help="of each measurement")
+    parser.add_argument("--rounds", type=int, default=5, help="of each measurement")
     # Few enough shards that the generator, which spends about as much on a request, is not the limit.
     parser.set_defaults(servers=3, generators=22)
 
@@ -31,7 +30,7 @@ def define_load(parser):
 def define(parser):
     define_load(parser)
     parser.add_argument("--system", nargs="+", choices=SYSTEMS, default=SYSTEMS,
-                        help="Measure these systems. The one called diskless is Gimbal without a --data-dir.")
+                        help="which to measure; diskless is Gimbal without a --data-dir")
 
 
 @contextlib.contextmanager

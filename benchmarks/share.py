@@ -12,11 +12,9 @@ from .rig.gimbal import budget_for, gimbal_cluster
 
 
 def define(parser):
-    parser.add_argument("--keys", type=int, default=50_000_000,
-                        help="Load this many keys. The default takes about 13 GB on each of three servers.")
-    parser.add_argument("--rate", type=int, default=225_000,
-                        help="Send this many unpipelined requests a second, with eight reads for each write.")
-    parser.add_argument("--seconds", type=float, default=10, help="Measure for this many seconds.")
+    parser.add_argument("--keys", type=int, default=50_000_000, help="about 13 GB on each of three servers")
+    parser.add_argument("--rate", type=int, default=225_000, help="unpipelined, 8 reads for each write")
+    parser.add_argument("--seconds", type=float, default=10, help="of the measurement")
     parser.set_defaults(servers=3, threads=4, background_cpus=1)
 
 

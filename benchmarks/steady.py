@@ -18,16 +18,14 @@ from .rig.workloads import PROFILES, WORKLOADS
 
 def define(parser):
     add = parser.add_argument
-    add("--workload", nargs="+", default=["zipf", "uniform", "auction"],
-        help="Measure these workloads, which docs/bench.md describes.",
+    add("--workload", nargs="+", default=["zipf", "uniform", "auction"], help="see docs/bench.md",
         choices=[name for name, workload in WORKLOADS.items() if workload.records == PROFILES])
-    add("--percent", nargs="+", type=int, default=[25, 50],
-        help="Measure at each of these percentages of Redis's saturation rate.")
+    add("--percent", nargs="+", type=int, default=[25, 50], help="of Redis's saturation")
     add("--saturation", nargs="+", type=named_rate, default=[], metavar="WORKLOAD=RATE",
-        help="Use these saturation rates for Redis, in keys a second. Any others are measured first.")
-    add("--scale", type=float, default=1, help="Multiply the number of records by this.")
-    add("--seconds", type=float, default=2, help="Make each measurement last this many seconds.")
-    add("--rounds", type=int, default=3, help="Repeat each measurement this many times.")
+        help="Redis's, in keys a second; those not given are measured")
+    add("--scale", type=float, default=1, help="multiplies the number of records")
+    add("--seconds", type=float, default=2, help="of each measurement")
+    add("--rounds", type=int, default=3, help="of each measurement")
     parser.set_defaults(servers=6, background_cpus=1)
 
 

@@ -8,7 +8,7 @@ function(gimbal_embed_web target)
   endforeach()
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${ARGN})
   file(CONFIGURE OUTPUT web_files.cc @ONLY CONTENT [[
-#include "server/monitor/dashboard.h"
+#include "node/monitor/dashboard.h"
 using namespace std::string_view_literals;
 static constexpr gimbal::WebFile kFiles[] = {
 @rows@};

@@ -7,13 +7,8 @@ install(TARGETS gimbal)
 install(DIRECTORY ${packaging}/systemd/ DESTINATION lib/systemd/system)
 install(FILES ${packaging}/sysusers.conf DESTINATION lib/sysusers.d RENAME gimbal.conf)
 install(DIRECTORY ${packaging}/etc ${packaging}/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/gimbal)
-# The documents keep the layout of the source tree, so that their links to each other still work.
-set(documents ${CMAKE_INSTALL_DATADIR}/doc/gimbal)
-install(FILES README.md CHANGELOG.md CONTRIBUTING.md LICENSE DESTINATION ${documents})
-install(DIRECTORY docs journal examples packaging DESTINATION ${documents}
-        PATTERN node_modules EXCLUDE PATTERN __pycache__ EXCLUDE PATTERN debian EXCLUDE
-        PATTERN secrets EXCLUDE)
-install(FILES LICENSE DESTINATION ${documents} RENAME copyright)
+install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/gimbal)
+install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/gimbal RENAME copyright)
 # Only in the package, where dpkg keeps it from overwriting an operator's changes.
 install(DIRECTORY ${packaging}/etc/ DESTINATION /etc/gimbal COMPONENT settings EXCLUDE_FROM_ALL)
 

@@ -1,7 +1,5 @@
 # A hard memory budget
 
-*Superseded in part by [reserving room for copies](reserving-room-for-copies.md), which replaced the rule for pulls. The allowance and the claim for writes stay, and [one memory budget](one-memory-budget.md) extends them.*
-
 **The problem.** A fault test fills four servers of 32 MB with pipelined 50 KB values until all refuse, kills one and
 starts it again. The repair never ended, though the data had fitted before. Servers were seen at up to 35,161 KiB of
 32,768. There were four causes:

@@ -1,7 +1,5 @@
 # Balancing without oscillation
 
-*Superseded in part by [balancing shards by their busy time](balancing-by-busy-time.md), which replaced the counting of requests, and by [a move chooses its way](choosing-a-way.md), which replaced the balancer's own rule for that.*
-
 **Problem.** Follow load that shifts, copy little more than is needed, and stop when there is nothing to gain.
 
 **Choice.** Load and size are kept for each slot, not each server, so the effect of a step is known before it is taken
@@ -95,4 +93,4 @@ Only a server with 1.25 of its share of the data may still break the bound, as m
 Every step for requests used to pass ownership first. Now that is for a shard with twice its share, which at half load is saturated; the others copy first, and cause
 no pulls. We did not measure this by itself: a short day's p99 was already 1.03x of steady before it.
 
-**Left.** Hot slots are cut only from a tablet's ends. Requests have since given way to [busy time](balancing-by-busy-time.md).
+**Left.** Hot slots are cut only from a tablet's ends.

@@ -1,7 +1,7 @@
 # A move chooses its way
 
 **Problem.** Ownership first makes a stock client's reads wait for a second hop, and makes the target do that hop's work. With a loaded
-target, or between machines, that broke the bound of 1.5 ([what a miss costs](the-cost-of-a-miss.md), [the earlier runs](earlier-runs-at-scale.md)).
+target, or between machines, that broke the bound of 1.5 ([what a miss costs](the-cost-of-a-miss.md), [scale.md](../docs/scale.md)).
 Copying first avoided it, but left an overloaded source overloaded. The operator had to guess, and the balancer had a rule of its own.
 [moves.md](../docs/moves.md) describes what is done now.
 
@@ -63,12 +63,4 @@ One run of three moves a row, on a quiet machine. With a median of 1 ms as the s
 at 1.30 times the reference, and so did all those under Gimbal's client. For a loaded target 8 and 10 of 12 ended as copy first, at 1.13 and 0.72. Three or four in each of those runs began as ownership first, so the prediction is still too hopeful there.
 An emergency (23c8ea8, two moves) went through the backups. The range's p99 first came within 1.5 times its final value after 0.25 s, but stayed there only after 2.0 and 2.8 s.
 
-## A better curve
-
-The inverse of the spare time saturates. For a loaded target it gave nearly the same p99 with misses as without, so about a third of such moves began as ownership first, and the range's p99 went from 2 ms to 8 or more for the 300 ms until the correction.
-The prediction now scales p99 by a quarter plus the cube of the *unbatched* demand, which may exceed 1 (8946b8f). That is a fit to the table above: it gives 2.4, 2.3 and 2.7 for the three steps of load, where 2.4, about 4 and 2.6 were measured.
-Of 80 tablets moved to a loaded target under stock clients, 3 then ended as ownership first, against 19 of 112 before. A change between copying first and the backups now also needs the new owner to be predicted under 90% busy, since 93% against 97% is noise.
-
-
-One emergency of three then began as ownership first, with "p99 is predicted at 0.0 times the reference". The source had not counted as overloaded, so its p99 of tens of milliseconds had become the reference. That move took 1.1 s to bring relief, and first made p99 twelve times worse,
-where the other two took 0.1 s. A p99 of over 10 ms on a shard that is 90% busy now counts as an overload too, as it does for the flow controller, and the load of the last 300 ms is looked at as well as that of the last second.
+The choice between machines has not been measured, nor what a change of way costs a thousand clients with maps of their own.

@@ -42,8 +42,10 @@ All of this ran on 32 cores that other work was using, once each, so the counts 
 | a pause | **18%** (0) | 51% (16) | **15%** (3.4) |
 | a kill | **8.7%** (0) | 21% (5.5) | **9.5%** (0.4) |
 
-The last three rows miss their goals. In each of them the generator itself was sending late, by 54, 139 and 106 ms at p99.
-[A later entry](late-auctions-after-a-fault.md) found that this was mostly the busy machine, and partly the loading of whole maps.
+**The last three rows miss their goals, and the cause is not established.** In each of them, on sixty servers, the generator itself was sending late: by 54, 139 and 106 ms at p99. So they measure a stall of the
+clients' threads or of the whole machine, at least in part. One cause was found: loading a map of 1,200 tablets takes a client 1.6 ms, and a client whose writes are stuck loads it every 20 ms.
+`GIMBAL MAP` now takes the version that the client has, and sends nothing if that is current; the ten servers ran with this, and the sixty without. In a failover the version keeps changing,
+so sending only the tablets that changed is the next thing to try.
 
 ## The balancer and moves
 

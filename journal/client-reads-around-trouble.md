@@ -1,6 +1,6 @@
 # The client reads around trouble
 
-*Superseded in part by [choosing among the copies](choosing-among-copies.md), which replaced the spare connections and the sketch of hot keys.*
+The spare connections and the sketch of hot keys described here have since been [replaced](choosing-among-copies.md).
 
 **Problem.** An auction waits for the slowest of 40 reads and has 10 ms. A failover takes about 400 ms, and a read at a filling
 owner takes a second hop. No server can hide either; a client can, since every member gives linearizable reads.

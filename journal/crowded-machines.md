@@ -1,6 +1,6 @@
 # Crowded machines
 
-*Superseded in part by [one scheduler](one-scheduler.md), under which shards poll by a rule that knows nothing of moves, and by [one flow controller](one-flow-controller.md), which replaced the rests.*
+*Superseded in part by [one scheduler](one-scheduler.md), under which shards poll by a rule that knows nothing of moves.*
 
 **Problem.** Every benchmark pinned each shard to a CPU and gave each server a spare one. Nobody starts that way. The README's own move, on a local cluster, had 2.3 and 6 times the steady p99, and we nearly put that down to
 its lasting a tenth of a second. But with five unpinned servers and their load generator confined to 16 CPUs, every move had **ten times** the steady p99, and on 10 CPUs thirteen. Steady traffic took under 0.3 ms on either.

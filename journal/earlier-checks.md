@@ -1,57 +1,6 @@
 # Earlier checks of the promises
 
-Newest first, roughly. [promises.md](../docs/promises.md#latest-evidence) sums up the latest.
-
-**At `5207aed`, the check with collections and scripts passed in all five clusters, after three failed runs on earlier commits.** [promises.md](../docs/promises.md#latest-evidence) has its figures.
-The recorder and judge of `ded14e3` were extended to hashes, sets, sorted sets, bits, expiring fields and scripts. None of these runs found a wrong value or a lost write, but the failed ones did not read every key back.
-
-| commit | clusters | load average, on 32 cores | result |
-|---|---|---|---|
-| `392485c` | ten, five at a time | 280 to 365 | **Failed.** In four clusters a repair did not end in 60 s, and five others were abandoned. A full cluster wrongly answered `OOM` once. |
-| `8ba9821` | three | 205 to 333 | **Failed.** Two repairs did not end in 60 s, and the full cluster refused to remove 19 elements. Answers took up to 7.8 s, while the recorders were delayed by up to 8.0 s. |
-| `aafae6c` | five at once | 194 to 411 | **Failed before the first fault.** No cluster loaded its data in 230 s, which takes one cluster 4 s by itself. Servers were declared down 50 to 271 times in each, and 706 answers took over 2 s. |
-| `aafae6c` | the same five, three and then two at a time | 120 to 171, then 118 to 20 | **The three failed.** Two repairs had copied about 6% after 60 s, and 39 answers took over 2 s, while the recorders were delayed by up to 2.5 s. The two passed, with 3,552,702 operations. |
-| `5207aed` | the same five, three and then two at a time | about 30 to 50 | Passed. |
-
-- **One cause of the slow repairs is fixed.** With a round trip of about 62 to 100 ms, the quiet probes took all of a filler's time and nothing was ever pulled. `83efdea` bounds them, and `a-repair-ends-though-echoes-are-slow` is its story.
-- **Repairs on starved servers still crawl. This is open.** At `aafae6c` they made progress, but only about 0.1 MB a second in all. A window at its floor of 4 KB would explain that, but we did not confirm it.
-  No later commit addresses it, so the last run passed because it had CPU time, and not because of a fix.
-- **The check was split into two batches**, with the same clusters, seeds, durations and limits. One cluster takes 12 cores when it can have them, and the time limits assume that processes get CPU time.
-  The batches of the failed run shared the machine with the fault tests and a build, and had 4.5 cores between three clusters at two of three samples.
-- **Removals under `ONCE` are only partly fixed.** At `8ba9821` a full cluster refused 599 of 600 removals of elements through the proxy. Since `02fb53e` they may use the overdraft. But a page keeps its size, so each spends a whole `ONCE` record of it,
-  and at `5207aed` 411 of 800 removals and deletions were still refused.
-- We suspected that overwrites under `ONCE` would spend that overdraft too. They do not: after 30,000 were refused, `DEL` still worked.
-- At `8ba9821` a direct `HDEL` got `OOM` six times, on hashes with expiring fields. That was not seen again, in the two later full clusters or in 600 aimed attempts, and nothing was changed for it.
-  The likely cause is that `HDEL` may store the hash's timer, which needs the overdraft.
-- A server that joins just after `gimbal shutdown` keeps running, and the command still succeeds. The others are then declared down after 30 s. In one trial they were started after 40 s, and the cluster resumed by itself with all 2,000 keys.
-
-**At `ded14e3`, an independent check passed in all ten of its clusters, with no wrong answer, lost write or late answer.** It repeated, unchanged, the check of `3cc447b`, before sets, sorted sets and scripts were added.
-Its recorder and judge share no code with `gimbal check`, and are not in this repository. Each cluster was run once, for 130 s, and had
-seven servers, three coordinators, five members of etcd and a proxy.
-
-| | |
-|---|---|
-| what was recorded | 24,180,422 operations: at owners, at backups, in pipelines on one key, on multiplexed connections and through the proxy. They included `IFVERSION`, `SINCE`, counters, transactions, expiry, and 498,859 repeats of `ONCE` requests. |
-| faults | 291 kills, 58 pauses, 161 cuts and 95 SIGTERMs, of servers, coordinators and etcd, often two at once. Servers came back on old, older and empty disks. Two clusters were full, and two had links of 100 Mbit/s. |
-| what was going on meanwhile | 201 moves of all three ways, with 108 changes of way and 38 cancellations, and 33 drains |
-| right answers | No violation of linearizability, durability, rising versions, at most once, order on a connection or atomicity. The full clusters refused no read, and no `DEL` of a stored key, for lack of memory. |
-| timely answers | The slowest took 1.81 s, with the proxy at `--timeout-ms 1800`. The longest outage after one or two crashes was 1.31 s, in 115 trials. The machine delayed the recorders by up to 0.04 s. |
-| whether the judge can fail | The same judge caught all 636 violations that were planted in an earlier record. |
-
-What failed in earlier runs:
-
-- **At `3cc447b`, `gimbal shutdown` failed after a cancelled move in one of the ten clusters. This is fixed.** The move's target, left with no copies,
-  still waited to sweep those that it had dropped. No data was lost. `tests/test_disk.py` has the test, and all three shutdowns in the repeat succeeded, one of them after a cancellation.
-- **Answers can take over 2 s on a nearly silent link. This is open.** In a separate trial, one server's link was capped at 1 Mbit/s. It was replaced
-  in time, but 854 answers were late, and the slowest took 3.0 s. Those that were examined came from that server to its own clients. [A later change](long-messages.md#a-link-of-1-mbits) cut them to 319 in one run.
-- Before `3cc447b` the check had 28 other clusters and 35,057,919 operations, with no wrong answer. In three, pipelines on one key waited over 2 s at the
-  proxy, whose timeout began anew for each command. It now counts from arrival, and those three seeds are among the ten above.
-- In another of those, on slow links and a crowded machine, a probe went 2.09 s without a read after two crashes. The same range had served other clients
-  after 1.26 s, so the delay was probably the probe's own.
-
-The check runs on one machine, with about 19,000 recorded operations a second for each cluster, and 10,000 more from `gimbal bench` where there was room. It does not try TLS,
-hashes, `SCAN`, overload, upgrades, power cuts or faulty clocks, and does not judge p99. It accepts `CLUSTERDOWN` during a shutdown, and in its storms of
-pauses and cuts, which may take more than two servers. It sets no limit on the time that a full cluster takes to repair; twice in earlier runs, and once in the repeat, it was still short of copies after the check had waited for it.
+Newest first, roughly. [promises.md](../docs/promises.md#latest-evidence) has the latest.
 
 **At `787afb7`, every check passed.** Each was run once.
 
@@ -135,7 +84,7 @@ Two [real power cuts](../docs/disk.md#a-real-power-cut) at that commit ended as 
 and at `4b058d8` (2.2 M; 1.51 s). The six-cluster run was not repeated.
 
 **Among 1,000 servers, at `f14b1a9`, `timely` FAILED**: 29 answers took over 2 s, and none was wrong. We reproduced such a failure at `bcf6a0b` by giving the checker half a core, and
-captures put that delay [in its recorder](earlier-runs-at-scale.md#1000-servers), not in the servers or the network. The first run kept no history, so for it this is an inference.
+captures put that delay [in its recorder](../docs/scale.md#1000-servers), not in the servers or the network. The first run kept no history, so for it this is an inference.
 The checker's times include connecting and its own delays, so they can only overstate.
 
 **Half an hour on separate cloud machines, at `ec37bf9`: every promise kept**, in the only run. Seven servers with disks, three

@@ -1,7 +1,5 @@
 # The event loop: short turns, and three classes of socket
 
-*Superseded in part by [one scheduler](one-scheduler.md), which decides when background work runs, and by [one meter and one budget](one-meter-one-budget.md), which limits a connection's turn by time.*
-
 **The problem.** One thread serves clients, answers heartbeats and merges bulk data. A heartbeat that waits 200 ms
 behind clients causes a failover; a request that waits behind bulk data is the spike that Gimbal exists to avoid.
 

@@ -1,13 +1,13 @@
 # Faulting pages in, and giving them back
 
-*Superseded in part by [bulk data off the shard](bulk-data-off-the-shard.md): freed pages are now kept for a while, a move no longer waits for them to go back, and the reserve for bulk data is larger.
-Measuring the freeing as part of a move was [a wrong guess](an-honest-benchmark.md#two-wrong-guesses).*
-
 ## The problem
 
 A move pours about 1 GB/s into one server and frees as much at another, and no shard may wait for the
 kernel meanwhile. Yet resident memory has to follow the data, so faulting the budget in at the start
 is not an option.
+
+Some of what follows has changed since: freed pages are now kept for a while, a move no longer waits for them to go back, and the reserve for bulk data is larger.
+See [bulk data off the shard](bulk-data-off-the-shard.md).
 
 ## Huge pages or small
 

@@ -50,15 +50,3 @@ order. The gain comes from spells that never begin.
 | new | 935, 623, 531, 869 | 1,283, 672, 576, 928 | 523, 481, 446, 3,228 | 268, 277, 276, 139 |
 
 **What it does not do.** An overloaded shard has long turns, and batches anyway; so this moves neither saturation nor the load at which a move overloads its target. It gains nothing for single requests.
-
-## Is gathering what makes the tail?
-
-A stock client's auctions see a p99 of 2.5 ms where the shard measures 1.2 to 1.9, so we suspected the wait for more replies and entries. Five variants took turns on one cluster (throwaway switches on e8e0416; three moves a cell; half of saturation). None was better than the code as it is.
-
-| | the source's steady p99, µs | highest pooled ratio: relief; loaded target |
-|---|---|---|
-| **as it is:** replies wait up to 2 ms, entries 400 µs, and a turn reads for 200 µs | 2,472 | 1.30; 1.00 |
-| replies do not wait | 2,191 | 1.87; 1.71 |
-| nor do entries | 2,507 | 2.06; 0.89 |
-| replies do not wait, and a turn reads for 60 µs | 5,315 | 1.51; 1.49 |
-| 500, 200 and 100 µs | 4,928 | 0.96; 1.58 |

@@ -6,7 +6,7 @@ Dropping such writes, or closing them after a timeout, is fast and wrong: it rep
 The same code also has to judge every simulator seed, so it may cost only milliseconds.
 
 **Choice.** One depth-first search for each key, over a model that has values, versions, conditions and expiry together
-(`src/tools/check/judge/key_model.h`). Operations are ordered as late as possible, in order of completion, which is nearly the order a
+(`src/check/judge/key_model.h`). Operations are ordered as late as possible, in order of completion, which is nearly the order a
 real server used. Debian packages no linearizability checker for C++ that we know of, and a general one could not use the
 shortcuts below. Keeping every reachable state instead would stream, but pays for every order of the writes that pile up
 during a failover even when the history is sound; we did not build it.
@@ -94,7 +94,7 @@ sees, by showing a silence before it, so it measures with them and without and t
 
 ## A recorder that timed itself
 
-Among [1,000 servers](earlier-runs-at-scale.md#1000-servers) `timely` broke 29 times, with writes that returned OK after 2.3 s, though a server gives up after 1.5 s. We suspected the network, and
+Among [1,000 servers](../docs/scale.md#1000-servers) `timely` broke 29 times, with writes that returned OK after 2.3 s, though a server gives up after 1.5 s. We suspected the network, and
 lost SYNs. That was wrong, as far as we could reproduce it. Neither the history nor the checker's flags had been kept, so we chose 2,400 requests a second for 45 s, beside the same
 200,000 a second, one kill and three stops. These are all the runs, in order, on one cluster at bcf6a0b. For half a core, the checker shared its core with a busy loop.
 

@@ -1,7 +1,5 @@
 # Leaving is an early repair
 
-*Superseded in part by [a server leaves only when no tablet needs it](leaving-with-no-copy-needed.md). The handover is the same, but the rule here for when a server may exit lost data.*
-
 **The problem.** SIGTERM used to seal and exit. To clients that is a crash: 200 ms to suspect it, and the rest of its 420 ms promises
 to wait out, once for each server of a rolling restart.
 

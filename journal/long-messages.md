@@ -42,49 +42,8 @@ often a tablet was re-formed for a broken link, in one run each.
 We feared the cost of small pieces on a fast link, and could not find it. On loopback, three servers spent 3.4 to 4.7 ms of CPU on a write
 of 1 MB before the change, 4.1 to 4.5 ms with pieces of 128 KiB, and 3.5 to 3.7 ms with 32 KiB, in three runs each.
 
-## A window for each connection
+## Limits
 
-A ping still waited behind what TCP had in flight. At 100 Mbit/s the shaper held up to 1 MB of that for one port, and the round trip was
-up to 144 ms. At 50 Mbit/s the result depended on luck: two runs re-formed tablets 56 and 0 times, and the second had silences of up to 749 ms.
-A separate connection would wait in the same queue, so entries are now paced by the delay that they cause (`io/peer/send_window`).
-
-| option | why not |
-|---|---|
-| `SO_SNDBUF`, set from the kernel's round trip | It turns the kernel's own tuning off for good, and `wmem_max` usually caps it below what a fast link needs. |
-| `SO_MAX_PACING_RATE` | A ping would be paced too, behind two unsent pieces. |
-| a window over `SIOCOUTQ` | Nothing wakes the sender when it opens, and a delayed acknowledgement would stall it. |
-| **receipts from the peer** | Built. One small message for every 32 KiB wakes the sender, and measures the same round trip that pings have. |
-
-With the window, three runs at 50 Mbit/s re-formed no tablet. Their longest silences were 206 ms, 370 ms and under 200 ms, on a machine with a load of about 60.
-
-At first pings counted against the window. With 6,000 tablets a ping is tens of kilobytes long, and on a crowded machine a failover then stalled for a minute, most likely because pings alone
-kept the window full and no seal was sent. They now count only towards the receipts.
-
-## A link of 1 Mbit/s
-
-A server whose incoming link is cut to 1 Mbit/s under load answered clients after up to 3.0 s. Its queue is 620 ms long, and the server then held each
-request for a further 1.5 s. A shard now takes the delay of its quickest peer's pings off that time. Taking it off once cut the late answers from 854 to 319,
-in one run each. It is now taken off three times, since a request may cross the link to connect, to be sent, and to be sent again.
-
-**The 2 s are still missed there, and the server cannot mend the rest.** The queue stayed full and dropped packets even after the server had lost its tablets, when about two thirds of the bytes came from clients.
-A `PING` is never held. On a new connection it took over 2 s in 5 of 40 tries, and up to 3.01 s: two crossings take 1.24 s, and a lost SYN adds a second. The test of this case
-therefore reports an expected failure if that server's answers are late and every other promise holds.
-
-Later the same test found the server's slots unavailable for 2.1 s, on a crowded machine. Its peers had called it silent within half a second. But each old answer that came out of the queue ended the silence,
-and made the coordinator take the network for unsteady, so no link was called broken for 1.8 s. An answer that is too late to renew a lease now leaves a silent peer silent.
-The story `a-trickle-of-late-answers-hides-no-broken-link` failed in 4 of 4 seeds before that, and in none of 20 after.
-
-## Not settled: the window and a failover in the largest map
-
-The test of two crashes among 6,144 tablets, which allows 2 s, has not passed since the window was added. These are all the runs of one afternoon on a shared machine, some of them side by side, so they show little.
-
-| | seconds until every slot served |
-|---|---|
-| before the window (3e19b13) | 1.8, 3.0, 3.7, 2.3 |
-| with it (5207aed) | 2.7, 3.6, 17.4, 2.4 |
-| with the window never full | 2.1 |
-| seals and installs repeated more and more rarely | 2.9, 2.2 |
-| short control messages take none of the window | 2.7, 3.2 |
-| both of those | 2.3, 1.9, 3.5, 3.5 |
-
-The suspicion is that a busy peer's late receipts shrink the window, and that seals which wait in the queue are sent again because pings overtake them. No variant showed a clear gain, so none was kept.
+A ping still waits behind what TCP has in flight. At 100 Mbit/s the shaper held up to 1 MB of that for one port, and the round trip was
+up to 144 ms. At 50 Mbit/s links are still called broken under this load. A separate connection would wait in the same queue, so the
+remedy would be to pace entries by the delay that they cause, as bulk data is paced.

@@ -1,7 +1,5 @@
 # Measuring a ratio of tails
 
-*The generator described here is still used, but [an honest benchmark for moves](an-honest-benchmark.md) has replaced the rules by which moves are measured with it.*
-
 **Problem.** The goals are ratios such as 1.2x on a p99 of about 200 µs. A generator that pauses for 50 µs once in a hundred
 requests decides the result itself, and one that waits for replies hides the stalls that we are looking for.
 

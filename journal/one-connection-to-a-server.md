@@ -37,7 +37,7 @@ The price is one rule, that every entry into `Shard` which changes its state tak
 runs reads from other threads through writes, expiries and moves.
 
 **Writes became dearer.** Four in five arrive at the wrong thread, and wake their shard and then the connection's thread again. With 8 reads to a write the servers use about 0.9 of what they did,
-against a goal of 0.6. What remains is the cost of a write, which [a later entry](cheaper-writes.md) takes up.
+against a goal of 0.6. What remains is the cost of a write: fewer peers for each shard, and a reply sent by the shard's own thread, have not been tried.
 
 **Prefetching.** A visitor at first read each record cold. Fetching a batch's records at every shard first took batches of 100 reads, on five servers of two shards, from 3.3 and 2.8 µs of server time a key to 1.9 and 2.0.
 

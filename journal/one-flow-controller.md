@@ -4,7 +4,7 @@
 looked at a request, and none ran at a donor. With an overloaded source the pacer measured a "quiet" round trip of tens of milliseconds, took it for normal, and opened its window:
 `--copy-first` then took p99 from 54 to 308 ms.
 
-**The first design.** [The second](#the-second-design-blame-only-what-takes-time) keeps this structure, and changes when the rate is cut and how probes are read. Each shard has one `FlowController`, for all the bulk data that it pulls or sends. [Resting between pulls](resting-between-pulls.md) had shown that a window limits a link's queue and cannot limit CPU, so it has
+**What it is now.** Each shard has one `FlowController`, for all the bulk data that it pulls or sends. [Resting between pulls](resting-between-pulls.md) had shown that a window limits a link's queue and cannot limit CPU, so it has
 two limits. The *window* is the old pacer's rule, which worked for links, except that it now ignores echoes from overloaded shards. The *rate* is new. Every 10 ms it compares the p99 of the shard's own requests with a target, and grows by
 a fifth or falls by a quarter. `--max-rate` is the same token bucket, with a fixed rate.
 
@@ -46,45 +46,10 @@ held every such shard at its floor, and moves ran six times more slowly than bef
 **Wrong guess: only more requests make a shard legitimately slower.** A log of the controller showed targets at the floor for 0.5 to 1.5 s, with 90 to 100% of their periods over the target. With Gimbal's client a new owner
 gains few requests, since reads avoid it, but its writes probably wait longer for backups that have taken those reads. All shards now pause together four times a second, one pause is enough to raise the target, and the rule about requests is gone.
 
-## The second design: blame only what takes time
+## Not settled
 
-**The first design did not earn its cost on loopback.** Four variants took turns, move by move, on one cluster (throwaway switches on 3e19b13; four moves a cell, at 1.44 to 1.50 M keys a second in auctions). A cell is the highest pooled ratio, and MB/s.
+**The controller has not earned its cost on loopback.** With no limits at all, stock clients' moves were about three times as fast, at ratios that were no worse. Only Gimbal's client in a relief, at 1.50, looked worse without it. Now that
+[the shards do little for each byte](bulk-data-off-the-shard.md), most of what it reacts to there seems to be noise, and the change of load that the move itself brings. It stays because of the cases that it was made for: an overloaded donor, a server with no spare core, and a crowded
+machine. Those have not yet had three paired runs. The next design to try is a floor under the rate that follows from the share of the shard's time that bulk slices really take.
 
-| | relief, auctions, stock client | loaded target, the same | relief, Gimbal's client | loaded target, the same | relief, uniform keys, stock client |
-|---|---|---|---|---|---|
-| as it was | 0.95; 200 | 1.46; 105 | 1.01; 235 | 1.24; 110 | 0.81; 245 |
-| no limit on the rate or the window, no pauses | 0.98; 492 | 1.78; 512 | 1.04; 658 | 1.57; 385 | 1.24; 971 |
-| that, with a window of 12 MB and earlier slices on a busy shard | 1.24; 595 | 2.28; 599 | | | |
-| a fixed 150 MB/s for each shard | 1.20; 266 | 1.10; 264 | 1.28; 248 | 1.29; 248 | 1.85; 265 |
-
-So a relief can bear full speed and a loaded target cannot, and the controller gave both the same low rate. It could not tell them apart, because in both the target's p99 doubles or trebles with the requests that it has taken over.
-What does tell them apart is how much time the target has left.
-
-**Now a slow period is blamed on the data only if the data took a noticeable part of it** (8946b8f): more than a 64th of the shard's time and a quarter of what requests left over. The scheduler counts the slices, and the thread's waits for a CPU count too,
-so a server with no spare core or on a crowded machine reaches that share at a low rate, and is then steered by its p99 as before. An overloaded donor has no such excuse. An overloaded filler has, since the data ends its misses.
-
-| the share that is not blamed | relief, auctions, stock client | loaded target, the same | relief, Gimbal's client | loaded target, the same | relief, uniform keys, stock client |
-|---|---|---|---|---|---|
-| 0.8% and 12% of the spare time | 0.96; 206 | 2.05; 193 | 0.80; 498 | 0.97; 224 | 1.02; 382 |
-| **a 64th and a quarter** | 1.50; 300 | 1.65; 263 | 0.96; 678 | 1.14; 460 | 1.23; 710 |
-| 3% and 40% | 1.71; 337 | 1.78; 452 | | | |
-
-That is one run of four moves a cell, at 1.26 M keys a second on a slower machine. The stock client's ratios under auctions have no order, and the steady p99 itself varied by a third between cells. A log of the periods showed a filling shard spending 4% of its time on 188 MB/s and
-5.6% on 444, and a donor about 1.8% whatever it sent. So much of the cost is for each pull and each slice, and a low rate saves less than one would think.
-
-**A probe's wait in a shard is no longer taken for the link's.** A busy shard's turns last most of a millisecond, and a move lengthens them. An echo now says how long its sender's last turn was, and two thirds of that and of the filler's own are subtracted. Kernel timestamps were
-considered and not built: a TCP read reports the stamp of its last packet, and replication follows a probe closely on the same connection.
-
-**Wrong guess: only a shard that is held down needs frequent pauses.** With pauses four times a second for those and once for the others, the unit test's four shards again learned each other's harm, and ended at ten times the steady p99. All now pause together twice a second.
-
-**Between machines the window starved some shards.** On nine servers of eight cores, a target's shards sat for many seconds at windows of 4 to 50 KB beside a sibling at 4 MB. The link was full all the same, at 0.64 to 1.1 of a stream, but the move's end was one slow shard.
-The likely cause is that the large window stood in the shared bulk connection's buffer, where probes do not see it. A window is now limited to 512 KB more than what the shard has lately moved in 12 ms and a round trip (e8e0416), and the usual round trip rests on 96 probes instead of 32.
-Restarting the quick growth after each pause was tried too. A model with stalls for a third of the time did as well without it, so it was not kept.
-
-**Wrong guess: some step of a handover stalls a shard.** In every case the moving slots' p99 doubles for the 50 ms in which ownership passes. Timers around every message, slice and flush found no step that regularly took over 250 µs. What remains is the two round trips of the pause
-and the redirection, each through a busy shard's turn.
-
-**Pausing twice a second nearly stopped repairs on a starved machine.** Each pause took eight quiet probes in a row, and nothing was pulled meanwhile. With a round trip of 60 ms or more that was the whole half second. An independent check under heavy load found it:
-a fault that used to heal in seconds had not healed after 140. A round of quiet probes now ends after 30 ms, and the next comes no sooner than eight times its length. The model had only ever had a round trip of 1 ms.
-That fix showed that a story had passed by luck. After a bulk connection had lost its chunks for 5 s, the timeout of pulls had doubled to 4.8 s, and only the slow probes had delayed the last pull until the loss was over.
-The timeout now grows by half (0915fca). That shortens the worst wait, but a fill can still idle for some seconds after such an outage.
+Between machines only the first version was run: six servers of four cores, two moves a row. It gave 39 to 89 MB/s on a link of 205, with the moving slots at 0.98 to 1.39, but the steady p99 was 16 to 62 ms, and a host was taking a quarter of the generator's CPU.

@@ -72,12 +72,3 @@ Someone who had not written the budget attacked it from the code. All figures ar
 File descriptors are a budget too. With `ulimit -n` at 1,024, idle clients took them all, and the server could no longer open its files. The
 highest eighth is now kept from clients. The kernel gives out the lowest free number, so a connection's own number says whether it may stay, and nothing
 has to be counted across threads.
-
-## Small servers, and queues to peers
-
-A full server reached 1.14 times `--memory` at 512M and 1.32 times at 256M. Queues to peers got the blame, but a full server takes no large writes. The excess was the program itself,
-which counted only from 1G up, and the 32 MiB that clients are assured. The program now counts from 512M up. At 256M the bound would cost a quarter of the room for data, so it is not kept there.
-The queues are charged all the same (`store/memory/peer_buffer_charge`), since on a server with room they come on top of what clients may borrow.
-
-The test's innocent client was closed in 2 of 35 runs on a crowded machine, and in the first run at 512M. When 200 connections send costly requests, the shard keeps them all waiting alike, so their stalls are equal and the largest goes.
-That was the innocent one. Not counting the waits that the shard causes would leave the same tie. A connection that was open for a second before its stall now counts a sixteenth.

@@ -62,36 +62,12 @@ The slowest transactions were of `INCRBYFLOAT` on 1e4900, whose price has since 
 
 Of the time that an 8 MiB write takes, much is page faults, because jemalloc unmaps so large a buffer as soon as it is freed. With `oversize_threshold:0` such an `MSET` took
 about 50 ms instead of 120 on a busy machine. But the owner's peak resident memory in the hostile test rose from 520 and 532 MiB to 555 and 585, on a budget of 512, which breaks
-the bound of 1.1 times. So it was not set at first. Even without it the peak reached 555 MiB in later runs, since the heap was trimmed only on servers of 1 GiB or more. Trimmed on all, three runs gave 503, 523 and 538.
+the bound of 1.1 times. So it is not set. Even without it the peak reached 555 MiB in later runs, since the heap was trimmed only on servers of 1 GiB or more. Trimmed on all, three runs gave 503, 523 and 538.
 
 On a quiet machine, at d7cef9f, one run of twelve attacks gave no error, and no server was declared down. Nine kept the slowest answer under 36 ms. **Three missed the 50 ms**, all with the largest writes: one at a time 70 ms, from 200
 connections 80 ms, and multiplexed 107 ms. The hot hash served 448 increments a second to 2 clients, and 489, 520 and 496 to 30, 300 and 2,000.
-
-## The largest writes
-
-Timing each shape of `MSET` showed that only those with 8 MiB of distinct keys are slow, since only they make an entry that long. The entry is copied about nine times on its way through three servers,
-each time into fresh pages. A fresh buffer of 8 MiB took 3.5 ms to fill, and a used one 0.4 ms. A short write waited for all of that, and only then began its own round trip, behind the next long entry. Four changes followed:
-
-- **Large buffers are reused** (`oversize_threshold:0`). The heap is now also trimmed when queues to peers shrink, and the hostile test keeps its 1.1 times at 512M.
-- **A backup allocates a long message once**, since each piece says how much is to come.
-- **Short entries may follow a long one into a full log**, and so commit with it.
-- **A costly request waits for one look at new input.** The turn that reads it, or that commits the entry before it, is often long itself.
-
-The innocent client's slowest `SET` in ms, unpinned on a machine with a load of 55 to 80, in one run each:
-
-| | before | with reuse | with all four |
-|---|---|---|---|
-| one at a time, the range over six shapes and three tries | 57 to 129 | 26 to 111 | 20 to 71 |
-| from 200 connections | 133 | 90 | 72 |
-| the same, multiplexed | 182 | 155 | 102 |
-
-Sharing the entry's bytes with the queues to the backups would save two more copies, and has not been built.
 
 ## Not solved
 
 - A short write waits behind an 8 MiB entry of its own tablet until three servers have that entry.
 - Costly requests are served in order of arrival, so an honest read of a 1 MiB value waits behind a crowd of hostile ones, and may get `TRYAGAIN`.
-
-## With collections and scripts
-
-One run of `./dev bench hostile` on a quiet machine (5207aed) had no error and no server declared down. The innocent client's slowest answer took 223 ms, and was over the goal of 50 ms in 7 of the 12 attacks.

@@ -39,23 +39,7 @@ secret does. Not built: one port for all of a server's peers, which would put a 
 | nothing | a client that scans replicas instead of primaries finds nothing |
 | **nothing, but an error after `READONLY`** | chosen: such a client has sent `READONLY`, so it fails aloud, and all others get exact answers |
 
-**`CLUSTER NODES` gives a replica exactly one primary.** At first it listed no replicas, so as not to send reads to "replicas" that take no load off the owner. That was a wrong
-guess: Lettuce learns the cluster from it, and with `ReadFrom.REPLICA` failed every read. Now each second address is listed under its own shard's primary, all of whose slots it serves.
-Lettuce also passes over a replica whose offset is 0, so every node reports 1.
+`CLUSTER NODES` gives a replica exactly one primary. Listing each backup under its own shard's primary would be well-formed, but would
+send libraries that learn from it to "replicas" that take no load off the owner. So it lists primaries, and the node that is asked.
 
-**ruby-redis 4.8 cannot be given a true map.** It groups addresses by their exact list of ranges, and gives each slot to the last group that covers it. Redis's replicas have their
-primary's list, and join its group. A backup here has a list of its own, so it makes a group without a primary, which replaces the owner's. The library then asks a node at random, and learns from
-the `MOVED`: 993 times in 2,000 pairs of requests on five servers of two shards, and 5 times in a second pass over the same keys.
-
-| option | trouble |
-|---|---|
-| Order the entries so that each owner comes after its backups | Impossible: the first entry's owner precedes every address. |
-| List only backups that have exactly one primary's ranges | Each shard backs up at least two others, so there are none. |
-| An address for each pair of a backup and a primary | A server's ports are fixed, and all in use. |
-| Recognise the library by what it sends | Option 3 above again. |
-| **`--hide-backups`, which lists only each owner's second address** | Chosen. It gives no `MOVED`, but no stock client then reads from backups, so it is not the default. |
-
-**A filling backup** was listed like any other, so stock clients sent it reads that had to wait for pulls. Leaving it out would change the number of replicas, on which redis-py 4.3.4 raises
-`IndexError`. So the owner's second address takes its place.
-
-Lettuce is not in Debian, so the change for it has been checked only against the form of the replies.
+Jedis, Lettuce and go-redis have not been run.

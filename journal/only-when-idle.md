@@ -1,7 +1,5 @@
 # What the tail of a move was made of, and working only when idle
 
-*Superseded in part by [one scheduler](one-scheduler.md), which keeps the idea and replaced its code. The ratios here were measured under [rules that were too kind](an-honest-benchmark.md).*
-
 **Problem.** Moves were at 2 to 3 times the steady p99 on the moving slots, auctions at 7 to 10, and one move in a few at 12 or more. We blamed the
 priority pull's extra hop, and had tuned against that for hours. But Gimbal's client, which has no hop, did as badly under auctions.
 
@@ -10,7 +8,7 @@ polled, sent and worked in the background) and every request's latency, grouped 
 been doing. One run of that found three causes, none of them the hop. It is some sixty lines, and should have been the first thing built.
 
 The figures are single runs of four moves of 600 MB on a 32-core virtual machine, with two shards and a spare core to a server, at about half of saturation.
-[The earlier measurements](earlier-measurements.md) have the longer runs.
+[docs/benchmarks.md](../docs/benchmarks.md) has the longer runs.
 
 | the episodes | the cause | the cure (e1ea706) |
 |---|---|---|

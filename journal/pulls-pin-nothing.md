@@ -1,8 +1,5 @@
 # Bulk pulls pin nothing
 
-*Superseded in part. A donor still keeps nothing between pulls, but a complete copy is now [swept in the order of its index](merging-without-reading.md), and one chunk's records are
-[pinned until the relay has copied them](bulk-data-off-the-shard.md).*
-
 **Problem.** A sweep over a slot must not miss a record that the cleaner moves. The first design pinned the slot's segments,
 tombstones and `since` for the length of a pull. A pin is state at the donor that a dead filler must not leak, and it stops the
 cleaner for as long as a paced pull of a multi-gigabyte slot lasts.

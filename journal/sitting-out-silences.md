@@ -1,6 +1,6 @@
 # Sitting out silences
 
-*Superseded by [one failure detector](one-failure-detector.md), which reshaped these rules. The reasons here still hold.*
+*The reasons here still hold, but the rules have since been reshaped into [one failure detector](one-failure-detector.md).*
 
 **Problem.** A server is [down after 300 ms](who-is-down.md), which makes a crash cost 0.43 s. On a network that falls silent for
 250 to 500 ms now and then, 1,000 servers had [a false failover every ten seconds](what-scale-broke.md). `--grace-ms 1000` stopped those,

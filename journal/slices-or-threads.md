@@ -1,7 +1,5 @@
 # Bulk work: in slices, or on other threads
 
-*Superseded in part. The relay thread stays, but [working only when idle](only-when-idle.md) replaced the share of each turn, and [bulk data off the shard](bulk-data-off-the-shard.md) moved the copying of records to the relay.*
-
 **Problem.** Moving 1 GB/s through a server is real work: at the donor a copy out of the log, a checksum and a `send`; at the filler a
 `recv`, a checksum, a copy, an index insertion and a page fault. Any of it that runs on a shard delays requests.
 
@@ -10,7 +8,7 @@ saturation, two shards a server, no disks, four moves of about 500 MB. "Ratio" i
 Identical runs differ by a third or more, so only the large differences mean anything.
 
 **1. Everything in slices** (up to 5bff363). One 32 KB chunk a turn, socket calls included. Simple, and the shard's own priorities are
-exact. But a system call cannot be made small and still be cheap. This is the baseline in [the earlier measurements](earlier-measurements.md).
+exact. But a system call cannot be made small and still be cheap. This is the baseline in [docs/benchmarks.md](../docs/benchmarks.md).
 
 **2. A relay thread** (1405957) does the sockets and checksums for the whole server. Shards only copy records out and in, 16 KB at a time,
 and trade parcels with it through queues without locks.

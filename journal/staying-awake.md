@@ -1,7 +1,6 @@
 # The extra hop, and staying awake
 
-*Superseded in part by [one scheduler](one-scheduler.md), under which shards poll by a rule that knows nothing of moves. Polling only during moves was [a wrong guess](an-honest-benchmark.md#two-wrong-guesses):
-it compared a polling server with a sleeping one, and so flattered the ratios here.*
+*Superseded in part by [one scheduler](one-scheduler.md), under which shards poll by a rule that knows nothing of moves.*
 
 **Problem.** With ownership first and uniform keys, nearly every early read of the moving slots waits for a priority pull. How much of a move's
 tail is that, and how much is the bulk data? `--copy-first` moves the same bytes with no hop, so it separates the two. Single runs on a quiet

@@ -1,7 +1,5 @@
 # What a miss costs the new owner
 
-*Superseded in part by [one scheduler](one-scheduler.md), which replaced the rules for staying awake and for the background's share. The ratios here were measured under [rules that were too kind](an-honest-benchmark.md).*
-
 **Problem.** With a stock client, the moving slots' p99 in a move was 2.0 times the steady one with uniform keys, and 2.5 under auctions. The goal is 1.5.
 [An earlier trace](only-when-idle.md) blamed the work of priority pulls.
 

@@ -31,7 +31,6 @@ The library gives requests in flight no order, since it may repeat any of them.
 - Ordering by slot is simplest, but 40 random keys share a slot in about 5% of auctions (780 pairs, 16,384 slots), and each of those would take two round trips.
 - So the order is by key: a request waits for the previous one on each of its keys. Reads wait for reads too, or the second could show an older value.
 - A pipeline of reads of one hot key would then cost a round trip each. Equal reads that were all waiting when the first one left share its result.
-  That was wrong for commands that draw at random, and for scripts: ten pipelined `SRANDMEMBER`s all gave the same member. Those now share nothing.
 - Writes to one key were not merged into a transaction, because they would get one version between them.
 
 ## Reuse
@@ -69,31 +68,18 @@ The machine had 32 cores and a load average of 110 to 140, so these figures are 
 | the proxy, as 40 pipelined `GET`s | 528 | 492 | 490 | 465 | 493 |
 | added | 204 | 160 | 146 | 129 | 129 |
 
-On a quiet machine, in three turns, the library took 350, 338 and 339 µs and the proxy 544, 523 and 496. So at first it added 157 to 194 µs, and missed the goal of 150. The proxy used about 0.7 s of CPU for each 3,000 auctions. In a profile 44% of that
+On a quiet machine, in three turns, the library took 350, 338 and 339 µs and the proxy 544, 523 and 496. So it adds 157 to 194 µs, and **misses the goal of 150**. The proxy used about 0.7 s of CPU for each 3,000 auctions. In a profile 44% of that
 was the kernel's, and no function of the proxy's own had more than 2%.
 
 The start of an `MGET`'s reply is sent as soon as it is known, which costs a send and wakes the client for nothing. Holding it until the reply is whole was tried, and
 dropped: one connection did 3,200 to 5,300 `MGET`s of 40 keys a second before, and 3,500 to 5,200 after. `redis-benchmark` first showed the change as three times
 slower, because it stops its clock at a reply's first byte.
 
-## Where the time went
+## A crowd can make an innocent client wait
 
-The profile was flat, so we looked at the waits instead. `./dev bench proxy` on a quiet machine, with pinned servers, gave these for three turns each:
-
-| the proxy | added to the median, µs |
-|---|---|
-| as above | 152, 164, 172 |
-| sends a batch's replies together, and passes them on without encoding them again | 146, 156, 170 |
-| and never sleeps (`--busy-poll on`) | 48, 57, 60 |
-| polls only while it awaits replies (the default; on another machine of that kind) | 106, 108, 125 |
-
-So about 100 µs was the thread's two wake-ups, for the request and for the replies. Holding the first replies of a batch shows no clear gain here, with six servers.
-We kept it because a batch for sixty servers has fifteen parts, each of which would cost a send. A sidecar should not take a whole core unasked, so by default the proxy polls only while it awaits replies, for at most 200 µs. That took no more CPU here: 0.15 of a core.
-
-## A crowd
-
-At first a hostile crowd made an innocent client wait up to 20 s, and one attack once passed the test's 60 s. We counted that limit from the last answer instead, and took that back,
-since a proxy that only trickles would have passed. [Fair shares](fair-shares-in-the-proxy.md) mended the cause.
+The hostile-client test runs the proxy with a timeout of 30 s, so it retries where a server would refuse, and does all the work that is asked of it: in one attack, 40,000 reads of a megabyte or more. On a busy machine single
+attacks took 12 to 47 s, and once over the test's 60 s. We counted that limit from the last answer instead, and took that back, since a proxy that only trickles would have passed. So the test can fail until the proxy is quicker under such a crowd. The same runs showed a real weakness, **which is not mended**: the innocent client got
+no error, but waited up to 14 and 20 s. All of a proxy's clients share one connection to each server and one budget of memory, and we have not found which of those it waited for.
 
 ## Whether the tests can fail
 

@@ -73,19 +73,6 @@ Seeds are those of the time; each bug is kept as a story in `sim/stories`.
 Bugs 10 and 11 turned up in the ordinary test run, only because a slip in the first fix for bug 9 let the first
 coordinator start 200 ms early, which gave every seed a new meaning.
 
-### With full servers and SIGTERMs
-
-The first 20,000 seeds of `swarm-sigterm-memory` at 3e19b13 had three failures. Two more came when the excuse for `OOM` was narrowed from "some server has been 90% full" to "this server was, before the faults". None was a wrong answer.
-
-| seed | what happened | now | story |
-|---|---|---|---|
-| 9393 | A full member came back and was sent only the changes, but asked for the room to hold each slot twice. It was taken to lack memory, and its seat went back and forth. | A sweep of changes needs no such room while it has brought little. | `a-full-member-that-returns-is-sent-only-the-changes` |
-| 12218 | Two restarted servers were full of loaded copies, which they keep while a tablet has only one complete copy. The coordinator saw no room there, and the repairs never ended. | They report those copies, as donors do. | `servers-that-are-full-of-loaded-copies-take-them-back` |
-| 15627 | One part of a move waited for another that lacked memory. Its donors held the only memory that the other could get. | It does not wait for such a part. | `a-part-of-a-move-does-not-wait-for-one-that-lacks-memory` |
-| 1849 | A shard's fills shared one counter to choose whom to ask for a size, so one fill always asked the same incomplete holder. After 2 s it went on without a reservation, and took the room to serve. | Each fill counts for itself. | `every-fill-asks-every-holder-for-its-size` |
-| 6263 | A fill on a nearly empty server began before it had heard its size, and went on pulling until the next tick, though other fills had by then reserved all the room. | It stops when the room stops being plentiful. | none: the gap is one tick long |
-| 1485, 2042 | A loss of power came between the record of a new copy and that of its epoch. The loaded copy was empty, but broke an invariant that the simulator had just begun to check. | The first record has the epoch of its commit point. | none: the invariant is checked in every run |
-
 ## Where the simulator was wrong
 
 - A connection to a machine that had crashed and restarted stayed silent for ever, and the judge blamed the new server
@@ -117,8 +104,7 @@ moves and 357,711 faults, in 1,025 s on 12 jobs of a busy machine.
 The aim was 50 ms a seed. It takes about 100 ms (3,000 seeds and 1,205 scripted runs in 29 s on 12 jobs, on a machine
 with a load of 38 on 32 cores). The profile is flat, no function above 5%, and mostly per-slot work: each run makes,
 walks and frees three copies of 16,384 slots. jemalloc gave 12%. A build with fewer slots would be much faster, but would
-no longer be the code that ships, and was not tried. A seed of `swarm-sigterm-memory` simulates 15 s and takes about 350 ms. Its profile is flat too:
-summing the slots' load in the coordinator is 10%, and the allocator about 12%.
+no longer be the code that ships, and was not tried.
 
 The Spin model with twelve sequences of memberships has 16 million states and took 147 s and 3.5 GB. The tests check one
 sequence of three epochs (885,000 states) and one of four (653,000), in 6 and 7 s.

@@ -1,7 +1,5 @@
 # A server is down when two witnesses agree
 
-*Superseded in part by [one failure detector](one-failure-detector.md), which keeps the two witnesses and adds to the timeouts, and by [reserving room for copies](reserving-room-for-copies.md), which replaced the rules for full servers.*
-
 **Problem.** Silence has four causes: the server, the link between two servers, the coordinator's own link, and the
 coordinator's own pause. Ejecting a healthy server costs a copy of all that it holds; waiting costs an outage.
 

@@ -14,12 +14,10 @@ if(scale GREATER 16)
   set(scale 16)
 endif()
 
-# sim_test(NAME flags...) runs the simulator on all the cores that the tests may use. It reserves only
-# three quarters of them, so that it need not wait for the long tests that use one core.
-math(EXPR reserved_cores "(3 * ${cores} + 3) / 4")
+# sim_test(NAME flags...) runs the simulator on all the cores that the tests may use.
 function(sim_test name)
   add_test(NAME sim.${name} COMMAND gimbal-sim --jobs ${cores} ${ARGN})
-  set_tests_properties(sim.${name} PROPERTIES PROCESSORS ${reserved_cores})
+  set_tests_properties(sim.${name} PROPERTIES PROCESSORS ${cores})
 endfunction()
 
 if(GIMBAL_PLANTED_BUGS)
@@ -36,16 +34,12 @@ else()
   sim_test(campaign --cases story/,aimed/,swarm --seeds ${seeds} --marks-in ${PROJECT_SOURCE_DIR}/src)
   math(EXPR seeds "200 + 40 * ${scale}")
   sim_test(compound --cases swarm-compound --seeds ${seeds})
-  sim_test(scripts --cases swarm-scripts --seeds ${seeds})
   sim_test(sigterm --cases swarm-sigterm --seeds ${seeds})
   sim_test(limping --cases swarm-limping --seeds ${seeds})
   sim_test(since --cases swarm-since --seeds ${seeds})
-  sim_test(multiplexed --cases swarm-multiplexed --seeds ${seeds})
   sim_test(memory --cases swarm-memory --seeds ${seeds})
   math(EXPR seeds "10 * ${scale}")
   sim_test(disks --cases swarm-with-disks,swarm-of-restarts --seeds ${seeds})
-  sim_test(collections --cases swarm-collections,swarm-collections-with-disks,swarm-collections-memory
-           --seeds ${seeds})
   sim_test(sigterm_more --cases swarm-sigterm-with-disks,swarm-sigterm-memory --seeds ${seeds})
   add_test(NAME sim.large COMMAND gimbal-sim --cases large)
   add_test(NAME sim.determinism
@@ -64,7 +58,7 @@ else()
   endforeach()
   add_test(NAME model.LATER_INSTALL_MEANS_NEVER
            COMMAND ${check_model} fails -DBUG=LATER_INSTALL_MEANS_NEVER ${four_epochs})
-  foreach(bug INSTALL_PAST_FENCE APPEND_PAST_FENCE LEASE_PAST_FENCE SKIP_PROPOSALS CHOOSE_TWICE
+  foreach(bug INSTALL_PAST_FENCE APPEND_PAST_FENCE PROMISE_PAST_FENCE SKIP_PROPOSALS CHOOSE_TWICE
               APPLY_INHERITED_EARLY READ_PAST_INHERITED NO_WAIT WAIT_NOT_PASSED_ON COMMIT_WITHOUT_ALL)
     add_test(NAME model.${bug} COMMAND ${check_model} fails -DBUG=${bug})
   endforeach()

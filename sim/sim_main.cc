@@ -31,13 +31,8 @@ std::vector<Case> AllCases() {
   std::vector<Case> all = Stories();
   all.push_back(SwarmCase("swarm", {}));
   all.push_back(SwarmCase("swarm-with-disks", {.disks = true}));
-  all.push_back(SwarmCase("swarm-collections", {.collections = true}));
-  all.push_back(SwarmCase("swarm-collections-with-disks", {.disks = true, .collections = true}));
-  all.push_back(SwarmCase("swarm-collections-memory", {.collections = true, .memory = true}));
   all.push_back(SwarmCase("swarm-compound", {.compound = true}));
-  all.push_back(SwarmCase("swarm-scripts", {.scripts = true}));
   all.push_back(SwarmCase("swarm-since", {.since = true}));
-  all.push_back(SwarmCase("swarm-multiplexed", {.multiplexed = true}));
   all.push_back(SwarmCase("swarm-memory", {.memory = true}));
   all.push_back(SwarmCase("swarm-sigterm", {.sigterms = true}));
   all.push_back(SwarmCase("swarm-sigterm-with-disks", {.disks = true, .sigterms = true}));
@@ -97,27 +92,19 @@ int main(int argc, char** argv) {
   gimbal::sim::Options options;
   CLI::App app{"Runs whole Gimbal clusters on one thread, in virtual time, under faults."};
   app.option_defaults()->always_capture_default();
-  app.add_option("--cases", options.cases,
-                 "Run these: swarm, large, aimed/, story/, or names from --list.")
+  app.add_option("--cases", options.cases, "swarm, large, aimed/, story/, or one from --list")
       ->delimiter(',');
-  app.add_flag("--list", options.list, "List the chosen cases instead of running them.");
-  app.add_option("--seed", options.seed, "Begin with this seed.");
-  app.add_option("--seeds", options.seeds, "Run each swarm with this many seeds.");
-  app.add_option("--script-seeds", options.script_seeds,
-                 "Run every other case with this many seeds.");
-  app.add_option("--jobs", options.jobs, "Make this many runs at a time.")
-      ->check(CLI::PositiveNumber);
-  app.add_option("--trace", options.trace,
-                 "With 1, print events. 2 adds messages, and 3 adds heartbeats.")
+  app.add_flag("--list", options.list, "Name the chosen cases instead of running them");
+  app.add_option("--seed", options.seed, "The first seed");
+  app.add_option("--seeds", options.seeds, "How many seeds each swarm runs");
+  app.add_option("--script-seeds", options.script_seeds, "How many every other case runs");
+  app.add_option("--jobs", options.jobs, "Runs at a time")->check(CLI::PositiveNumber);
+  app.add_option("--trace", options.trace, "Print 1: events; 2: messages too; 3: heartbeats too")
       ->check(CLI::Range(0, 3));
-  app.add_option("--marks-in", options.marks_in,
-                 "Fail unless the runs reach every Mark() in this source folder.")
+  app.add_option("--marks-in", options.marks_in, "Fail unless every mark in this folder is reached")
       ->check(CLI::ExistingDirectory);
-  app.add_option("--plant", options.plant,
-                 "Switch off the safety rule of this name (planted build only).");
-  app.add_option("--bugs-in", options.bugs_in,
-                 "Switch off each Planted() rule in this source folder in turn, and fail unless "
-                 "each is caught.")
+  app.add_option("--plant", options.plant, "Switch one safety rule off");
+  app.add_option("--bugs-in", options.bugs_in, "Plant each bug in this folder; all must be caught")
       ->check(CLI::ExistingDirectory);
   CLI11_PARSE(app, argc, argv);
 

@@ -53,21 +53,6 @@ def test_a_server_that_forgets_writes_is_caught(floor):
     assert summary["wrong_answers"] > 0 and summary["wrong_examples"][0].endswith("stale")
 
 
-def test_reading_back_catches_writes_that_were_forgotten(floor):
-    code, summary = bench(floor.address, "--duration", 0.5, "--keys", 3_000_000_000, "--remember", 100_000,
-                          "--writes", 1, "--read-back")
-    assert code == 1 and summary["wrong_answers"] == summary["keys_read_back"] > 0
-
-
-def test_verifying_counts_exactly_the_keys_that_a_partial_load_left_out(cluster):
-    address = cluster["s1"].address
-    bench(address, "--load", "--only", "0-99", "--only", "200-16383", "--threads", 3, "--duration", 0.1, "--writes", 0)
-    _, left_out = bench(address, "--verify", "--only", "100-199")
-    code, whole = bench(address, "--verify", "--threads", 2)
-    assert code == 1 and whole["keys"] == 2000
-    assert whole["faults"] == left_out["faults"] == left_out["keys"] > 0
-
-
 def test_keys_that_were_never_loaded_are_caught(cluster):
     code, summary = bench(cluster["s1"].address, "--duration", 1, "--writes", 0)
     assert code == 1 and summary["wrong_examples"][0].endswith("missing")

@@ -48,8 +48,8 @@ def attack(stack, port, connections, data):
             stack.enter_context(Connection(port)).socket.sendall(data)
 
 
-@pytest.mark.parametrize("budget", [512 * MIB, 1024 * MIB], ids=["512M", "1G"])
-def test_a_full_server_stays_within_its_memory_and_serves_the_innocent(new_cluster, budget):
+def test_a_full_server_stays_within_its_memory_and_serves_the_innocent(new_cluster):
+    budget = 1024 * MIB
     cluster = new_cluster(servers=3, memory=budget, disks=False)
     server = cluster[cluster.tablet(0)["owner"]]
     innocent = cluster.connect(server.name)

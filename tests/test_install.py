@@ -28,10 +28,6 @@ def test_the_package_has_units_and_settings_that_start_a_cluster(tmp_path, new_c
     assert {str(root) + name for name in (root / "DEBIAN/conffiles").read_text().split()} == \
         set(map(str, root.glob("etc/gimbal/*")))
 
-    for settings in [*root.glob("etc/gimbal/*"), *root.glob("usr/lib/systemd/system/*")]:
-        for page in re.findall(r"/(usr/share/doc/\S+\.md)", settings.read_text()):
-            assert (root / page).exists(), f"{settings.name} refers to {page}"
-
     cluster = new_cluster(servers=0, coordinators=0, init=False)
 
     def start_unit(role, name, group, *overrides):

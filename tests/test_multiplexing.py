@@ -39,18 +39,6 @@ def test_any_port_serves_all_that_its_server_holds_and_redirects_the_rest(cluste
                 assert read == "old" if "s1" in members(tablet) else read.code == "MOVED"
 
 
-def test_a_small_connection_refuses_what_is_large_and_changes_nothing(new_cluster):
-    cluster = new_cluster(servers=3, disks=False)
-    client, key = cluster.client(), key_in(0)
-    assert client.call("SET", key, "v" * 100_000) == "OK"
-    with Connection(cluster[cluster.tablet(0)["owner"]].port) as connection:
-        assert connection.call("GIMBAL", "MULTIPLEX", "SMALL") == "OK"
-        *refused, length = ask(connection, [("GET", key), ("ONCE", 1, 1, 0, "GETDEL", key),
-                                            ("SETRANGE", key, 1_000_000, "v"), ("STRLEN", key)])
-    assert [reply.code for reply in refused] == ["LARGE"] * 3
-    assert length == len(client.call("GET", key)) == 100_000
-
-
 def test_a_shard_whose_thread_stands_still_holds_up_only_its_own_writes(new_cluster):
     cluster = new_cluster(servers=3, threads=2)
     client, server = cluster.client(), cluster["s1"]

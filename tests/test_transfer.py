@@ -11,8 +11,6 @@ import pytest
 from harness import GIMBAL, encode, load, run_gimbal, wait_until
 
 KEYS = 20_000
-MEMBERS = 15_000
-FIELD_DEADLINE = 4_102_444_800_000
 NOWHERE = ("--servers", "127.0.0.1:1")
 
 
@@ -25,12 +23,7 @@ def fill(run):
     run([("SET", f"{{crowded}}{i}", i) for i in range(1000)])
     run([("SET", f"{{large}}{i}", str(i) * (1 << 20)) for i in range(3)])
     run([("HSET", "hash", "a", 1, "b", b"\0\xff"), ("SET", "expiring", 1, "PX", 3_600_000)])
-    run([("SADD", "set", "a", "b"), ("ZADD", "zset", "-inf", "low", 0.1, "high")])
-    for first in range(0, MEMBERS, 5000):
-        run([("ZADD", "large-zset", *(word for i in range(first, first + 5000) for word in (i / 2, f"m{i}"))),
-             ("HSET", "large-hash", *(word for i in range(first, first + 5000) for word in (f"f{i}", i)))])
-    run([("PEXPIRE", "large-zset", 3_600_000)])
-    return KEYS + 1009
+    return KEYS + 1005
 
 
 def assert_filled(cluster):
@@ -40,11 +33,6 @@ def assert_filled(cluster):
     assert all(client.call("GET", f"{{large}}{i}") == str(i) * (1 << 20) for i in range(3))
     assert client.call("HGETALL", "hash") == ["a", "1", "b", "\0\xff"]
     assert 3_000_000 < client.call("PTTL", "expiring") <= 3_601_000 and client.call("PTTL", "k0") == -1
-    assert sorted(client.call("SMEMBERS", "set")) == ["a", "b"]
-    assert client.call("ZRANGE", "zset", 0, -1, "WITHSCORES") == ["low", "-inf", "high", "0.10000000000000001"]
-    assert client.call("ZRANGE", "large-zset", 0, -1) == [f"m{i}" for i in range(MEMBERS)]
-    assert 3_000_000 < client.call("PTTL", "large-zset") <= 3_601_000
-    assert client.call("HMGET", "large-hash", *(f"f{i}" for i in range(MEMBERS))) == list(map(str, range(MEMBERS)))
 
 
 def despite_a_move_and_a_crash(cluster, *args, pace=("--max-rate", "1M")):
@@ -61,11 +49,9 @@ def test_a_backup_goes_into_a_cluster_of_another_size_despite_faults(new_cluster
     source, target, file = new_cluster(servers=5, threads=2), new_cluster(servers=4), tmp_path / "backup"
     count = fill(source.client().pipeline)
     source.client().call("SETV", "k0", "v0", "ONCE", 1, 1)
-    assert source.client().call("HPEXPIREAT", "large-hash", FIELD_DEADLINE, "FIELDS", 1, "f7") == [1]
     assert despite_a_move_and_a_crash(source, "backup", file)["records"] == count
     assert despite_a_move_and_a_crash(target, "restore", file)["records"] == count
     assert_filled(target)
-    assert target.client().call("HPEXPIRETIME", "large-hash", "FIELDS", 2, "f7", "f8") == [FIELD_DEADLINE, -1]
 
     target.client().call("SET", "k1", "newer")
     assert transfer(target, "restore", file, "--keep-existing").returncode == 0
@@ -169,9 +155,7 @@ def test_import_says_when_the_sources_slots_moved_under_its_scan(new_cluster):
 def test_import_from_every_node_of_a_cluster(new_cluster):
     source, target = new_cluster(servers=4), new_cluster(servers=3)
     fill(source.client().pipeline)
-    assert source.client().call("HPEXPIREAT", "hash", FIELD_DEADLINE, "FIELDS", 1, "b") == [1]
     assert transfer(target, "import", "--redis", source["s1"].address).returncode == 0
-    assert target.client().call("HPEXPIRETIME", "hash", "FIELDS", 2, "a", "b") == [-1, FIELD_DEADLINE]
     assert_filled(target)
 
 

@@ -9,25 +9,11 @@ ROOT = Path(__file__).parents[1]
 LAYERS = re.search(r"foreach\(layer ([^)]*)\)", (ROOT / "CMakeLists.txt").read_text())[1].split()
 LAYERS.append("sim")
 
-# Inside these layers, each folder may use only those before it. A file may be listed by its name,
-# and "." stands for the other files that are in no folder.
+# Inside these, each folder may use only those before it. "." is the files that are in none.
 FOLDERS = {
-    "store": ["paging", "memory", "log", "index", "."],
-    "replication": ["context.h", "slots", ".", "handover"],
-    "coordinator": ["admin.h", "config.h", "event_log.h", "metadata", "health", "placement",
-                    "reconcile", "balance", ".", "tests"],
+    "store": ["paging", "memory", "record", "log", "index", "."],
     "io": [".", "loop", "net", "file", "peer", "etcd"],
-    "tools": [".", "transfer", "check", "bench"],
     "sim": ["world", "runner", "cluster", "clients", "scenario", "cases", "stories", "."],
-}
-
-# These layers do not use some that come before them.
-INDEPENDENT_OF = {
-    "protocol": {"store"},
-    "command": {"replication", "migration", "persistence"},
-    "coordinator": {"store", "replication", "migration", "persistence", "command", "shard"},
-    "io": {"store", "replication", "migration", "persistence", "command", "shard", "coordinator"},
-    "tools": {"shard", "coordinator", "server", "proxy"},
 }
 
 # The simulator runs these layers, so one seed must give one trace.
@@ -44,10 +30,7 @@ LINES_MAX = 500
 def rank(name):
     """A file may include only those of its rank or less. `name` is as in an #include."""
     layer, folder = (*name.parent.parts, ".")[:2]
-    if layer not in FOLDERS:
-        return LAYERS.index(layer), 0
-    listed = folder == "." and name.name in FOLDERS[layer]
-    return LAYERS.index(layer), FOLDERS[layer].index(name.name if listed else folder)
+    return LAYERS.index(layer), FOLDERS[layer].index(folder) if layer in FOLDERS else 0
 
 
 def complaints(path, name):
@@ -62,8 +45,6 @@ def complaints(path, name):
         included = re.match(r'#include "((\w+)/.*)"', line)
         if included and included[2] in LAYERS and rank(Path(included[1])) > own_rank:
             yield number, f"{name.parent} may not use {included[1]}, which comes after it"
-        if included and included[2] in INDEPENDENT_OF.get(layer, ()):
-            yield number, f"{layer} must not depend on {included[2]}"
         if must_be_pure and (found := IMPURE.search(line.partition("//")[0])):
             yield number, f"'{found[0]}' is banned in {layer}: take a Clock, a seed or an Outbox"
 

@@ -6,9 +6,9 @@ const SHOWN_MAX = 200;
 
 let known = [];
 
-function row({kind, at_ms, text, warning}) {
+function row({kind, at_ms, text}) {
   const time = element('time', clock(at_ms));
-  return element(`li.${warning ? 'down' : kind}`, time, element('b', kind), element('span', text));
+  return element(`li.${kind}`, time, element('b', kind), element('span', text));
 }
 
 export function showEvents(events) {

@@ -4,7 +4,6 @@ import {NeedsToken, Standby, call} from './api.js';
 import {askForToken, askToCancel, askToDrain, askToMove} from './dialogs.js';
 import {showEvents} from './events.js';
 import {onCancelChosen, showFlights} from './flights.js';
-import {showHotKeys} from './keys.js';
 import {showLatency} from './latency.js';
 import {onDrainChosen, showServers} from './servers.js';
 import {$, element, update} from './show.js';
@@ -16,16 +15,15 @@ const REFRESH_MS = 1000;
 let status;
 
 async function refresh() {
-  const [fresh, {moves}, {seconds}, {events}, requests] = await Promise.all(
-    ['status', 'moves', 'latency', 'events', 'requests'].map((path) => call(path)),
+  const [fresh, {moves}, {seconds}, {events}] = await Promise.all(
+    ['status', 'moves', 'latency', 'events'].map((path) => call(path)),
   );
   status = fresh;
-  showSummary(status, seconds, requests.servers);
+  showSummary(status, seconds);
   showStrip(status);
   showLatency(seconds);
   showFlights(status, moves);
-  showServers(status, requests.servers);
-  showHotKeys(status, requests.hot_keys);
+  showServers(status);
   showEvents(events);
 }
 

@@ -1,6 +1,6 @@
 // A card for each server. In a large cluster the cards shrink to a name and two bars.
 
-import {$, bar, bytes, count, element, load, micros, rate, update} from './show.js';
+import {$, bar, bytes, count, element, load, update} from './show.js';
 
 const DENSE_SERVERS = 15;
 const NEARLY_FULL = 0.8;
@@ -19,16 +19,7 @@ function drainButton({name, state}) {
   return button;
 }
 
-function requestRows(recent) {
-  const timed = recent?.requests_per_second > 0;
-  const errors = recent?.errors_per_second ?? 0;
-  const latency = (name) => row(name, timed ? micros(recent[`${name}_us`]) : '–');
-  const failing = row('errors', `${rate(errors)}/s`);
-  failing.classList.toggle('failing', errors > 0);
-  return [latency('p50'), latency('p99'), failing];
-}
-
-function card(server, busiest, recent) {
+function card(server, busiest) {
   const used = server.memory_used / server.memory_budget;
   // The figure for one that is down is the last that it gave.
   const requests = server.state === 'down' ? 0 : load(server);
@@ -38,24 +29,21 @@ function card(server, busiest, recent) {
     element('div.row', element('b', server.name), drainButton(server)),
     gauge('load', 'load', `${count(requests)}/s`, requests / busiest),
     gauge(used > NEARLY_FULL ? 'full' : 'memory', 'memory', memory, used),
-    ...requestRows(recent),
     row('slots owned', String(server.slots_owned)),
     row('records', count(server.records)),
     ...(server.limping ? [element('small.alarm', 'limping: much slower than the others')] : []),
     ...server.disk.alarms.map((alarm) => element('small.alarm', alarm)),
   );
   made.title = [server.address, server.zone].filter(Boolean).join(', zone ');
-  if (recent?.requests_per_second > 0) made.title += `, p99 ${micros(recent.p99_us)}`;
   return made;
 }
 
-export function showServers({servers}, recent) {
-  const recentOf = new Map(recent.map((server) => [server.name, server]));
+export function showServers({servers}) {
   const busiest = Math.max(100, ...servers.map(load));
   $('#servers').classList.toggle('dense', servers.length > DENSE_SERVERS);
   update(
     $('#servers'),
-    [...servers].sort(byName).map((server) => card(server, busiest, recentOf.get(server.name))),
+    [...servers].sort(byName).map((server) => card(server, busiest)),
   );
 }
 

@@ -45,8 +45,6 @@ function scaled(value, step, units) {
 }
 
 export const count = (n) => scaled(n, 1000, ['', 'k', 'M', 'B']);
-// A rare event must not be rounded to none.
-export const rate = (n) => (n > 0 && n < 1 ? n.toFixed(1) : count(n));
 export const bytes = (n) => scaled(n, 1024, [' B', ' KiB', ' MiB', ' GiB', ' TiB']);
 export const micros = (n) => scaled(n, 1000, [' µs', ' ms', ' s']);
 export const range = ({slots}) => `${slots[0]}–${slots[1]}`;

@@ -1,6 +1,6 @@
 // The verdict in the header, and the row of figures.
 
-import {$, bytes, count, element, micros, rate, sum, update} from './show.js';
+import {$, bytes, count, element, micros, sum, update} from './show.js';
 
 const COPIES = 3;
 
@@ -22,7 +22,7 @@ export function showVerdict(state, words) {
   document.title = `${words} · Gimbal`;
 }
 
-export function showSummary(status, seconds, recent) {
+export function showSummary(status, seconds) {
   showVerdict(...verdict(status));
   $('#about').textContent = [
     `coordinator ${status.coordinator}`,
@@ -35,7 +35,6 @@ export function showSummary(status, seconds, recent) {
   const missing = sum(tablets, (tablet) => tablet.copies_missing);
   const total = (field) => sum(live, (server) => server[field]);
   const latest = seconds.at(-1);
-  const errors = sum(recent, (server) => server.errors_per_second);
   const figure = (label, value, state = '') =>
     element(`div.card.${state}`, element('small', label), element('b', value));
   update($('#figures'), [
@@ -47,8 +46,6 @@ export function showSummary(status, seconds, recent) {
     figure('Reads a second', count(total('reads_per_second'))),
     figure('Writes a second', count(total('writes_per_second'))),
     figure('p99', latest?.requests ? micros(latest.p99_us) : '–'),
-    figure('Errors a second', rate(errors), errors > 0 ? 'repairing' : ''),
-    figure('Redirects a second', rate(sum(recent, (server) => server.redirects_per_second))),
     figure('Records', count(sum(tablets, (tablet) => tablet.records))),
     figure(`Memory, of ${bytes(total('memory_budget'))}`, bytes(total('memory_used'))),
     figure('Copies missing', String(missing), missing > 0 ? 'repairing' : ''),

@@ -4,8 +4,8 @@ A cell is CASE[PERCENT][/WORD...], such as relief75/zipf/gimbal/ownership-first.
 {relief50,relief75,loaded}/{zipf,uniform,auction}.
 
   cases     relief, loaded, emergency, repair; PERCENT is the load, of that cluster's saturation
-  workload  auction (the default), zipf, uniform, viral, counters, carts, blobs, feeds, hashes
-  client    stock (the default), gimbal, or proxy: a stock one through gimbal proxy, which takes half of its CPUs
+  workload  auction (the default), zipf, uniform, viral, counters, carts, blobs, feeds
+  client    stock (the default) or gimbal
   ways      ownership-first, through-backups, copy-first, new-backups; with none, the move chooses
   others    disk, maps=N (independent clients), moves=N, rate=KEYS_PER_SECOND
 """
@@ -35,33 +35,26 @@ def named_rate(text):
 
 def define(parser):
     add = parser.add_argument
-    add("cells", nargs="*", type=Cell.parse, metavar="CELL",
-        help="Measure these cells. Without any, the standard cases and workloads are run.")
-    add("--moves", type=int, default=5, help="Make this many moves in each cell that does not give its own number.")
-    add("--seconds-per-cell", type=float, default=math.inf,
-        help="Make fewer moves in a cell if another would take it past this many seconds.")
-    add("--timeout", type=float, default=900, help="Count a move or a repair as failed after this many seconds.")
+    add("cells", nargs="*", type=Cell.parse, metavar="CELL", help="by default the standard cases and workloads")
+    add("--moves", type=int, default=5, help="for each cell that does not say")
     add("--saturation", nargs="+", action="extend", type=named_rate, default=[], metavar="NAME=RATE",
-        help="Use these saturation rates, as an earlier run printed them. Any others are measured first.")
-    add("--saturation-only", action="store_true", help="Measure only the saturation rates.")
-    add("--scale", type=float, default=1, help="Multiply the number of records by this.")
-    add("--steady", type=float, default=1.5, help="Make each steady period last this many seconds.")
-    add("--no-sham", action="store_true", help="Leave out the sham moves, which are the controls, to save time.")
-    add("--moves-per-cluster", type=int,
-        help="Start a new cluster after this many moves. With 1, every move goes to untouched memory.")
-    add("--connections", type=int, default=200, help="Open this many connections to each server.")
-    add("--memory", help="Give each server this --memory. Without it, each gets enough.")
-    add("--secure", action="store_true", help="Use TLS and credentials on every connection.")
-    add("--move-flags", default="", help="Add these flags to every gimbal move.")
-    add("--system", choices=["gimbal", "redis"], default="gimbal",
-        help="Measure this system. Redis is resharded by redis-cli.")
-    add("--stream", type=size,
-        help="Compare with a bare TCP stream of this many bytes a second, instead of measuring one.")
-    add("--at", help="Use the running cluster of these coordinators, which must have an even layout.")
-    add("--admin-flags", default="", help="With --at, add these flags, such as credentials, to the admin commands.")
-    add("--loaded", action="store_true", help="With --at, assume that the records are already loaded.")
-    add("--machines", type=int, default=1, help="With --at, divide the load of one cell among this many machines.")
-    add("--print-load", action="store_true", help="With --at, only print the command for the other machines.")
+        help="keys a second, as an earlier run printed them; those not given are measured first")
+    add("--saturation-only", action="store_true", help="stop after that")
+    add("--scale", type=float, default=1, help="multiplies the number of records")
+    add("--steady", type=float, default=1.5, help="seconds of each steady period")
+    add("--no-sham", action="store_true", help="save the time of the sham moves")
+    add("--moves-per-cluster", type=int, help="then start another; with 1, every move's memory is cold")
+    add("--connections", type=int, default=200, help="to each server")
+    add("--memory", help="of each server; by default enough")
+    add("--secure", action="store_true", help="with TLS and credentials on every connection")
+    add("--move-flags", default="", help="added to every gimbal move's")
+    add("--system", choices=["gimbal", "redis"], default="gimbal", help="Redis is resharded by redis-cli")
+    add("--stream", type=size, help="bytes a second of one bare TCP stream; by default measured on this machine")
+    add("--at", help="use the running cluster of these coordinators, which must have an even layout")
+    add("--admin-flags", default="", help="with --at: credentials for the admin commands")
+    add("--loaded", action="store_true", help="with --at: the records are there already")
+    add("--machines", type=int, default=1, help="with --at: so many share the load of the one cell")
+    add("--print-load", action="store_true", help="with --at: print the other machines' command, and stop")
     parser.set_defaults(servers=6, background_cpus=1)
 
 
@@ -154,8 +147,6 @@ def run(args, folder):
         raise SystemExit("--machines needs --at, and one cell that is not an emergency")
     if (args.at or args.system == "redis") and any(cell.case == "repair" for cell in cells):
         raise SystemExit("a repair needs a Gimbal cluster of the benchmark's own")
-    if (args.at or args.secure or args.system == "redis") and any(cell.client == "proxy" for cell in cells):
-        raise SystemExit("a proxy needs a Gimbal cluster of the benchmark's own, without --secure")
     campaign = Campaign(args, folder)
     campaign.find_saturations(cells)
     if args.print_load:

@@ -39,7 +39,7 @@ class Cell:
             setting, _, number = word.partition("=")
             if word in WORKLOADS:
                 fields["workload"] = word
-            elif word in ("stock", "gimbal", "proxy"):
+            elif word in ("stock", "gimbal"):
                 fields["client"] = word
             elif word == "disk":
                 fields["disk"] = True
@@ -77,4 +77,4 @@ class Cell:
 
     @property
     def bound(self):
-        return 1.2 if self.client == "proxy" or (self.client == "gimbal" and "ownership-first" in self.ways) else 1.5
+        return 1.2 if self.client == "gimbal" and "ownership-first" in self.ways else 1.5

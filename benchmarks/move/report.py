@@ -10,11 +10,8 @@ SERIES = ("all", "moving", "writes", "auctions")
 # The final layout's p99 may be the reference only as far as this multiple of a cluster's that began with that layout.
 FINAL_OVER_BORN_MAX = 1.2
 RECOVERED_WITHIN = 1.5
-WORST_STRETCH_MAX = 2
 # An emergency is followed as the median of so many windows, because a single one is noisy.
 SMOOTHING_WINDOWS = 5
-# With more than this taken by the host, the tails are the host's.
-STOLEN_PERCENT_MAX = 1.5
 SHORT_WAYS = {"ownership-first": "O", "through-backups": "B", "copy-first": "C"}
 
 
@@ -56,7 +53,6 @@ def describe_latency(cell, pooled, events, born):
     each = [event["phases"] for event in events]
     names = " / ".join(series_of(cell, pooled))
     worst_ratios = [max(ratios(cell, phases, "during", born)) for phases in each]
-    stretches = [max(ratios(cell, phases, "during", born, "worst_p99_us")) for phases in each]
     row = {
         "series": names,
         "over the reference, pooled": ratios(cell, pooled, "during", born),
@@ -65,16 +61,15 @@ def describe_latency(cell, pooled, events, born):
         "each move's highest, over before": tuple(
             max(ratios(cell, phases, "during", over_before=True)) for phases in each),
         "moves within the bound": sum(ratio <= cell.bound for ratio in worst_ratios),
-        "worst stretch: median / worst": median_and_worst(stretches),
-        "worst stretches within their bound": sum(ratio <= WORST_STRETCH_MAX for ratio in stretches),
+        "worst stretch: median / worst": median_and_worst(
+            max(ratios(cell, phases, "during", born, "worst_p99_us")) for phases in each),
     }
     if "control" in pooled:
         row["shams over before, pooled"] = ratios(cell, pooled, "control", over_before=True)
         row["shams within the bound"] = sum(
             max(ratios(cell, phases, "control", over_before=True)) <= cell.bound for phases in each)
-        stretches = [max(ratios(cell, phases, "control", figure="worst_p99_us", over_before=True)) for phases in each]
-        row["shams' worst stretch: median / worst"] = median_and_worst(stretches)
-        row["shams' worst stretches within their bound"] = sum(ratio <= WORST_STRETCH_MAX for ratio in stretches)
+        row["shams' worst stretch: median / worst"] = median_and_worst(
+            max(ratios(cell, phases, "control", figure="worst_p99_us", over_before=True)) for phases in each)
     if "after" in pooled:
         row["freeing over the reference, pooled"] = ratios(cell, pooled, "after", born)
         row["freeing, seconds"] = pooled["after"]["seconds"] / len(events)
@@ -121,7 +116,6 @@ def describe_cost(pooled, notes, stream):
         "MB/s: pooled / slowest": (speed / 1e6, min(speeds) / 1e6),
         "MB/s of each cold one": tuple(speed / 1e6 for speed, note in zip(speeds, notes) if note["cold"]),
         "over a bare stream; its MB/s": (speed / stream, stream / 1e6),
-        "CPU stolen by the host, %": 100 * sum(note["ticks"][0] for note in notes) / sum(note["ticks"][1] for note in notes),
         "generator's CPUs: before / during": tuple(
             pooled[phase]["busy_us"] / 1e6 / pooled[phase]["seconds"] for phase in ("before", "during")),
         "send lag p99 us: before / during": tuple(
@@ -139,8 +133,6 @@ def describe(cell, summary, notes, born, stream):
     events = [event for event in summary["events"] if event["command"] == cell.name]
     outputs = [output for note in notes for output in note["outputs"]]
     shown = [phase for phase in ("before", "during", "final") if phase in pooled]
-    if empty := [phase for phase in shown if "all" not in pooled[phase]]:
-        raise SystemExit(f"{cell.name}: the generator recorded no request in the period '{empty[0]}'")
     row = {
         "cell": cell.name,
         "keys/s offered": notes[0]["rate"],
@@ -192,8 +184,6 @@ def brief(rows):
         ways = "".join(f"{count}{SHORT_WAYS.get(way, '?')}" for way, count in row["ways that their tablets took"].items())
         cpus = row.get("servers' CPUs during: source / target / all", ())[:2]
         failed = [f"FAILED {row['failed requests']}"] if row["failed requests"] else []
-        if row["CPU stolen by the host, %"] > STOLEN_PERCENT_MAX:
-            failed.append(f"STOLEN {row['CPU stolen by the host, %']:.0f}%")
         return "|".join([name, ways, short(p99s), *latency(row),
                          short((row["MB/s: pooled / slowest"][0], *row["MB/s of each cold one"][:1])),
                          short((*cpus, row["generator's CPUs: before / during"][1])), *failed])

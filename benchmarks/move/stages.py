@@ -15,6 +15,7 @@ from ..rig.gimbal import budget_for, gimbal_cluster, with_disks
 from .cells import EVEN, SKEWED
 
 POLL_SECONDS = 0.01
+PATIENCE_SECONDS = 900
 # The most of all the records that one of six servers holds, with room to spare.
 HELD_SHARE = 0.75
 
@@ -42,12 +43,12 @@ def as_text(ranges):
 
 
 class GimbalStage:
-    """It needs only the coordinators' address, and begins with an even layout. `cluster` is for one on this machine."""
+    """It needs only the coordinators' address, and begins with an even layout. `processes` are those on this machine."""
 
-    def __init__(self, args, admin_flags, client_flags, cluster=None):
-        self.admin_flags, self.client_flags, self.cluster = admin_flags, client_flags, cluster
-        self.move_flags, self.timeout = shlex.split(args.move_flags), args.timeout
-        self.processes = {process.name: process for process in cluster.servers} if cluster else {}
+    def __init__(self, args, admin_flags, client_flags, processes=()):
+        self.admin_flags, self.client_flags = admin_flags, client_flags
+        self.move_flags = shlex.split(args.move_flags)
+        self.processes = {process.name: process for process in processes}
         status = self._admin("status")
         self.servers = [server["name"] for server in status["servers"] if server["state"] == "up"]
         self.address = next(server["address"] for server in status["servers"] if server["state"] == "up")
@@ -80,10 +81,10 @@ class GimbalStage:
             return json.load(response)
 
     def _await(self, condition):
-        deadline = time.monotonic() + self.timeout
+        deadline = time.monotonic() + PATIENCE_SECONDS
         while not condition(self._status()):
             if time.monotonic() > deadline:
-                raise SystemExit(f"the cluster had not settled after {self.timeout:.0f} s")
+                raise SystemExit(f"the cluster had not settled after {PATIENCE_SECONDS} s")
             time.sleep(POLL_SECONDS)
 
     def _tablets(self, status):
@@ -140,8 +141,7 @@ class RedisStage:
     client_flags = ()
     source = target = None
 
-    def __init__(self, primaries, records, timeout):
-        self.timeout = timeout
+    def __init__(self, primaries, records):
         self.primaries, self.address, self.layout = primaries, primaries[0].address, EVEN
         self.count = SLOTS // len(primaries) // 2
         self.moving, self.hot = [f"0-{self.count - 1}"], [f"0-{2 * self.count - 1}"]
@@ -149,7 +149,7 @@ class RedisStage:
 
     def move(self, ways=(), on_complete=lambda: None):
         there, back = redis.reshard_commands(self.primaries, self.count)
-        subprocess.run(there if self.layout == EVEN else back, shell=True, check=True, timeout=self.timeout)
+        subprocess.run(there if self.layout == EVEN else back, shell=True, check=True)
         on_complete()
         subprocess.run(redis.agreement_command(self.primaries), shell=True, check=True)
         self.layout = other_layout(self.layout)
@@ -168,9 +168,9 @@ def empty_stage(args, cores, folder, records, disk):
             stage.move()
     elif args.system == "redis":
         with redis.redis_cluster(args, cores, folder) as primaries:
-            yield RedisStage(primaries, records, args.timeout)
+            yield RedisStage(primaries, records)
     else:
         memory = args.memory or budget_for(records.bytes * min(1, HELD_SHARE * 6 / args.servers) + records.count * 40)
         kind = SecureCluster if args.secure else Cluster
         with gimbal_cluster(with_disks(args, disk), cores, folder, memory, kind=kind) as cluster:
-            yield GimbalStage(args, cluster.admin_flags, cluster.client_flags, cluster)
+            yield GimbalStage(args, cluster.admin_flags, cluster.client_flags, cluster.servers)

@@ -1,13 +1,9 @@
 """Takes cells through their moves on one loaded cluster."""
 
-import contextlib
 import dataclasses
-import statistics
 import time
 
-from ..rig.cores import machine_ticks
 from ..rig.generator import CONNECTIONS_MAX, Generator
-from ..rig.gimbal import proxy_for
 from ..rig.workloads import WORKLOADS
 from .cells import SKEWED, Cell
 
@@ -22,10 +18,6 @@ CALM_SHARE = 0.3
 OVERLOAD_SECONDS = 1
 # An overloaded cluster's queues may outlast the move, so its final latency is measured only after this long.
 DRAIN_SECONDS = 2
-# A failover is over only when the clients have found the new owners, and have sent again what had waited.
-MAP_REFRESH_SECONDS = 0.15
-# One second is too short for a steady tail, and every move to a loaded target is judged by this one figure.
-BORN_SECONDS = 6
 WINDOW_SECONDS = 0.05
 # To each shard in an emergency. Over few connections a queue turns into larger packets, which cost so much less that the
 # generator would be overloaded before the source.
@@ -38,7 +30,7 @@ class Trial:
     """It adds a note for each move to `notes`, in the order of the events in the generator's summaries."""
 
     def __init__(self, args, cores, folder, stage, records, notes):
-        self.args, self.cores, self.stage, self.records, self.notes = args, cores, stage, records, notes
+        self.args, self.stage, self.notes = args, stage, notes
         self.generator = Generator(args, cores, folder, stage.address, *records.flags, *stage.client_flags,
                                    connections=args.connections)
         # A move is cold if its target has never held those records, and so needs memory that it has not used.
@@ -58,20 +50,11 @@ class Trial:
             return [word for value in values for word in (flag, value)]
 
         crowd = min(CROWD_CONNECTIONS, CONNECTIONS_MAX // self.generator.shards)
-        return [*WORKLOADS[cell.workload].flags, "--client", "stock" if cell.client == "proxy" else cell.client,
-                "--maps", cell.maps,
+        return [*WORKLOADS[cell.workload].flags, "--client", cell.client, "--maps", cell.maps,
                 "--connections", crowd if cell.is_hot else self.generator.connections,
                 "--window", WINDOW_SECONDS, *each("--moving", self.stage.moving),
                 *each("--hot", self.stage.hot if cell.is_hot else ()), "--hot-share", HOT_SHARE,
                 *(["--other-writers"] if self.args.machines > 1 else [])]
-
-    @contextlib.contextmanager
-    def _generator_for(self, cell):
-        if cell.client != "proxy":
-            yield self.generator
-            return
-        with proxy_for(self.args, self.cores, self.stage.cluster) as (proxy, rest):
-            yield Generator(self.args, rest, self.generator.folder, proxy.address, *self.records.flags)
 
     def saturation(self, cell):
         if self.stage.layout != cell.layout:
@@ -80,26 +63,20 @@ class Trial:
         return self.generator.saturation(cell.saturation_name.replace("/", "-"), *self.flags(stock), depths=(32, 100))
 
     def steady(self, name, cell, rate):
-        with self._generator_for(cell) as generator:
-            summary = generator.run(name, *self.flags(cell), "--rate", rate, "--warmup", 1 + SETTLE_SECONDS,
-                                    "--duration", BORN_SECONDS, quiet=True)
+        summary = self.generator.run(name, *self.flags(cell), "--rate", rate, "--warmup", 1 + SETTLE_SECONDS,
+                                     "--duration", self.args.steady, quiet=True)
         return summary["phases"]["before"]
 
     def run(self, name, rates, moves_left, moves_max, *flags):
         """Makes up to `moves_max` of the moves left for the cells in `rates`, which share their traffic."""
         first = self._next(rates, moves_left)
         rate = rates[first] * (CALM_SHARE if first.is_hot else 1) / self.args.machines
-        with (self._generator_for(first) as generator,
-              generator.driven(name, *self.flags(first), "--rate", rate, *flags) as self.tell):
+        with self.generator.driven(name, *self.flags(first), "--rate", rate, *flags) as self.tell:
             while moves_max > 0 and not self.lost_a_server and (cell := self._next(rates, moves_left)):
                 self._measure(cell, rates[cell])
-                moves_left[cell] = moves_left[cell] - 1 if self._has_time_for_another(cell) else 0
+                moves_left[cell] -= 1
                 moves_max -= 1
         return moves_max
-
-    def _has_time_for_another(self, cell):
-        spent = [note["seconds_in_all"] for note in self.notes if note["cell"] == cell.name]
-        return sum(spent) + statistics.mean(spent) <= self.args.seconds_per_cell
 
     def _next(self, cells, moves_left):
         """The way back from a relief is a move to a loaded target, so those two take turns. A repair ends the cluster."""
@@ -115,7 +92,6 @@ class Trial:
         time.sleep(seconds)
 
     def _measure(self, cell, rate):
-        began = time.monotonic()
         self.tell(f"event {cell.name}")
         if self.stage.layout != cell.layout:
             self._set_rate(rate * CALM_SHARE)
@@ -132,7 +108,7 @@ class Trial:
             earlier = [other["seconds"] for other in self.notes if other["cell"] == cell.name]
             self._wait("control", earlier[-1] if earlier else FIRST_SHAM_SECONDS)
 
-        meter, ticks = CpuMeter(self.stage), machine_ticks()
+        meter = CpuMeter(self.stage)
         self._wait("before", OVERLOAD_SECONDS if cell.is_hot else self.args.steady)
         note["cpus_before"], _ = meter.lap()
         (self._repair if cell.case == "repair" else self._move)(cell, note, meter)
@@ -140,8 +116,6 @@ class Trial:
             self._wait("unmeasured", DRAIN_SECONDS if cell.is_hot else SETTLE_SECONDS)
             self._wait("final", self.args.steady)
         self.tell("unmeasured")
-        note["ticks"] = [now - then for now, then in zip(machine_ticks(), ticks)]
-        note["seconds_in_all"] = time.monotonic() - began
         self.notes.append(note)
 
     def _move(self, cell, note, meter):
@@ -156,7 +130,6 @@ class Trial:
 
     def _repair(self, cell, note, meter):
         def on_failover():
-            time.sleep(MAP_REFRESH_SECONDS)
             self.tell("during")
             _, note["failover_seconds"] = meter.lap()
 

@@ -4,9 +4,9 @@ It stands in for netem, which many kernels lack. The packets are routed through 
 network namespace of its own: see enter_private_network().
 """
 
+import collections
 import contextlib
 import fcntl
-import heapq
 import os
 import random
 import select
@@ -36,29 +36,28 @@ def enter_private_network():
     _ip("link set lo up", "rule add preference 2 lookup local", "rule delete preference 0")
 
 
-def _relay(device, over, delay, jitter, loss, bits_per_second):
-    held, link_free_at = [], 0
+def _relay(device, over, delay, loss, bits_per_second):
+    held, link_free_at = collections.deque(), 0
     while held or not over.is_set():
         wait = max(0, held[0][0] - time.monotonic()) if held else 0.05
         if select.select([device], [], [], wait)[0]:
             packet, now = device.read(PACKET_BYTES_MAX), time.monotonic()
             if random.random() >= loss and link_free_at < now + QUEUE_SECONDS_MAX:
                 link_free_at = max(link_free_at, now) + 8 * len(packet) / bits_per_second
-                heapq.heappush(held, (link_free_at + delay + jitter * random.expovariate(1), packet))
+                held.append((link_free_at + delay, packet))
         while held and held[0][0] <= time.monotonic():
-            device.write(heapq.heappop(held)[1])
+            device.write(held.popleft()[1])
 
 
 @contextlib.contextmanager
-def bad_link(first_port, last_port, delay=0, jitter=0, loss=0, bits_per_second=float("inf")):
-    """`jitter` is the mean of a further delay, which is drawn for each packet."""
+def bad_link(first_port, last_port, delay=0, loss=0, bits_per_second=float("inf")):
     with open("/dev/net/tun", "r+b", buffering=0) as device:
         fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", DEVICE.encode(), IFF_TUN | IFF_NO_PI))
         for setting in ("route_localnet", "accept_local"):
             with open(f"/proc/sys/net/ipv4/conf/{DEVICE}/{setting}", "w") as file:
                 file.write("1")
         over = threading.Event()
-        relay = threading.Thread(target=_relay, args=(device, over, delay, jitter, loss, bits_per_second))
+        relay = threading.Thread(target=_relay, args=(device, over, delay, loss, bits_per_second))
         relay.start()
         try:
             _ip(f"link set {DEVICE} up mtu {PACKET_BYTES_MAX}", f"route add default dev {DEVICE} table 7",

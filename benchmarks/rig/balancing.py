@@ -2,10 +2,7 @@
 
 import re
 
-from harness.http import get
-
 STEP = re.compile(r"balancer: slots (\d+)-(\d+) go from (.*?) to (.*?):")
-BUSY = re.compile(r"^gimbal_busy_seconds_total\S* (\S+)", re.M)
 
 
 def steps(cluster):
@@ -19,12 +16,6 @@ def peak(cluster, *fields):
     amounts = [sum(server[field] for field in fields)
                for server in cluster.http("/v1/status")["servers"] if server["state"] == "up"]
     return max(amounts) * len(amounts) / max(1, sum(amounts))
-
-
-def busy_seconds(cluster):
-    """The time that each shard of each server has spent on requests so far."""
-    pages = (get(cluster.http_port(server.name), "/metrics").text for server in cluster.servers)
-    return [float(seconds) for page in pages for seconds in BUSY.findall(page)]
 
 
 def peak_requests(cluster):

@@ -1,7 +1,6 @@
 """Gives the servers, the load generator and everything else separate CPUs."""
 
 import contextlib
-import copy
 import os
 
 # Taken before this process confines itself.
@@ -36,25 +35,10 @@ class Cores:
     def shards(self):
         return [cpu for at, cpu in enumerate(self.servers) if at % self.per_server < self.threads]
 
-    def split_generators(self):
-        """Returns half of the generator's CPUs, and a copy of this in which the generator has only the others."""
-        rest, half = copy.copy(self), len(self.generators) // 2
-        if half > 0:
-            rest.generators = self.generators[half:]
-            rest.generator_flags = cpus_flag(rest.generators)
-        return self.generators[:half], rest
-
     def of_server(self, index):
         """One for each shard, and then those for background threads."""
         first = index * self.per_server % max(1, len(self.servers))
         return self.servers[first:first + self.per_server]
-
-
-def machine_ticks():
-    """The time that a virtual machine's host has taken from its CPUs, and all their time, since it started."""
-    with open("/proc/stat") as stat:
-        ticks = list(map(int, stat.readline().split()[1:9]))
-    return ticks[-1], sum(ticks)
 
 
 def cpus_flag(cpus):

@@ -21,7 +21,7 @@ def _serving(name, folder, port_count, command_for, cpus):
         ports.release()
 
 
-def stream_speed(cores, folder, seconds=1):
+def stream_speed(cores, folder):
     """Bytes a second through one TCP stream, between two of the servers' CPUs."""
     def listen(port):
         return ["iperf3", "--server", "--bind", "127.0.0.1", "--port", port, "--forceflush"]
@@ -30,7 +30,7 @@ def stream_speed(cores, folder, seconds=1):
         wait_until(lambda: "listening" in server.log(), "iperf3 to start")
         with confined_to(cores.shards[-1:]):
             report = subprocess.run(["iperf3", "--client", "127.0.0.1", "--port", str(server.port),
-                                     "--time", str(seconds), "--json"], capture_output=True, check=True)
+                                     "--time", "1", "--json"], capture_output=True, check=True)
     return json.loads(report.stdout)["end"]["sum_received"]["bits_per_second"] / 8
 
 

@@ -14,8 +14,8 @@ from harness import GIMBAL, Cluster
 from .cores import confined_to, cpus_flag
 from .generator import as_events, shell
 
-# For etcd, the coordinator and some proxies.
-CONTROL_PORTS = 40
+# For etcd and the coordinator.
+CONTROL_PORTS = 4
 
 
 def budget_for(held_bytes):
@@ -48,18 +48,6 @@ def gimbal_cluster(args, cores, folder, memory, flags_of=lambda name: [], before
         cluster.stop()
         for process in cluster.processes:
             shutil.rmtree(cluster.folder / process.name, ignore_errors=True)
-
-
-@contextlib.contextmanager
-def proxy_for(args, cores, cluster):
-    """Yields a proxy that has half of the generator's CPUs, and the cores that are left."""
-    cpus, rest = cores.split_generators()
-    with confined_to(cpus):
-        proxy = cluster.add_proxy("--threads", len(cpus) or max(1, args.generators // 2), *shlex.split(args.proxy_flags))
-    try:
-        yield proxy, rest
-    finally:
-        proxy.kill()
 
 
 def _await(cluster, *condition):

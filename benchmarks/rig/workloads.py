@@ -13,7 +13,6 @@ class Records:
     value_sizes: str
     mean_value_bytes: int
     transient: float = 0
-    hashes_per_slot: int = 0
 
     def scaled(self, scale):
         return dataclasses.replace(self, count=round(self.count * scale))
@@ -24,8 +23,7 @@ class Records:
 
     @property
     def flags(self):
-        shape = ["--hashes-per-slot", self.hashes_per_slot] if self.hashes_per_slot else ["--transient", self.transient]
-        return ["--keys", self.count, "--value-size", self.value_sizes, *shape]
+        return ["--keys", self.count, "--value-size", self.value_sizes, "--transient", self.transient]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -56,8 +54,6 @@ WORKLOADS = {
     # Large values, with a long tail of very large ones.
     "blobs": Workload(Records(600_000, "1000-8000:90,16000-64000:9.5,200000-1000000:0.5", 10_850, transient=0.3),
                       "--zipf 0.5 --writes 0.2 --deletes 0.4 --expiring 0.2"),
-    # Fields of hashes that take many pages each: about 1,200 fields, in one hash for each slot.
-    "hashes": Workload(Records(20_000_000, "20-60", 40, hashes_per_slot=1), "--zipf 0.8 --batch 4"),
     # Wide reads of records whose sizes differ a hundredfold, and change with each write.
     "feeds": Workload(Records(12_000_000, "40-200:8,500-4000:2", 546, transient=0.1),
                       "--auction 200 --zipf 0.7 --writes 0.05 --absent 0.1"),

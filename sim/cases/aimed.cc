@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "coordinator/metadata/schema.h"
+#include "coordinator/ledger/schema.h"
 #include "sim/cases/suites.h"
 #include "sim/scenario/checks.h"
 #include "sim/world/describe.h"

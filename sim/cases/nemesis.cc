@@ -73,7 +73,7 @@ Client& Nemesis::DrawClient() {
   return scenario_.traffic.client(random_.Below(scenario_.traffic.clients()));
 }
 
-// From shorter than a suspicion to well beyond a lease.
+// From shorter than a suspicion to well beyond a promise.
 void Nemesis::MaybeResume(Process& process) {
   if (random_.Chance(0.3)) return;
   scenario_.world.scheduler.After(random_.Scale(100ms, 1500ms), [&process] { process.Resume(); });

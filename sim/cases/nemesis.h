@@ -14,14 +14,14 @@ class Nemesis {
   enum class Restraint : uint8_t {
     // Each fault costs one server at most, and a coordinator is left.
     kTolerable,
-    // Any fault may come, but no third server crashes before the cluster has settled.
+    // Anything, but no third server crashes before the cluster has settled.
     kKeepsOneCopy,
   };
 
   // Draws the kinds of fault that this run will see.
   Nemesis(Scenario& scenario, SlotRange hot);
 
-  // Lets a moment pass, and then causes one fault while requests are in flight.
+  // One fault, with requests in flight; a moment passes first.
   void Strike(Restraint restraint);
 
   // Sends SIGTERM, unless that would leave fewer than three servers to take the copies. It does not
@@ -40,11 +40,11 @@ class Nemesis {
   using Kind = void (Nemesis::*)();
 
   ServerProcess& DrawServer();
-  // Returns a coordinator to break, or null if the restraint forbids that.
+  // Null if the restraint forbids.
   CoordinatorProcess* DrawCoordinator();
   Direction DrawDirection();
   Client& DrawClient();
-  // Counts one more crash, or returns false if that could take a tablet's last copy.
+  // False if one more could take a tablet's last copy.
   bool SpendCrash();
   void MaybeResume(Process& process);
   void StartSoon(const ServerProcess& server);

@@ -10,14 +10,8 @@ struct SwarmOptions {
   bool disks = false;
   // Hashes, MULTI, WATCH and SCAN, instead of single commands on strings.
   bool compound = false;
-  // The commands that can be are sent as Lua scripts.
-  bool scripts = false;
   // Every ONCE has a SINCE.
   bool since = false;
-  // Sorted sets and hashes that are large enough to have pages.
-  bool collections = false;
-  // Servers have several shards, and most clients multiplex their connections.
-  bool multiplexed = false;
   // Small servers, which are anything from roomy to full.
   bool memory = false;
   // SIGTERMs, and rolling restarts that wait only for the probe.
@@ -29,7 +23,7 @@ struct SwarmOptions {
 // A run whose cluster, load, moves and faults are all drawn from its seed.
 Tally RunSwarm(World& world, SwarmOptions options);
 
-// Like RunSwarm(), with shutdowns, losses of power and recoveries of the whole cluster.
+// The same for shutdowns, losses of power and recoveries of the whole cluster.
 Tally RunRestartSwarm(World& world);
 
 // Every single and every pair of crashes, at every step of every kind of move and of a recovery.

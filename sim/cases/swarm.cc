@@ -15,11 +15,6 @@ constexpr uint64_t kOperationsMin = 1000;
 constexpr int kCrowdsMax = 25;
 // If three copies of the data take no more than this share of all memory, the cluster has room.
 constexpr double kFullnessWithRoom = 0.9;
-// A leaver's tablets are not split to fit, and one can be a third of a server's data.
-constexpr double kFullnessWithRoomToLeave = 0.5;
-// A collection is at least this many times as large as a string of the other swarms. The tiny
-// chunks and rates that make those moves last are larger by as much.
-constexpr size_t kCollectionScale = 16;
 
 Shape DrawShape(Random& random, const SwarmOptions& options) {
   Shape shape{.servers = random.OneOf<size_t>({5, 5, 6, 6, 7, 8}),
@@ -29,9 +24,6 @@ Shape DrawShape(Random& random, const SwarmOptions& options) {
               .tablets_per_shard = random.OneOf<size_t>({1, 1, 1, 2}),
               .chunk_bytes = random.OneOf<size_t>({64, 256, 2048, 32 * 1024}),
               .disks = options.disks};
-  if (options.collections)
-    shape.chunk_bytes = std::min<size_t>(shape.chunk_bytes * kCollectionScale, 32 * 1024);
-  if (options.multiplexed) shape.shards = random.OneOf<uint16_t>({2, 2, 3, 4});
   if (options.memory) {
     shape.memory_budget = random.OneOf<uint64_t>({4 << 20, 4 << 20, 8 << 20});
     shape.disks = random.Chance(0.05);
@@ -67,7 +59,6 @@ class Swarm {
         hot_(traffic.workload.slots),
         sigterms_(options.sigterms),
         limps_(options.limps),
-        scale_(options.collections ? kCollectionScale : 1),
         scenario_(world, DrawShape(random_, options), traffic),
         nemesis_(scenario_, hot_) {}
 
@@ -93,8 +84,7 @@ class Swarm {
   Tally Run() {
     scenario_.cluster.on_new_map = [this] { Crowd(); };
     // A chunk for each round trip must still outrun the writes, or no copy could ever complete.
-    const Duration slowest =
-        std::min<Duration>(30ms, 30us * (scenario_.cluster.shape().chunk_bytes / scale_));
+    const Duration slowest = std::min<Duration>(30ms, 30us * scenario_.cluster.shape().chunk_bytes);
     if (random_.Chance(0.5)) {
       scenario_.world.network.weather.bulk_delay = random_.Scale(1ms, slowest);
     }
@@ -185,7 +175,7 @@ class Swarm {
     move.way = random_.Chance(other_way_) ? DrawWay() : usual_way_;
     // Slow enough that faults and later moves find it unfinished.
     if (random_.Chance(slow_)) move.rate_max = random_.OneOf<uint64_t>({30'000, 300'000});
-    move.rate_max *= ballast_ ? 20 : scale_;
+    if (ballast_) move.rate_max *= 20;
     return move;
   }
 
@@ -300,8 +290,7 @@ class Swarm {
     for (ServerProcess& server : scenario_.cluster.servers()) {
       if (!server.HasBeenTerminated()) continue;
       const auto has_exited = [&] { return !server.alive(); };
-      const bool may_lack_room = ballast_ && ballast_->Fullness() > kFullnessWithRoomToLeave;
-      if (may_lack_room && !scenario_.RunUntil(has_exited, 2s)) faults.Crash(server);
+      if (ballast_ && !scenario_.RunUntil(has_exited, 2s)) faults.Crash(server);
       scenario_.Await("a server that got SIGTERM to exit", has_exited);
       faults.EndAll();
       AwaitHealing();
@@ -376,7 +365,6 @@ class Swarm {
   const SlotRange hot_;
   const bool sigterms_;
   const bool limps_;
-  const size_t scale_;
   // How likely each kind of order is in this run.
   const double new_backups_ = random_.OneOf({0.0, 0.4, 1.0});
   const Way usual_way_ = random_.OneOf({Way::kOwnershipFirst, Way::kOwnershipFirst, Way::kAuto});
@@ -400,10 +388,7 @@ Tally RunSwarm(World& world, SwarmOptions options) {
   world.network.weather = DrawWeather(world.random);
   TrafficOptions traffic = DrawTraffic(world.random);
   traffic.workload.compound = options.compound;
-  traffic.workload.scripts = options.scripts;
   traffic.since = options.since;
-  traffic.workload.collections = options.collections;
-  traffic.multiplexed = options.multiplexed;
   Swarm swarm(world, traffic, options);
   if (options.memory) swarm.AddBallast();
   if (options.compound) swarm.AddScans();

@@ -29,26 +29,13 @@ std::shared_ptr<Connection> Client::Connect(Address to, bool read_only) {
   return connection;
 }
 
-bool Client::Renew(std::shared_ptr<Connection>& connection, Address to, bool read_only) {
+std::shared_ptr<Connection> Client::SharedConnection(Address to, bool read_only) {
+  std::shared_ptr<Connection>& connection = connections_[{to, read_only}];
   // A machine that has restarted resets the connections that it does not know.
   if (connection && !connection->server().alive() && cluster_.server(to.server).alive()) {
     connection->Break();
   }
-  if (connection && !connection->broken()) return false;
-  connection = Connect(to, read_only);
-  return connection != nullptr;
-}
-
-std::shared_ptr<Connection> Client::SharedConnection(Address to, bool read_only) {
-  std::shared_ptr<Connection>& connection = connections_[{to, read_only}];
-  Renew(connection, to, read_only);
-  return connection;
-}
-
-std::shared_ptr<Connection> Client::MultiplexedConnection(ServerNumber server, bool read_only) {
-  std::shared_ptr<Connection>& connection = multiplexed_[{server, read_only}];
-  const auto shard = static_cast<uint16_t>(host_ % cluster_.shape().shards);
-  if (Renew(connection, {server, shard}, read_only)) connection->Multiplex();
+  if (!connection || connection->broken()) connection = Connect(to, read_only);
   return connection;
 }
 

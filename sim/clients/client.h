@@ -8,9 +8,9 @@
 #include <string>
 #include <string_view>
 
+#include "check/workload/commands.h"
 #include "sim/clients/connection.h"
 #include "sim/cluster/cluster.h"
-#include "tools/check/workload/commands.h"
 
 namespace gimbal::sim {
 
@@ -40,26 +40,21 @@ class Client {
 
   // The connection on which Call() pipelines its requests. Null if nothing listens there.
   std::shared_ptr<Connection> SharedConnection(Address to, bool read_only);
-  // A multiplexed connection to the server, always to the same one of its shards. Null likewise.
-  std::shared_ptr<Connection> MultiplexedConnection(ServerNumber server, bool read_only);
 
-  // Sends a request. If nothing listens there, it drops `done` and returns false.
+  // False, and `done` is dropped, if nothing listens there.
   bool Call(Address to, bool read_only, std::span<const std::string> arguments,
             Connection::Done done);
 
-  // Like Call(), but on a connection of its own, so that it waits behind no other call.
+  // The same on a connection of its own, so that it waits behind no other call.
   bool CallAlone(Address to, bool read_only, std::span<const std::string> arguments,
                  Connection::Done done);
 
  private:
   std::shared_ptr<Connection> Connect(Address to, bool read_only);
-  // Connects if `connection` is null or broken, and returns whether it did.
-  bool Renew(std::shared_ptr<Connection>& connection, Address to, bool read_only);
 
   Cluster& cluster_;
   const Host host_;
   std::map<std::pair<Address, bool>, std::shared_ptr<Connection>> connections_;
-  std::map<std::pair<ServerNumber, bool>, std::shared_ptr<Connection>> multiplexed_;
 };
 
 }  // namespace gimbal::sim

@@ -10,17 +10,6 @@ namespace {
 
 constexpr Duration kRetransmission = 100ms;
 
-// Takes one value off `bytes` and returns its encoding, or nothing if it is incomplete.
-std::optional<std::string_view> TakeValue(std::string_view& bytes, RespValue& value) {
-  const RespRead read = ReadResp(bytes, value);
-  if (read.status == RespRead::Status::kIncomplete) return std::nullopt;
-  if (read.status == RespRead::Status::kMalformed)
-    throw Failure("a malformed reply: " + Describe(bytes));
-  const std::string_view encoded = bytes.substr(0, read.size);
-  bytes.remove_prefix(read.size);
-  return encoded;
-}
-
 }  // namespace
 
 std::shared_ptr<Connection> Connection::Open(Host client, ShardLoop& loop) {
@@ -39,15 +28,10 @@ void Connection::Call(std::span<const std::string> arguments, Done done) {
   std::string bytes;
   AppendWords(arguments, bytes);
   Send(requests_, bytes);
-  waiting_.emplace(calls_, std::move(done));
-  world_.scheduler.After(kTimeout, [self = shared_from_this(), call = calls_++] {
-    if (self->waiting_.contains(call)) self->Break();
+  waiting_.push_back(std::move(done));
+  world_.scheduler.After(kPatience, [self = shared_from_this(), call = calls_++] {
+    if (call + self->waiting_.size() >= self->calls_) self->Break();
   });
-}
-
-void Connection::Multiplex() {
-  Call({{"GIMBAL", "MULTIPLEX"}}, [](auto) {});
-  multiplexed_from_ = calls_;
 }
 
 void Connection::Break() {
@@ -59,7 +43,7 @@ void Connection::Break() {
       self->Wake();
     });
   });
-  for (auto& [call, done] : std::exchange(waiting_, {})) done(std::nullopt);
+  for (Done& done : std::exchange(waiting_, {})) done(std::nullopt);
 }
 
 void Connection::Send(Stream& stream, std::string_view bytes) {
@@ -127,22 +111,17 @@ void Connection::BreakSoon() {
 }
 
 void Connection::OnReplyBytes() {
+  RespValue value;
   while (!broken_ && !replies_.arrived.empty()) {
-    std::string_view rest = replies_.arrived;
-    RespValue value;
-    auto call = waiting_.begin();
-    if (call != waiting_.end() && call->first >= multiplexed_from_) {
-      if (!TakeValue(rest, value)) return;
-      call = value.type == RespValue::Type::kInteger
-                 ? waiting_.find(multiplexed_from_ + value.integer)
-                 : waiting_.end();
+    const RespRead read = ReadResp(replies_.arrived, value);
+    if (read.status == RespRead::Status::kIncomplete) return;
+    if (read.status == RespRead::Status::kMalformed || waiting_.empty()) {
+      throw Failure("a reply that is malformed or unasked for: " + Describe(replies_.arrived));
     }
-    const std::optional<std::string_view> reply = TakeValue(rest, value);
-    if (!reply) return;
-    if (call == waiting_.end()) throw Failure("a reply unasked for: " + Describe(replies_.arrived));
-    const size_t taken = replies_.arrived.size() - rest.size();
-    waiting_.extract(call).mapped()(reply);
-    replies_.arrived.erase(0, taken);
+    Done done = std::move(waiting_.front());
+    waiting_.pop_front();
+    done(std::string_view(replies_.arrived).substr(0, read.size));
+    replies_.arrived.erase(0, read.size);
   }
 }
 

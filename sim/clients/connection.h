@@ -2,8 +2,7 @@
 
 #include <absl/functional/any_invocable.h>
 
-#include <cstdint>
-#include <map>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <span>
@@ -24,7 +23,7 @@ class Connection : public Socket,
   using Done = absl::AnyInvocable<void(std::optional<std::string_view>)>;
 
   // Longer than a server may take, so that the judge sees a late answer as late.
-  static constexpr Duration kTimeout = 2200ms;
+  static constexpr Duration kPatience = 2200ms;
 
   // The server must be alive.
   static std::shared_ptr<Connection> Open(Host client, ShardLoop& loop);
@@ -35,9 +34,7 @@ class Connection : public Socket,
   uint64_t calls() const { return calls_; }
   const Process& server() const { return loop_.process(); }
   void Call(std::span<const std::string> arguments, Done done);
-  // Later calls may be for any of the server's shards, and are answered in any order.
-  void Multiplex();
-  // Closes the connection from the client's end. Requests that are on their way may still run.
+  // From the client's end. Requests that are on their way may still run.
   void Break();
 
  private:
@@ -45,7 +42,7 @@ class Connection : public Socket,
   struct Stream {
     Host from;
     Host to;
-    // This is called when `arrived` has grown.
+    // Told that `arrived` has grown.
     void (Connection::*on_arrival)();
     std::string travelling;
     std::string arrived;
@@ -77,10 +74,7 @@ class Connection : public Socket,
   std::string output_;
   bool stalled_ = false;
   bool closed_at_server_ = false;
-  // By the call's position, counted from 0.
-  std::map<uint64_t, Done> waiting_;
-  // The first call whose reply is numbered.
-  uint64_t multiplexed_from_ = UINT64_MAX;
+  std::deque<Done> waiting_;
   uint64_t calls_ = 0;
   bool broken_ = false;
 };

@@ -26,8 +26,6 @@ class Console {
   // Sends to the owner of the command's key, and follows redirects.
   Awaited Send(const Command& command);
 
-  Host host() const { return client_.host(); }
-
  private:
   enum class Manner : uint8_t { kOnce, kReadOnly, kRedirected };
 

@@ -18,14 +18,14 @@ class Scanner {
   Scanner(World& world, Cluster& cluster, std::vector<std::string> keys)
       : world_(world), cluster_(cluster), client_(world, cluster), keys_(std::move(keys)) {}
 
-  // Starts a scan after `delay`, unless too many are running then.
+  // After `delay`, unless too many are running then.
   void ScanSoon(Duration delay);
 
  private:
   struct Scan {
     NodeId node;
     std::string count;
-    // The epochs of the slots that the node owned at the start.
+    // Of the slots that the node owned at the start.
     std::map<Slot, Epoch> owned;
     std::set<std::string, std::less<>> listed;
   };
@@ -34,7 +34,7 @@ class Scanner {
   void GoOn(const std::shared_ptr<Scan>& scan, const std::string& cursor);
   void OnReply(const std::shared_ptr<Scan>& scan, std::string_view reply);
   void ExpectNoneMissed(const Scan& scan);
-  // Returns the slots that the node owns by its own map, or none once it is gone.
+  // By the node's own map; nothing once it is gone.
   std::map<Slot, Epoch> OwnedBy(NodeId node);
 
   World& world_;

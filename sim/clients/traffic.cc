@@ -7,8 +7,7 @@ namespace gimbal::sim {
 Traffic::Traffic(World& world, Cluster& cluster, const TrafficOptions& options)
     : world_(world), cluster_(cluster), options_(options), workload_(options.workload) {
   for (size_t i = 0; i < options.clients; ++i) {
-    users_.push_back(
-        {Client(world, cluster), i % 2 == 0 ? 1.0 : 0.05, options.multiplexed && i % 3 != 2});
+    users_.push_back({Client(world, cluster), i % 2 == 0 ? 1.0 : 0.05});
   }
 }
 
@@ -51,14 +50,10 @@ void Traffic::Issue(User& user) {
   const Address to = Route(user, *request);
   const auto replies = std::make_shared<std::string>();
   ++in_flight_;
-  const bool multiplexes = user.multiplexes && request->commands.size() == 1;
-  const auto connection = multiplexes
-                              ? user.client.MultiplexedConnection(to.server, request->any_member)
-                              : user.client.SharedConnection(to, request->any_member);
+  const auto connection = user.client.SharedConnection(to, request->any_member);
   if (!connection)
     return Finish(user, workload_.OnNotSent(*request, to.AsEndpoint(), world_.now()));
-  // Only an ordinary connection promises an order.
-  request->op.connection = multiplexes ? 0 : connection->number();
+  request->op.connection = connection->number();
   request->op.position = static_cast<uint32_t>(connection->calls());
   for (const Command& command : request->commands) {
     const bool last = &command == &request->commands.back();

@@ -5,8 +5,8 @@
 #include <memory>
 #include <vector>
 
+#include "check/workload/workload.h"
 #include "sim/clients/client.h"
-#include "tools/check/workload/workload.h"
 
 namespace gimbal::sim {
 
@@ -17,8 +17,6 @@ struct TrafficOptions {
   check::WorkloadOptions workload;
   // ONCE is followed by SINCE, from the map that the client had at the first attempt.
   bool since = false;
-  // Two clients in three send their single commands on multiplexed connections.
-  bool multiplexed = false;
 };
 
 // Clients that run the checker's workload, open loop, and the history of what they saw.
@@ -44,10 +42,9 @@ class Traffic {
  private:
   struct User {
     Client client;
-    // The chance that a failure or a redirect makes this user fetch the map. Users that rarely do
-    // keep asking servers that have lost their tablets.
+    // The chance that a failure or a redirect makes it fetch the map. Those that rarely do keep
+    // asking servers that have lost their tablets.
     double curiosity;
-    bool multiplexes;
     std::shared_ptr<const ClusterMap> map;
     std::map<Slot, Address> redirects;
   };

@@ -19,7 +19,7 @@ struct Shape {
   uint16_t shards = 1;
   uint16_t coordinators = 2;
   size_t zones = 1;
-  // Servers share a machine only by name. Each still has a Host of its own in the network.
+  // Only by name: each server still has a Host of its own in the network.
   size_t servers_per_machine = 1;
   size_t tablets_per_shard = 1;
   size_t chunk_bytes = 256;
@@ -37,8 +37,7 @@ inline constexpr uint16_t kPortsPerServer = 100;
 ServerNumber NumberOf(NodeId node);
 std::string NameOf(ServerNumber server);
 
-// The processes of one cluster, and their true state. It must be the first to add hosts to the
-// network.
+// The processes of one cluster, and the truth about them. It must be the first to add hosts.
 class Cluster {
  public:
   Cluster(World& world, const Shape& shape);
@@ -50,12 +49,12 @@ class Cluster {
   auto servers() {
     return servers_ | std::views::transform([](auto* each) -> ServerProcess& { return *each; });
   }
-  // The node's server must be running.
+  // It must be running.
   const Shard& ShardOf(NodeId node) { return server(NumberOf(node)).loop(node.shard).shard(); }
-  // A disk may be replaced only while its server is down.
+  // Swap it only while the server is down.
   Disk& disk(ServerNumber number) { return disks_[number]; }
   CoordinatorProcess& coordinator(uint16_t index) { return *coordinators_[index]; }
-  // Returns null if no running coordinator believes that it is the active one.
+  // Null if no running coordinator believes that it is.
   CoordinatorProcess* ActiveCoordinator();
 
   // The newest map that any coordinator has known to be recorded.
@@ -73,7 +72,7 @@ class Cluster {
 
   // Starts whatever has crashed, and resumes whatever is paused.
   void ReviveAll();
-  // Does nothing if the server is alive.
+  // Does nothing if it is alive.
   void StartServer(ServerNumber number);
   void StartCoordinator(uint16_t index);
   // A second process under that server's name, which server() does not return.

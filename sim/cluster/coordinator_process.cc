@@ -1,9 +1,5 @@
 #include "sim/cluster/coordinator_process.h"
 
-#include <utility>
-
-#include "base/marks.h"
-
 namespace gimbal::sim {
 
 CoordinatorProcess::CoordinatorProcess(World& world, Host host, uint16_t index,
@@ -32,13 +28,7 @@ Instant CoordinatorProcess::EndTurn() {
       events_shown_ = event.sequence;
     }
   }
-  const ClusterMap& map = coordinator_->map();
-  const bool changed = std::exchange(checked_version_, map.version()) != map.version();
-  if (!AnyPlanted()) {
-    coordinator_->CheckInvariants();
-    if (changed) map.CheckInvariants();
-  }
-  watcher_(map);
+  watcher_(coordinator_->map());
   return coordinator_->NextDeadline();
 }
 

@@ -30,7 +30,6 @@ class CoordinatorProcess : public Process, public Loop {
   MapWatcher watcher_;
   std::unique_ptr<Coordinator> coordinator_;
   uint64_t events_shown_ = 0;
-  MapVersion checked_version_ = 0;
 };
 
 }  // namespace gimbal::sim

@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "protocol/meta_store.h"
+#include "coordinator/meta_store.h"
 #include "sim/world/process.h"
 
 namespace gimbal::sim {

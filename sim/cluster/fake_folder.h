@@ -3,12 +3,12 @@
 #include <string>
 #include <vector>
 
-#include "persistence/memory_folder.h"
+#include "disk/memory_folder.h"
 #include "sim/world/random.h"
 
 namespace gimbal::sim {
 
-// One shard's files, in memory. Copying the object takes a snapshot of the disk.
+// One shard's files, in memory. A copy of it is a backup of the disk.
 class FakeFolder : public MemoryFolder {
  public:
   enum class Health : uint8_t { kSound, kFailing, kHung };
@@ -17,10 +17,10 @@ class FakeFolder : public MemoryFolder {
   absl::Status Sync() override;
   absl::Status Remove(const std::string& name) override;
 
-  // Drops what was never synced, except perhaps its first part.
+  // Of what was never synced, some of the front may be left.
   void LosePower(Random& random);
   void DamageAnywhere(Random& random);
-  // Corrupts these bytes, wherever they are in the files.
+  // Wherever those bytes are.
   void Damage(std::string_view bytes);
 
   size_t removed() const { return removed_; }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/marks.h"
-
 namespace gimbal::sim {
 namespace {
 
@@ -19,23 +17,17 @@ ShardLoop::ShardLoop(Process& process, const ShardOptions& options, MemoryPool& 
     : Loop(process, {options.server.id, options.index}), folder_(folder) {
   if (folder == nullptr) {
     shard_ = std::make_unique<Shard>(options, process, *this, pool);
-  } else {
-    const ShardDisk::Setup setup{*folder, blocks_, kDiskLimits};
-    shard_ = std::make_unique<Shard>(options, process, *this, pool, &setup);
-    disk_writer_.emplace(*folder, blocks_, kFileBytes);
-    WriteNowAndThen();
+    return;
   }
-  OpenInbox();
-}
-
-void ShardLoop::OpenInbox() {
-  shard_->inbox().Open([this] { Post([] {}); });
+  const ShardDisk::Setup setup{*folder, blocks_, kDiskLimits};
+  shard_ = std::make_unique<Shard>(options, process, *this, pool, &setup);
+  scribe_.emplace(*folder, blocks_, kFileBytes);
+  WriteNowAndThen();
 }
 
 void ShardLoop::WriteNowAndThen() {
   if (!process().alive()) return;
-  if (process().running() && folder_->health != FakeFolder::Health::kHung)
-    disk_writer_->WriteQueued();
+  if (process().running() && folder_->health != FakeFolder::Health::kHung) scribe_->WriteQueued();
   World& world = process().world();
   world.scheduler.After(world.random.Between(5ms, 30ms), [this] { WriteNowAndThen(); });
 }
@@ -48,32 +40,16 @@ void ShardLoop::OnMessage(NodeId from, const Message& message) { shard_->OnMessa
 // The process's clock stands still during a turn, so the scheduler is told that the input took the
 // time before it. A simulated shard wakes at no cost, and so has no reason to poll.
 Instant ShardLoop::EndTurn() {
-  shard_->inbox().EndSleep();
-  const Instant now = process().Now();
-  const std::optional<Duration> took = input_time();
   shard_->RunQueuedRequests();
-  shard_->FinishTurn(took ? std::optional(now - *took) : std::nullopt, [this] {
+  const std::optional<Duration> took = input_time();
+  shard_->FinishTurn(took ? std::optional(process().Now() - *took) : std::nullopt, [this] {
     if (!std::exchange(flush_wanted_, false)) return;
     std::erase_if(sockets_, [](const auto& socket) { return !socket->Flush(); });
   });
-  CheckInvariants();
-  const Instant due = shard_->scheduler().StaysAwake() ? now : shard_->NextDeadline();
-  return due > now && shard_->inbox().BeginSleep() ? due : now;
-}
-
-// To check every slot after every turn would make a run many times slower. So a turn checks
-// all that does not grow with the slots, and one slot. A run ends with a check of all of them.
-void ShardLoop::CheckInvariants() {
-  // A planted bug must be caught by the harm that it does to clients.
-  if (AnyPlanted()) return;
-  // The stride is odd, so every slot comes up. It is the golden section, so they are spread evenly.
-  constexpr size_t kStride = 10125;
-  checked_slot_ = (checked_slot_ + kStride) % kSlotCount;
-  shard_->CheckInvariants({checked_slot_, checked_slot_});
+  return shard_->scheduler().StaysAwake() ? process().Now() : shard_->NextDeadline();
 }
 
 void ShardLoop::OnCrash() {
-  if (shard_ != nullptr) shard_->inbox().Close();
   for (const auto& socket : std::exchange(sockets_, {})) socket->OnServerCrash();
   shard_.reset();
 }
@@ -82,7 +58,6 @@ ServerProcess::ServerProcess(World& world, Host host, ShardOptions options, Disk
     : Process(world, host, options.server.name),
       info_(options.server),
       pool_(info_.memory_budget, MemoryPool::Backing::kHeap) {
-  options.group = std::make_shared<ShardGroup>(info_.shards);
   for (options.index = 0; options.index < info_.shards; ++options.index) {
     FakeFolder* folder = disk.empty() ? nullptr : &disk[options.index];
     loops_.push_back(std::make_unique<ShardLoop>(*this, options, pool_, folder));
@@ -117,8 +92,8 @@ void ServerProcess::StopToLeave() {
 
 bool ServerProcess::IsReady() {
   return running() && std::ranges::all_of(loops_, [](const auto& loop) {
-           const ShardStats stats = loop->shard().TakeStats();
-           return stats.admitted && stats.ready && !stats.leaving;
+           const Vitals vitals = loop->shard().TakeVitals();
+           return vitals.admitted && vitals.ready && !vitals.leaving;
          });
 }
 

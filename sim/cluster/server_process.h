@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "persistence/disk_writer.h"
+#include "disk/scribe.h"
 #include "shard/shard.h"
 #include "sim/cluster/fake_folder.h"
 #include "sim/world/process.h"
@@ -36,24 +36,21 @@ class ShardLoop : public Loop {
   Instant EndTurn() override;
   void OnCrash() override;
 
-  void OpenInbox();
-  void CheckInvariants();
   // Stands for the disk's own thread.
   void WriteNowAndThen();
 
   FakeFolder* const folder_;
   BlockQueue blocks_;
-  std::optional<DiskWriter> disk_writer_;
+  std::optional<Scribe> scribe_;
   std::unique_ptr<Shard> shard_;
   std::vector<std::shared_ptr<Socket>> sockets_;
   bool flush_wanted_ = false;
-  Slot checked_slot_ = 0;
 };
 
 // One incarnation of a server.
 class ServerProcess : public Process {
  public:
-  // `options.index` and `options.group` are ignored.
+  // `options.index` is ignored.
   ServerProcess(World& world, Host host, ShardOptions options, Disk& disk);
 
   // As on SIGTERM. It goes on serving; the caller calls StopToLeave() once MayStop() holds.
@@ -63,7 +60,7 @@ class ServerProcess : public Process {
   void StopToLeave();
   // It stopped because nobody could take its tablets, so the cluster may need its disk back.
   bool HasLeftWithItsTablets() const { return left_with_tablets_ && !alive(); }
-  // Whether /readyz would say that the server is ready.
+  // As /readyz says.
   bool IsReady();
 
   // As on a second signal: it seals everything, and exits once that is saved or the disk has been

@@ -6,7 +6,7 @@
  * start, since the coordinator may overtake one whenever it likes.
  *
  * Each epoch's owner orders one write, named by the epoch; a set of writes or of servers is a bit
- * mask. Leases are followed for one reader in one epoch, chosen at the start. One runs out at any
+ * mask. Promises are followed for one reader in one epoch, chosen at the start. One runs out at any
  * moment, for its giver no sooner than for its holder. Filling is left out: a commit point stands
  * for the writes before it.
  *
@@ -23,7 +23,7 @@
 
 #define INSTALL_PAST_FENCE 1
 #define APPEND_PAST_FENCE 2
-#define LEASE_PAST_FENCE 3
+#define PROMISE_PAST_FENCE 3
 #define SKIP_PROPOSALS 4
 #define LATER_INSTALL_MEANS_NEVER 5
 #define CHOOSE_TWICE 6
@@ -49,7 +49,7 @@ byte fence[SERVERS];     /* It serves no epoch before this one. */
 byte installed[SERVERS];
 byte applied[SERVERS];
 byte pending[SERVERS];
-byte waits[SERVERS];     /* Givers whose leases its epoch must outwait. */
+byte waits[SERVERS];     /* Givers whose promises its epoch must outwait. */
 
 /* Each epoch's owner. Of the replies to its seals it keeps the one that it will choose, and what
  * the others prove. */
@@ -61,7 +61,7 @@ byte chosen, started, ordered, done; /* By epoch. */
 byte acks[EPOCHS + 1];   /* For the install, and then for the write. */
 
 byte reader, reader_epoch;
-byte leases;           /* Givers whose lease to the reader has not run out. */
+byte promises;           /* Givers whose promise to the reader has not run out. */
 
 byte committed;          /* What clients may have been told or shown. */
 
@@ -100,7 +100,7 @@ inline KeepReply(n, e) {
   tail[e].commit = applied[n];
   tail[e].entries = pending[n];
   tail[e].givers = (BUG == WAIT_NOT_PASSED_ON -> 0 : waits[n]) |
-                   (installed[n] == reader_epoch -> leases & BIT(n) : 0)
+                   (installed[n] == reader_epoch -> promises & BIT(n) : 0)
 }
 
 inline Forget(e) {
@@ -162,11 +162,11 @@ end:
               (HAS(pending[n], e) -> HAS(done, e) : HAS(started, e)) ->
        Apply(n, pending[n]) }
   :: d_step { e == reader_epoch && n != reader && installed[n] == e && fence[reader] <= e &&
-              (fence[n] == e || BUG == LEASE_PAST_FENCE) ->
-       leases = leases | BIT(n) }
-  :: d_step { e == reader_epoch && HAS(leases, n) -> leases = leases & ~BIT(n) }
+              (fence[n] == e || BUG == PROMISE_PAST_FENCE) ->
+       promises = promises | BIT(n) }
+  :: d_step { e == reader_epoch && HAS(promises, n) -> promises = promises & ~BIT(n) }
   :: d_step { e == reader_epoch && n == reader && SERVES(n, e) &&
-              (leases | BIT(n)) == members[e] &&
+              (promises | BIT(n)) == members[e] &&
               (pending[n] == 0 ||
                n == owner[e] && (pending[n] == BIT(e) || BUG == READ_PAST_INHERITED)) ->
        assert(applied[n] == committed) } /* A read is neither stale nor early. */
@@ -178,7 +178,7 @@ end:
   do
   :: d_step { CHOOSING(e) && tail[e].epoch != 0 && fence[owner[e]] <= e -> Choose(e) }
   :: d_step { SERVES(owner[e], e) && !HAS(started, e) && ALL_ACKED(e) &&
-              ((waits[owner[e]] & leases) == 0 || BUG == NO_WAIT) ->
+              ((waits[owner[e]] & promises) == 0 || BUG == NO_WAIT) ->
        Commit(owner[e]); started = started | BIT(e); Forget(e) }
   :: d_step { SERVES(owner[e], e) && HAS(started, e) && !HAS(ordered, e) ->
        ordered = ordered | BIT(e); pending[owner[e]] = BIT(e); acks[e] = BIT(owner[e]) }

@@ -14,8 +14,7 @@ struct Tally {
   uint64_t operations = 0;
   uint64_t moves = 0;
   uint64_t faults = 0;
-  // The longest outage of writes after the last fault, in runs that demand service within the
-  // bound.
+  // Of writes, from the last fault on, wherever the run demands service within the bound.
   Duration longest_outage{};
   GIMBAL_FIELDS(operations, moves, faults, longest_outage)
 };
@@ -24,7 +23,7 @@ struct Tally {
 struct Case {
   std::string name;
   std::function<Tally(World&)> run;
-  // A run that takes longer has hung. This is processor time, so a busy machine does not matter.
+  // Beyond this it has hung. Processor time, so that a busy machine does not matter.
   int seconds_max = 60;
 };
 

@@ -13,8 +13,8 @@
 #include <deque>
 
 #include "base/check.h"
-#include "protocol/codec.h"
 #include "sim/world/failure.h"
+#include "wire/codec.h"
 
 namespace gimbal::sim {
 namespace {

@@ -19,7 +19,7 @@ struct Trial {
 };
 
 struct Result {
-  // Empty if the trial passed.
+  // Empty if it passed.
   std::string failure;
   uint64_t fingerprint = 0;
   Tally tally;

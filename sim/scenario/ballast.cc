@@ -39,9 +39,8 @@ void Ballast::FillTo(double fullness) {
 }
 
 void Ballast::NoteFullServers() {
-  nearly_full_.clear();
   for (const ServerProcess& server : scenario_.cluster.servers()) {
-    if (server.pool().Room() < server.pool().Budget() / 10) nearly_full_.insert(server.info().id);
+    has_been_nearly_full_ |= server.pool().Room() < server.pool().Budget() / 10;
   }
 }
 

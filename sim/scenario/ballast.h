@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -28,14 +27,14 @@ class Ballast {
 
   // Some keys that are stored in these slots, all in the same one; none if there are none.
   std::vector<std::string> KeysIn(SlotRange slots, size_t count_max) const;
-  // Stops tracking a key that the caller is going to delete.
+  // The caller is going to delete it.
   void Forget(const std::string& key);
 
   // The share of the running servers' budgets that three copies of the data take.
   double Fullness() const;
-  // Notes which servers are close to their limits now. FillTo() does so too.
+  // Whether some server has been close to its limit after FillTo(), or at a call of this.
   void NoteFullServers();
-  bool WasNearlyFull(ServerId server) const { return nearly_full_.contains(server); }
+  bool HasBeenNearlyFull() const { return has_been_nearly_full_; }
 
  private:
   struct Stored {
@@ -52,7 +51,7 @@ class Ballast {
   const size_t value_bytes_max_;
   std::vector<Stored> stored_;
   size_t written_ = 0;
-  std::set<ServerId> nearly_full_;
+  bool has_been_nearly_full_ = false;
 };
 
 }  // namespace gimbal::sim

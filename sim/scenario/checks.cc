@@ -2,11 +2,8 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <utility>
 
-#include "base/marks.h"
-#include "record/page_key.h"
 #include "sim/world/describe.h"
 
 namespace gimbal::sim {
@@ -29,12 +26,11 @@ struct Probe {
 };
 
 // A server may be full of clients' writes, or of the copies that finish its repairs. But repairs
-// that it cannot finish must leave it room to serve, if that server had it before the faults.
+// that it cannot finish must leave it room to serve.
 bool HasARightlyFullMember(Scenario& scenario, const Ballast& ballast, const Tablet& tablet) {
   return std::ranges::any_of(tablet.members, [&](NodeId member) {
     const MemoryPool& pool = scenario.ServerOf(member).pool();
-    return pool.Room() < pool.Budget() / 64 &&
-           (ballast.WasNearlyFull(member.server) || pool.Awaited() == 0);
+    return pool.Room() < pool.Budget() / 64 && (ballast.HasBeenNearlyFull() || pool.Awaited() == 0);
   });
 }
 
@@ -93,15 +89,6 @@ void ExpectOneScanOrder(Scenario& scenario) {
   }
 }
 
-void CheckEverySlotsInvariants(Scenario& scenario) {
-  if (AnyPlanted()) return;
-  std::set<NodeId> members;
-  for (const Tablet& tablet : scenario.cluster.map().tablets()) {
-    members.insert(tablet.members.begin(), tablet.members.end());
-  }
-  for (const NodeId member : members) scenario.cluster.ShardOf(member).CheckInvariants(kAllSlots);
-}
-
 // Digests are taken at slightly different moments, so one may fall on each side of an expiry.
 void ExpectEqualCopies(Scenario& scenario) {
   std::optional<SlotRange> unequal;
@@ -125,43 +112,12 @@ bool HoldsOnlyCurrentCopies(const SlotTable& slots) {
 
 bool StaleCopiesAreFreed(Scenario& scenario) {
   for (ServerProcess& server : scenario.cluster.servers()) {
-    // A server that was told to leave may exit at any time, and then holds nothing.
-    if (!server.alive()) continue;
     for (uint16_t index = 0; index < server.info().shards; ++index) {
       const Shard& shard = server.loop(index).shard();
       if (!HoldsOnlyCurrentCopies(shard.tablets().slots())) return false;
     }
   }
   return true;
-}
-
-bool HasOrphanedPages(const SlotStore& store) {
-  const std::string records = RecordsIn(store);
-  std::set<std::string> with_heads;
-  std::set<std::string> with_pages;
-  for (std::string_view run = records; const std::optional<Record> record = TakeRecord(run);) {
-    if (const auto id = IdInHead(*record)) with_heads.emplace(id->data(), id->size());
-    if (record->key.space == KeySpace::kPage && !record->IsTombstone()) {
-      with_pages.emplace(record->key.bytes.substr(0, sizeof(CollectionId)));
-    }
-  }
-  return with_heads != with_pages;
-}
-
-// Runs on until every page belongs to a collection that a key holds.
-void ExpectNoOrphanedPages(Scenario& scenario) {
-  const Instant deadline = scenario.world.now() + 10s;
-  for (const Slot slot : kAllSlots.Each()) {
-    const auto is_tidy = [&] {
-      const NodeId owner = scenario.cluster.TabletOf(slot).Owner();
-      const auto& copy = scenario.cluster.ShardOf(owner).tablets().slots()[slot].copy;
-      return copy != nullptr && !HasOrphanedPages(*copy->records);
-    };
-    while (!is_tidy()) {
-      Expect(scenario.world.now() < deadline, "slot {} has pages that no key holds", slot);
-      scenario.RunFor(200ms);
-    }
-  }
 }
 
 void ExpectPromisesKept(Scenario& scenario, Losses losses) {
@@ -228,13 +184,6 @@ void ExpectWithinBudgets(Scenario& scenario) {
   }
 }
 
-std::string RecordsIn(const SlotStore& store) {
-  std::string records;
-  for (LogCursor cursor{}; !store.Export(cursor, SIZE_MAX / 2, {}, records);) {
-  }
-  return records;
-}
-
 void ExpectNoErrorsYet(Scenario& scenario) {
   using enum check::Outcome;
   for (const check::Operation& op : scenario.traffic.history()) {
@@ -244,8 +193,10 @@ void ExpectNoErrorsYet(Scenario& scenario) {
 }
 
 void ExpectMark(const Scenario& scenario, std::string_view mark) {
+#ifdef GIMBAL_PLANTED_BUGS
   // A planted bug must be caught by the harm that it does, not by the path that it takes.
-  if (AnyPlanted()) return;
+  if (!planted_bug.empty()) return;
+#endif
   Expect(scenario.HasReached(mark), "the mark {} was not reached", mark);
 }
 
@@ -260,11 +211,8 @@ Tally Conclude(Scenario& scenario, Losses losses) {
     CoordinatorProcess* active = scenario.cluster.ActiveCoordinator();
     return active != nullptr && scenario.cluster.IsSettled() && active->admin()->Status().healthy;
   });
-  // Until the pages of deleted collections are gone, the owner goes on changing its copy.
-  if (scenario.HasReached("collection.moved_into_pages")) ExpectNoOrphanedPages(scenario);
   ExpectEqualCopies(scenario);
   scenario.Await("donors to free their copies", [&] { return StaleCopiesAreFreed(scenario); });
-  CheckEverySlotsInvariants(scenario);
   return scenario.tally();
 }
 

@@ -22,9 +22,6 @@ void ExpectNoFlapping(Scenario& scenario, Ballast* ballast = nullptr);
 
 void ExpectWithinBudgets(Scenario& scenario);
 
-// Of every kind, with the tombstones that it keeps.
-std::string RecordsIn(const SlotStore& store);
-
 // So far clients have seen nothing but answers and redirects.
 void ExpectNoErrorsYet(Scenario& scenario);
 

@@ -16,19 +16,19 @@ class DiskScenario : public Scenario {
 
   DiskScenario(World& world, Shape shape);
 
-  // Repeats the write until it is acknowledged. An empty value deletes the key.
+  // Insists until it is acknowledged. An empty value deletes.
   void Write(const std::string& name, const std::string& value);
   void WriteSome(int count, size_t value_bytes_max = 100);
   // Each key must be as it was at `moment`, or as some later write left it.
   void ExpectStateAsOf(Instant moment);
   void ExpectLatestState() { ExpectStateAsOf(world.now()); }
-  // Demands that the slots refuse to serve, although every server is back.
+  // Every server is back, and still the slots must refuse to serve.
   void ExpectRefusal();
 
   void MendDisks();
   // Returns when no disk is in trouble or behind.
   void AwaitDisks();
-  // Moves the slots. A slow move takes a few seconds, however much the keys hold.
+  // A slow one takes a few seconds, however much the keys hold.
   void MoveSlots(bool slowly, bool new_backups);
 
   void ShutDown();

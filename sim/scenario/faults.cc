@@ -144,7 +144,7 @@ void Faults::EndAll() {
   ++endings_;
   world_.trace.Note("every fault ends");
   world_.network.Heal();
-  // Whoever was waiting for it to exit has lost timeout.
+  // Whoever was waiting for it to exit has lost patience.
   for (Process* server : std::exchange(stopping_, {})) server->Crash();
   cluster_.ReviveAll();
   for (check::Outage& outage : outages_) outage.to = std::min(outage.to, world_.now());

@@ -3,9 +3,9 @@
 #include <cstdint>
 #include <vector>
 
+#include "check/judge/judge.h"
 #include "sim/clients/client.h"
 #include "sim/cluster/cluster.h"
-#include "tools/check/judge/judge.h"
 
 namespace gimbal::sim {
 
@@ -28,9 +28,9 @@ class Faults {
   void CrashEtcdLeader();
   // The direction is as seen from `host`.
   void Cut(Host host, Host other, Direction direction = Direction::kBoth);
-  // Cuts the host off from every server, coordinator and etcd. Clients still reach it.
+  // From every server, coordinator and etcd. Clients still reach it.
   void Isolate(Host host, Direction direction = Direction::kBoth);
-  // Cuts the client off from every server but this one.
+  // Leaves the client with this server alone.
   void Strand(Client& client, ServerNumber server);
   void CutClient(Client& client, ServerNumber server);
   // Everything that the host sends to other servers takes longer.

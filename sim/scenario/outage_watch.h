@@ -4,8 +4,7 @@
 
 namespace gimbal::sim {
 
-// Times outages from the shards' own state. The clients' requests are too few for that, and sending
-// more would change the run.
+// Times outages from the shards' own state. Requests would be too few to, and would change the run.
 class OutageWatch {
  public:
   // How often Look() should be called.

@@ -23,12 +23,11 @@ class Scenario {
   Scenario(World& world, const Shape& shape, const TrafficOptions& traffic_options);
 
   void RunFor(Duration length);
-  // Like RunFor(), and returns the longest outage of writes in that time.
+  // The same, and returns the longest outage of writes in that time.
   Duration WatchFor(Duration length);
   // False if `limit` passes first. The condition is tested after every event.
   bool RunUntil(absl::FunctionRef<bool()> condition, Duration limit);
-  // Like RunUntil(), but fails the run if `limit` passes. It tests only now and then, so it suits
-  // costly conditions.
+  // The same, but fails the run; and for costly conditions, since it tests only now and then.
   void Await(std::string_view what, absl::FunctionRef<bool()> condition, Duration limit = 30s);
   void AwaitSettled();
   std::string Await(const Awaited& reply);
@@ -38,14 +37,13 @@ class Scenario {
   void Order(std::function<void(Admin&)> order);
   // Repeats `order` until a coordinator accepts or refuses it.
   absl::Status Insist(const std::function<void(Admin&, Admin::Done)>& order);
-  // Orders a move without waiting. The order may be lost or refused.
+  // Does not wait, and may come to nothing.
   void OrderMove(const MoveRequest& request);
   // Waits until the move is recorded.
   absl::Status TryMove(const MoveRequest& request);
   void Move(const MoveRequest& request);
 
-  // These apply to the move that began last. They do not wait, and the order may be lost or
-  // refused.
+  // These are for the move that began last. They do not wait, and may come to nothing.
   void OrderWay(Way way);
   void OrderCancel();
   // Waits for a coordinator that can tell.

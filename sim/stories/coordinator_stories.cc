@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "protocol/timing.h"
 #include "sim/stories/stories.h"
 #include "sim/world/describe.h"
 
@@ -59,7 +58,7 @@ void ADeafCoordinatorIsReplaced(Story& s) {
 }
 
 // The slowest recovery known: the broken links are blamed, the coordinator learns that its maps go
-// unheard, a standby takes over, the old owner is found silent, and its leases run out.
+// unheard, a standby takes over, the old owner is found silent, and its promises run out.
 void ADeafOwnerAndAnUnheardCoordinator(Story& s) {
   const Host unheard = s.cluster.ActiveCoordinator()->host();
   const Host owner = NumberOf(s.tablet().Owner());
@@ -70,20 +69,7 @@ void ADeafOwnerAndAnUnheardCoordinator(Story& s) {
   ExpectServiceBy(s, s.world.now() + kRecoveryBound);
 }
 
-// A link whose queue is full delivers a few old answers, and drops the rest. Each gap between them
-// is too short by itself to count as a broken link.
-void ATrickleOfLateAnswersHidesNoBrokenLink(Story& s) {
-  const NodeId owner = s.tablet().Owner();
-  const Instant began = s.world.now();
-  const auto dropped = s.Lose<Pong>([&](const Envelope& envelope) {
-    return envelope.to == owner && (s.world.now() - began) % 300ms < 225ms;
-  });
-  const auto queued = s.Hold<Pong>(kLease + 20ms, To(owner));
-  ExpectServiceBy(s, began + kRecoveryBound);
-  s.Saw("peer.answered_too_late");
-}
-
-// Pings are periodic, so the same peer's comes first each time that the shard's timeout ends.
+// Pings are periodic, so the same peer's comes first each time that the shard's patience ends.
 void TheMapIsAskedOfAnotherPeer(Story& s) {
   const NodeId owner = s.tablet().Owner();
   const NodeId target = s.tablet().members.back();
@@ -263,24 +249,22 @@ void ALostMachineTakesOneCopy(Story& s) {
 }  // namespace
 
 std::vector<Script> CoordinatorStories() {
-  return {
-      {"handover-needs-no-coordinator", HandoverNeedsNoCoordinator},
-      {"a-paused-coordinator-ejects-nobody", APausedCoordinatorEjectsNobody},
-      {"only-what-is-recorded-is-published", OnlyWhatIsRecordedIsPublished},
-      {"a-deaf-coordinator-is-replaced", ADeafCoordinatorIsReplaced},
-      {"a-deaf-owner-and-an-unheard-coordinator", ADeafOwnerAndAnUnheardCoordinator},
-      {"a-trickle-of-late-answers-hides-no-broken-link", ATrickleOfLateAnswersHidesNoBrokenLink},
-      {"the-map-is-asked-of-another-peer", TheMapIsAskedOfAnotherPeer},
-      {"a-name-stays-with-its-holder", ANameStaysWithItsHolder},
-      {"a-server-with-no-peers-is-missed", AServerWithNoPeersIsMissed},
-      {"an-overtaken-capped-move-still-ends", AnOvertakenCappedMoveStillEnds},
-      {"a-rebalance-waits-for-calm-after-a-repair", ARebalanceWaitsForCalmAfterARepair},
-      {"a-lost-machine-takes-one-copy", ALostMachineTakesOneCopy, {.servers_per_machine = 3}},
-      {"etcd-is-rolled-back", EtcdIsRolledBack},
-      {"etcd-is-emptied", EtcdIsEmptied},
-      {"a-standby-starts-from-a-snapshot", AStandbyStartsFromASnapshot},
-      {"a-worn-epoch-is-renewed", AWornEpochIsRenewed},
-      {"a-capped-move-uses-its-whole-cap", ACappedMoveUsesItsWholeCap}};
+  return {{"handover-needs-no-coordinator", HandoverNeedsNoCoordinator},
+          {"a-paused-coordinator-ejects-nobody", APausedCoordinatorEjectsNobody},
+          {"only-what-is-recorded-is-published", OnlyWhatIsRecordedIsPublished},
+          {"a-deaf-coordinator-is-replaced", ADeafCoordinatorIsReplaced},
+          {"a-deaf-owner-and-an-unheard-coordinator", ADeafOwnerAndAnUnheardCoordinator},
+          {"the-map-is-asked-of-another-peer", TheMapIsAskedOfAnotherPeer},
+          {"a-name-stays-with-its-holder", ANameStaysWithItsHolder},
+          {"a-server-with-no-peers-is-missed", AServerWithNoPeersIsMissed},
+          {"an-overtaken-capped-move-still-ends", AnOvertakenCappedMoveStillEnds},
+          {"a-rebalance-waits-for-calm-after-a-repair", ARebalanceWaitsForCalmAfterARepair},
+          {"a-lost-machine-takes-one-copy", ALostMachineTakesOneCopy, {.servers_per_machine = 3}},
+          {"etcd-is-rolled-back", EtcdIsRolledBack},
+          {"etcd-is-emptied", EtcdIsEmptied},
+          {"a-standby-starts-from-a-snapshot", AStandbyStartsFromASnapshot},
+          {"a-worn-epoch-is-renewed", AWornEpochIsRenewed},
+          {"a-capped-move-uses-its-whole-cap", ACappedMoveUsesItsWholeCap}};
 }
 
 }  // namespace gimbal::sim

@@ -134,17 +134,6 @@ void AFillerIsToldOfOnceRecordsToo(Story& s) {
   Expect(announced > kWrites, "the donor announced {} records", announced);
 }
 
-void ARepairEndsThoughEchoesAreSlow(Story& s) {
-  for (int key = 0; key < 50; ++key) {
-    s.See(fmt::format("SET {} {}", key, std::string(8'000, 'x')), "+OK");
-  }
-  const auto slow = s.Hold<Echo>(70ms);
-  s.Crash(s.tablet().members.back());
-  s.AwaitEpochAfter(s.tablet().epoch);
-  s.Await(
-      "the repair", [&] { return s.tablet().IsSettled(); }, 30s);
-}
-
 void NoRequestWaitsBehindBulkData(Story& s) {
   s.See("SET k old", "+OK");
   s.RunFor(200ms);
@@ -157,11 +146,7 @@ void NoRequestWaitsBehindBulkData(Story& s) {
   s.world.network.weather.bulk_delay = {};
 }
 
-// Why bulk data takes a noticeable share of a donor's time.
-enum class Cost : uint8_t { kSlowSlices, kWaitsForACpu };
-
 // The owner's writes become slow just as it begins to send bulk data.
-template <Cost kCost>
 void ADonorWhoseRequestsSufferSlowsDown(Story& s) {
   for (int key = 0; key < 200; ++key) {
     s.See(fmt::format("SET {} {}", key, std::string(80'000, 'x')), "+OK");
@@ -179,95 +164,25 @@ void ADonorWhoseRequestsSufferSlowsDown(Story& s) {
   const auto long_fill = s.Hold<SlotChunk>(5ms, [&](const Envelope& envelope) {
     const Slot slot = envelope.As<SlotChunk>()->parts.back().slot;
     is_sending |= envelope.from == owner && slot == Story::kSlot;
-    if (is_sending && envelope.from == owner && kCost == Cost::kSlowSlices) {
-      s.ServerOf(owner).SkipAhead(3ms);
-    }
     return true;
   });
   const auto slow_writes = s.Hold<Ack>(4ms, [&](const Envelope&) { return is_sending; });
   not_yet.Lift();
-  for (const Instant began = s.world.now(); !s.tablet().filling.empty();) {
-    if (kCost == Cost::kWaitsForACpu) {
-      s.ServerOf(owner)
-          .loop(owner.shard)
-          .shard()
-          .scheduler()
-          .NoteCpuWait((s.world.now() - began) / 2);
-    }
-    s.Do("SET busy 1");
-  }
+  while (!s.tablet().filling.empty()) s.Do("SET busy 1");
   s.Saw("flow.cut_the_rate");
   s.See("GET 0", "$80000");
-}
-
-// Each of the three donors misses one pull. Timeouts that doubled each time would take 350 ms.
-void ALostPullDoesNotSlowTheNextDonor(Story& s) {
-  s.traffic.Hush();
-  s.See("SET k v", "+OK");
-  const auto bulk = s.Lose<SlotPull>();
-  s.MoveTo(s.Outsider());
-  s.RunFor(200ms);
-  int pulls = 0;
-  const auto lost = s.Lose<KeyPull>([&](const Envelope&) { return ++pulls <= 3; });
-  const Awaited reply = s.Begin("GET k");
-  s.RunFor(250ms);
-  Expect(pulls == 4, "{} pulls were sent", pulls);
-  s.See(reply, "v");
-}
-
-// A write every few milliseconds, and then none.
-void PingsAndCommitPointsNeedNoPacketsOfTheirOwn(Story& s) {
-  s.traffic.Hush();
-  s.RunFor(500ms);
-  const NodeId owner = s.tablet().Owner();
-  const NodeId backup = s.tablet().members.back();
-  std::set<Instant> pings;
-  std::set<Instant> appends;
-  // Keys that expire make entries too, so this may be later than the last write.
-  Version last_entry{};
-  Version commit_sent{};
-  const auto watch_pings = s.Watch<Ping>([&](const Envelope& envelope, const Ping&) {
-    if (envelope.from == owner && envelope.to == backup) pings.insert(s.world.now());
-  });
-  const auto watch_appends = s.Watch<Append>([&](const Envelope& envelope, const Append& append) {
-    if (envelope.to != backup || !append.tablet.slots.Contains(Story::kSlot)) return;
-    commit_sent = append.commit;
-    if (append.entries.empty()) return;
-    appends.insert(s.world.now());
-    last_entry = append.entries.back().version;
-  });
-  const auto watch_acks = s.Watch<Ack>([&](const Envelope&, const Ack& ack) {
-    Expect(!ack.wants_commit, "a backup had to ask for the commit point");
-  });
-  for (int write = 0; write < 100; ++write) {
-    s.See("SET k v", "+OK");
-    s.RunFor(5ms);
-  }
-  const auto alone =
-      std::ranges::count_if(pings, [&](Instant at) { return !appends.contains(at); });
-  Expect(pings.size() >= 9 && alone <= 1, "{} of {} pings went alone", alone, pings.size());
-  Expect(s.RunUntil([&] { return commit_sent == last_entry; }, 300ms),
-         "the last commit point was never sent");
-  s.RunFor(300ms);
 }
 
 }  // namespace
 
 std::vector<Script> CostStories() {
-  return {{"a-repair-ends-though-echoes-are-slow", ARepairEndsThoughEchoesAreSlow},
-          {"a-lost-pull-does-not-slow-the-next-donor", ALostPullDoesNotSlowTheNextDonor},
-          {"pings-and-commit-points-need-no-packets-of-their-own",
-           PingsAndCommitPointsNeedNoPacketsOfTheirOwn},
-          {"priority-pulls-are-batched", PriorityPullsAreBatched},
+  return {{"priority-pulls-are-batched", PriorityPullsAreBatched},
           {"no-key-is-pulled-twice-at-once", NoKeyIsPulledTwiceAtOnce},
           {"a-donor-that-answers-is-not-avoided", ADonorThatAnswersIsNotAvoided},
           {"a-move-reads-only-its-own-slots", AMoveReadsOnlyItsOwnSlots},
           {"a-filler-is-told-of-once-records-too", AFillerIsToldOfOnceRecordsToo},
           {"no-request-waits-behind-bulk-data", NoRequestWaitsBehindBulkData},
-          {"a-donor-whose-requests-suffer-slows-down",
-           ADonorWhoseRequestsSufferSlowsDown<Cost::kSlowSlices>},
-          {"a-crowded-donor-whose-requests-suffer-slows-down",
-           ADonorWhoseRequestsSufferSlowsDown<Cost::kWaitsForACpu>}};
+          {"a-donor-whose-requests-suffer-slows-down", ADonorWhoseRequestsSufferSlowsDown}};
 }
 
 }  // namespace gimbal::sim

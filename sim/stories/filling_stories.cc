@@ -47,7 +47,7 @@ void LatePriorityPullRevivesNothing(Story& s) {
   s.See("SET k old", "+OK");
   auto bulk = s.Hold<SlotPull>(20ms);
   s.MoveTo(s.Outsider());
-  // Only the second pull of a key is stored; the first is kept transiently.
+  // Only the second pull of a key is stored; the first is glimpsed.
   if (kMissedBefore) s.See("GET k", "old");
   // Late, and yet before the puller gives up on it.
   const auto replies = s.Hold<KeyReply>(40ms);
@@ -61,8 +61,7 @@ void LatePriorityPullRevivesNothing(Story& s) {
   s.See("GET k", Story::kNil);
 }
 
-// In one turn a key is kept transiently, its slot completes and drops the key's tombstone, and it
-// is read.
+// In one turn a key is glimpsed, its slot completes and drops the key's tombstone, and it is read.
 void AGlimpseEndsWhenItsSlotIsComplete(Story& s) {
   s.See("SET k old", "+OK");
   std::deque<std::pair<NodeId, std::string>> withheld;
@@ -96,7 +95,7 @@ void AKeyThatIsReadAgainIsKept(Story& s) {
   const auto bulk = s.Lose<SlotPull>();
   s.MoveTo(s.Outsider());
   s.See("GET k", "old");
-  s.Saw("key_pull.kept_transiently");
+  s.Saw("key_pull.glimpsed");
   s.See("GET k", "old");
   const auto pulls = s.Lose<KeyPull>();
   s.See("GET k", "old");
@@ -120,7 +119,7 @@ void PipelinedReadsOfAKeyKeepTheirOrder(Story& s) {
   read("GET other");
   s.See("SET k 2", "+OK");
   s.See("SET other 2", "+OK");
-  s.RunFor(Connection::kTimeout);
+  s.RunFor(Connection::kPatience);
   // The read of the other key did not wait.
   Expect(replies == "$1\r\n2\r\n$1\r\n2\r\n$1\r\n1\r\n", "the reads gave {}", Describe(replies));
 }

@@ -1,7 +1,7 @@
-// What can go wrong with the log and with leases while the members change.
+// What can go wrong with the log and with promises while the members change.
 
-#include "protocol/timing.h"
 #include "sim/stories/stories.h"
+#include "wire/timing.h"
 
 namespace gimbal::sim {
 namespace {
@@ -89,7 +89,7 @@ void PausedOwnerWakesToNothing(Story& s) {
   WriteAsSoonAsPossible(s, before.epoch);
   s.ServerOf(before.Owner()).Resume();
   ExpectNoStaleRead(s, before.Owner());
-  s.Saw("read.lacked_a_lease");
+  s.Saw("read.lacked_a_promise");
 }
 
 // The owner hears of no change, and its pings are still answered.
@@ -103,7 +103,7 @@ void DeafOwnerIsWaitedOut(Story& s) {
   s.Move({.slots = Story::kSlots, .to = NameOf(target)});
   WriteAsSoonAsPossible(s, before.epoch);
   ExpectNoStaleRead(s, before.Owner());
-  s.Saw("owner.waited_for_old_leases");
+  s.Saw("owner.waited_for_old_promises");
 }
 
 void PromisesCountFromTheAsking(Story& s) {
@@ -118,7 +118,7 @@ void PromisesCountFromTheAsking(Story& s) {
 }
 
 // The source is cut off before its seal, and a backup crashes after its own: two changes then
-// follow each other within one lease.
+// follow each other within one promise.
 void TheWaitPassesToTheNextEpoch(Story& s) {
   s.See("SET k old", "+OK");
   const Tablet before = s.tablet();
@@ -243,7 +243,7 @@ void InheritedEntryIsNotReadPast(Story& s) {
   const Tablet before = s.tablet();
   s.See("SET k new", "+OK");
   s.Crash(before.Owner());
-  s.AwaitMark("owner.waited_for_old_leases");
+  s.AwaitMark("owner.waited_for_old_promises");
   s.RunFor(5ms);
   s.See("GET k", "new");
   s.Saw("install.inherited_an_entry");
@@ -262,7 +262,7 @@ void ExpiryIsTheOwnersDecision(Story& s) {
   Expect(gone, "the key did not expire");
 }
 
-// Between the install and the start, while the paused member's leases run out.
+// Between the install and the start, while the paused member's promises run out.
 template <size_t kPaused>
 void ReadsPassTheOwnersOwnWritesInAFailover(Story& s) {
   s.See("SET k old", "+OK");
@@ -271,7 +271,7 @@ void ReadsPassTheOwnersOwnWritesInAFailover(Story& s) {
   s.Pause(before.members[kPaused]);
   Awaited write;
   if (kPaused != 0) write = s.BeginAt(before.Owner(), "SET k new");
-  s.AwaitMark("owner.waited_for_old_leases");
+  s.AwaitMark("owner.waited_for_old_promises");
   s.RunFor(10ms);
   if (kPaused == 0) write = s.BeginAt(s.tablet().Owner(), "SET k new");
   s.RunFor(5ms);
@@ -280,14 +280,14 @@ void ReadsPassTheOwnersOwnWritesInAFailover(Story& s) {
   s.See(write, "+OK");
 }
 
-// The target finds the source silent, and waits out its leases, in one and the same time.
+// The target finds the source silent, and waits out its promises, in one and the same time.
 void AMoveAcrossAnUnnoticedCutWaitsOnlyForAPromise(Story& s) {
   const ServerNumber target = s.Outsider();
   s.faults.Cut(target, NumberOf(s.tablet().Owner()));
   s.Move({.slots = Story::kSlots, .to = NameOf(target)});
   const Duration outage = s.WatchFor(1s);
-  Expect(outage <= kLease + kLeaseMargin + 30ms, "writes stalled for {} ms", outage / 1ms);
-  s.Saw("owner.waited_for_old_leases");
+  Expect(outage <= kPromise + kPromiseMargin + 30ms, "writes stalled for {} ms", outage / 1ms);
+  s.Saw("owner.waited_for_old_promises");
 }
 
 // Its seals would arrive, and their answers would not.
@@ -303,26 +303,11 @@ void ATargetThatHearsNoOldMemberSealsNone(Story& s) {
   Expect(s.tablet().started && !Includes(old, s.tablet().Owner()), "the move was left undone");
 }
 
-// The first move finds the cut. The second goes through the backups, which reach both sides.
-void AMoveAcrossAKnownCutCausesNoPause(Story& s) {
-  const Nodes old = s.tablet().members;
-  ServerNumber target = s.Outsider();
-  while (s.SharesATablet(target, old)) target = s.Outsider();
-  s.faults.Cut(target, NumberOf(old.front()));
-  const Slot last = s.tablet().slots.last;
-  s.Move({.slots = {last, last}, .to = NameOf(target)});
-  s.RunFor(kRecoveryBound);
-  s.Scenario::Move({.slots = Story::kSlots, .to = NameOf(target)});
-  const Duration outage = s.WatchFor(kRecoveryBound);
-  Expect(outage <= 20ms, "writes stalled for {} ms", outage / 1ms);
-  Expect(NumberOf(s.tablet().Owner()) == target, "the move was left undone");
-}
-
-// It still asks for leases, and blaming its links takes longer than finding it silent.
+// It still asks for promises, and blaming its links takes longer than finding it silent.
 void ADeafMemberGetsNoPromise(Story& s) {
   s.faults.Isolate(NumberOf(s.tablet().Owner()), Direction::kIncoming);
   const Duration outage = s.WatchFor(kRecoveryBound);
-  Expect(outage <= kSuspicion + 2 * kPingInterval + kLease + kLeaseMargin,
+  Expect(outage <= kSuspicion + 2 * kPingInterval + kPromise + kPromiseMargin,
          "writes stalled for {} ms", outage / 1ms);
 }
 
@@ -332,7 +317,6 @@ std::vector<Script> HandoverStories() {
   return {
       {"reads-pass-writes-while-an-owner-is-replaced", ReadsPassTheOwnersOwnWritesInAFailover<0>},
       {"reads-pass-writes-while-a-backup-is-replaced", ReadsPassTheOwnersOwnWritesInAFailover<1>},
-      {"a-move-across-a-known-cut-causes-no-pause", AMoveAcrossAKnownCutCausesNoPause},
       {"write-caught-by-a-handover-is-answered", WriteCaughtByAHandoverIsAnswered},
       {"unreplicated-write-is-never-shown", UnreplicatedWriteIsNeverShown},
       {"backup-waits-for-a-pending-entry", BackupWaitsForAPendingEntry},

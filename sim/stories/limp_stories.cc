@@ -112,21 +112,6 @@ void ASlowServerIsNotEjectedWhileItFills(Story& s) {
   ExpectEjection(s, target);
 }
 
-// The request spends 700 ms on its way, and then cannot commit.
-void AServerBehindALongQueueAnswersInTime(Story& s) {
-  const NodeId slow = s.tablet().Owner();
-  s.faults.CrashEveryCoordinator();
-  for (Host from = 0; from <= s.console.host(); ++from) {
-    if (from != NumberOf(slow)) s.world.network.Slow(from, NumberOf(slow), 700ms);
-  }
-  const auto lost = s.Lose<Ack>(To(slow));
-  s.traffic.Hush();
-  s.RunFor(100ms);
-  const Instant sent_at = s.world.now();
-  s.See(s.BeginAt(slow, "SET k v"), "-UNCERTAIN");
-  Expect(s.world.now() - sent_at < 2s, "the answer was late");
-}
-
 }  // namespace
 
 std::vector<Script> LimpStories() {
@@ -136,7 +121,6 @@ std::vector<Script> LimpStories() {
           {"a-limping-server-returns-only-when-well", ALimpingServerReturnsOnlyWhenWell},
           {"with-no-replacement-a-limping-owner-stays-a-backup",
            WithNoReplacementALimpingOwnerStaysABackup},
-          {"a-server-behind-a-long-queue-answers-in-time", AServerBehindALongQueueAnswersInTime},
           {"when-many-are-slow-none-is-ejected", WhenManyAreSlowNoneIsEjected},
           {"nobody-is-ejected-on-a-noisy-network", NobodyIsEjectedOnANoisyNetwork},
           {"a-slow-server-is-not-ejected-while-it-fills", ASlowServerIsNotEjectedWhileItFills}};

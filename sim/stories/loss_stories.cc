@@ -153,12 +153,12 @@ void AReplacedFillerClaimsNoLoss(Story& s) {
     if (!is_among(s.tablet().members, NumberOf(donor))) continue;
     if (NumberOf(s.tablet().Owner()) != NumberOf(donor)) s.MoveTo(NumberOf(donor));
     settle();
-    ServerNumber unauthenticated = 0;
-    while (unauthenticated == NumberOf(filler) || is_among(donors, unauthenticated) ||
-           is_among(s.tablet().members, unauthenticated)) {
-      ++unauthenticated;
+    ServerNumber stranger = 0;
+    while (stranger == NumberOf(filler) || is_among(donors, stranger) ||
+           is_among(s.tablet().members, stranger)) {
+      ++stranger;
     }
-    s.MoveTo(unauthenticated);
+    s.MoveTo(stranger);
     settle();
   }
   s.faults.EndAll();

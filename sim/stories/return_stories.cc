@@ -66,20 +66,6 @@ void OnlyWhatWasMissedIsCopied(Story& s) {
   s.See(s.BeginAt(away, "GET fresh"), "new");
 }
 
-// It shares no tablet with the others while it is away, so nothing else would test its links.
-void AMemberWithABrokenLinkIsNotRecalled(Story& s) {
-  const Tablet before = s.tablet();
-  const NodeId away = before.members[1];
-  const auto stalled = SendAway(s, away);
-  s.AwaitEpochAfter(before.epoch);
-  const Epoch epoch = s.tablet().epoch;
-  s.faults.EndAll();
-  s.faults.Cut(NumberOf(away), NumberOf(before.members[2]));
-  s.RunFor(1500ms);
-  s.Saw("coordinator.server_returned");
-  Expect(s.tablet().epoch == epoch, "the members changed again");
-}
-
 void DeleteOldRecords(Story& s) {
   for (int i = 1; i < kOldRecords; ++i) s.See(fmt::format("DEL old-{}", i), ":1");
 }
@@ -176,7 +162,7 @@ void ALastCopyIsRepairedWithoutWaiting(Story& s) {
   const Nodes before = s.tablet().members;
   s.Pause(before[1]);
   s.RunFor(500ms);
-  Expect(s.tablet().AwaitsAnAbsentMember(), "the first repair does not wait");
+  Expect(s.tablet().AwaitsAnAbsentee(), "the first repair does not wait");
   s.Pause(before[2]);
   s.Await(
       "the repair", [&] { return s.tablet().IsSettled(); }, 2s);
@@ -204,7 +190,6 @@ std::vector<Script> ReturnStories() {
           {"a-blip-copies-nothing-and-restores-the-layout", ABlipCopiesNothingAndRestoresTheLayout},
           {"a-member-that-relapses-at-once-is-not-recalled-again",
            AMemberThatRelapsesAtOnceIsNotRecalledAgain},
-          {"a-member-with-a-broken-link-is-not-recalled", AMemberWithABrokenLinkIsNotRecalled},
           {"a-last-copy-is-repaired-without-waiting", ALastCopyIsRepairedWithoutWaiting},
           {"an-owner-is-sent-only-what-it-missed", OnlyWhatWasMissedIsCopied<0>},
           {"a-backup-is-sent-only-what-it-missed", OnlyWhatWasMissedIsCopied<1>},

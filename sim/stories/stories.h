@@ -8,7 +8,7 @@
 
 namespace gimbal::sim {
 
-// One story: a script that sets up one hazard, and checks the outcome.
+// Walks into one trap.
 struct Script {
   std::string_view name;
   void (*tell)(Story&);
@@ -19,8 +19,6 @@ std::vector<Script> FillingStories();
 std::vector<Script> HandoverStories();
 std::vector<Script> CoordinatorStories();
 std::vector<Script> CompoundStories();
-std::vector<Script> LuaStories();
-std::vector<Script> CollectionStories();
 std::vector<Script> CostStories();
 std::vector<Script> LossStories();
 std::vector<Script> DiskStories();
@@ -30,7 +28,7 @@ std::vector<Script> WayStories();
 std::vector<Script> LimpStories();
 std::vector<Script> DepartureStories();
 
-// Returns all the scripts as cases, named story/NAME.
+// All of those, as story/NAME.
 std::vector<Case> Stories();
 
 }  // namespace gimbal::sim

@@ -14,7 +14,7 @@ class Obstacle {
  public:
   using Filter = std::function<bool(const Envelope&)>;
 
-  // If `hold` is zero, the messages are lost.
+  // With no `hold`, they are lost.
   Obstacle(Network& network, Filter filter, Duration hold);
   Obstacle(const Obstacle&) = delete;
   ~Obstacle() { Lift(); }
@@ -69,7 +69,7 @@ class Story : public Scenario {
   NodeId MoveTo(ServerNumber target, bool new_backups = false);
   NodeId AwaitEpochAfter(Epoch epoch);
 
-  // Orders the drain, and does not wait for it.
+  // Only gives the order.
   void Drain(ServerNumber server);
 
   void Crash(NodeId node) { faults.Crash(ServerOf(node)); }

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/timing.h"
 #include "sim/stories/stories.h"
 #include "sim/world/describe.h"
+#include "wire/timing.h"
 
 namespace gimbal::sim {
 namespace {

@@ -8,7 +8,7 @@
 #include <memory>
 #include <typeinfo>
 
-#include "protocol/codec.h"
+#include "wire/codec.h"
 
 namespace gimbal::sim {
 namespace {

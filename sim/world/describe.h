@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "protocol/message.h"
+#include "wire/message.h"
 
 namespace gimbal::sim {
 
@@ -17,7 +17,7 @@ std::string Describe(NodeId node);
 std::string Describe(SlotRange slots);
 std::string Describe(const Tablet& tablet);
 std::string Describe(const Message& message);
-// Returns the bytes escaped, and cut short if they are long.
+// Escaped, and cut short.
 std::string Describe(std::string_view bytes);
 
 }  // namespace gimbal::sim

@@ -9,10 +9,10 @@
 #include <utility>
 #include <vector>
 
-#include "protocol/message.h"
 #include "sim/world/random.h"
 #include "sim/world/scheduler.h"
 #include "sim/world/trace.h"
+#include "wire/message.h"
 
 namespace gimbal::sim {
 
@@ -108,7 +108,7 @@ class Network {
   absl::flat_hash_map<NodeId, Attachment> nodes_;
   absl::flat_hash_map<std::pair<Host, Host>, Link> links_;
   std::list<Tap> taps_;
-  // Some of the messages that meet a cut stay in a socket's buffer, and arrive long out of date.
+  // Some of what meets a cut stays in a socket's buffer, and arrives long out of date.
   std::vector<Packet> behind_cuts_;
   std::string scratch_;
 };

@@ -9,7 +9,7 @@ namespace gimbal::sim {
 namespace {
 
 constexpr int64_t kMillion = 1'000'000;
-// Two clocks' rates then differ by up to the 2% that leases allow for.
+// Two clocks' rates then differ by up to the 2% that promises allow for.
 constexpr int64_t kDriftPpmMax = 10'000;
 constexpr WallMs kWallOrigin = 1'800'000'000'000;
 

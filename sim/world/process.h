@@ -32,9 +32,6 @@ class Process : public Clock {
   bool alive() const { return state_ != State::kDead; }
   bool running() const { return state_ == State::kRunning; }
 
-  // Moves this process's clock on, as if what it is doing had taken so long.
-  void SkipAhead(Duration time) { origin_ += time; }
-
   // None of these may be called inside the process's own turn.
   void Pause();
   void Resume();
@@ -47,7 +44,7 @@ class Process : public Clock {
   World& world_;
   const Host host_;
   const std::string name_;
-  Instant origin_;
+  const Instant origin_;
   const int64_t drift_ppm_;
   const Duration wall_skew_;
   State state_ = State::kRunning;

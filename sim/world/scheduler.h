@@ -39,7 +39,7 @@ class Scheduler {
   Instant now_{};
   uint64_t events_ = 0;
   std::priority_queue<Due> queue_;
-  // The tasks are kept apart from the heap, so that reordering it moves little memory.
+  // Apart from the queue, so that sifting it moves little.
   std::vector<Task> tasks_;
   std::vector<uint32_t> free_tasks_;
 };

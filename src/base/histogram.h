@@ -17,7 +17,7 @@ class Histogram {
   static constexpr Duration kForever = Duration::max();
 
   Histogram() = default;
-  // Restores a histogram from its buckets(), forever_count() and finite_max().
+  // Restores one from its buckets(), forever_count() and finite_max().
   Histogram(std::vector<uint64_t> buckets, uint64_t forever_count, Duration finite_max);
 
   void Record(Duration duration);

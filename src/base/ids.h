@@ -11,7 +11,7 @@ namespace gimbal {
 // One incarnation of a server: drawn at random at each start, and never zero.
 enum class ServerId : uint64_t {};
 
-// The address of a message: a shard of a server or, if there is no server, the n-th coordinator.
+// One end of a conversation: a shard of a server or, with no server, the n-th coordinator.
 struct NodeId {
   ServerId server{};
   uint16_t shard = 0;
@@ -27,8 +27,8 @@ struct NodeId {
   }
 };
 
-// Numbers the successive memberships of a slot, from 1. Two tablets may have the same epoch, but a
-// slot never has one twice.
+// Numbers the memberships of a slot, from 1. Two tablets may share a number; one slot never
+// sees it twice.
 enum class Epoch : uint32_t {};
 
 // A position in a slot's log, and the version of what was written there: the epoch that ordered
@@ -52,16 +52,12 @@ constexpr uint64_t SequenceOf(Version version) {
   return static_cast<uint64_t>(version) & kSequenceMax;
 }
 
-// A range of versions that excludes its start and includes its end. The default holds all versions.
+// The versions after one, up to and with another. By default, all.
 struct VersionRange {
   Version after{};
   Version through{~uint64_t{0}};
 
   bool Contains(Version version) const { return after < version && version <= through; }
 };
-
-// A position in an export of one slot's records. Only the store that made it can interpret it. Zero
-// is the beginning.
-enum class LogCursor : uint64_t {};
 
 }  // namespace gimbal

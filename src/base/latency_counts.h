@@ -13,14 +13,14 @@ namespace gimbal {
 // times a second and to give Prometheus a series each. Benchmarks use the finer Histogram.
 class LatencyCounts {
  public:
-  // The upper edge of each bucket, inclusive. One more bucket takes all longer durations.
+  // The upper edges, which belong to their buckets. One more bucket takes the rest.
   static constexpr auto kEdges = std::to_array<Duration>(
       {5us, 7us,    10us, 15us, 20us, 30us, 50us, 60us, 100us, 150us, 200us, 300us, 500us, 700us,
        1ms, 1500us, 2ms,  3ms,  5ms,  7ms,  10ms, 20ms, 50ms,  100ms, 200ms, 500ms, 1s,    2s});
 
   void Record(Duration duration, uint64_t times = 1);
   void Add(const LatencyCounts& other, uint64_t times = 1);
-  // Returns the counts that were added after `earlier` was copied from this object.
+  // What has been recorded since it was equal to `earlier`.
   LatencyCounts Since(const LatencyCounts& earlier) const;
 
   // Interpolated within its bucket, as Prometheus does; zero if there are none.

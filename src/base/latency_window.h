@@ -35,7 +35,7 @@ class LatencyWindow {
  private:
   static constexpr int kExactBits = 5;
   static constexpr size_t kBucketsPerDoubling = 1 << (kExactBits - 1);
-  // The longest latency that is told apart is 2^20 microseconds, about a second.
+  // About a second.
   static constexpr int kMicrosBits = 20;
   static constexpr int64_t kMicrosMax = (1 << kMicrosBits) - 1;
 

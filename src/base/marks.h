@@ -23,10 +23,8 @@ inline void Mark(std::string_view name) {
 #ifdef GIMBAL_PLANTED_BUGS
 inline thread_local std::string_view planted_bug;
 inline bool Planted(std::string_view bug) { return bug == planted_bug; }
-inline bool AnyPlanted() { return !planted_bug.empty(); }
 #else
 constexpr bool Planted(std::string_view /*bug*/) { return false; }
-constexpr bool AnyPlanted() { return false; }
 #endif
 
 }  // namespace gimbal

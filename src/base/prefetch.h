@@ -6,8 +6,7 @@ namespace gimbal {
 
 inline constexpr size_t kCacheLineBytes = 64;
 
-// How many cache lines to prefetch for a typical record, and how far ahead loops over records do
-// so.
+// Loops over records fetch a typical record's worth, this far ahead.
 inline constexpr size_t kLinesPerRecord = 4;
 inline constexpr size_t kPrefetchBytes = 2048;
 

@@ -18,18 +18,7 @@ inline constexpr size_t kSlotCount = 16384;
 // Redis Cluster's mapping: CRC16 of the key, or of its {hash tag}.
 Slot SlotOfKey(std::string_view key);
 
-// A key whose slot has been worked out already, so that it is not hashed twice.
-struct KnownSlot {
-  std::string_view key;
-  Slot slot = 0;
-
-  // The same as SlotOfKey(). The key is recognized by its address.
-  Slot Of(std::string_view any) const {
-    return any.data() == key.data() && any.size() == key.size() ? slot : SlotOfKey(any);
-  }
-};
-
-// Returns a short key, made of digits, that hashes to the slot.
+// A number that hashes to the slot.
 const std::string& ShortKeyOf(Slot slot);
 
 // Both ends are included.

@@ -26,11 +26,9 @@ class Clock {
  public:
   virtual ~Clock() = default;
 
-  // Keeps counting while the process or the machine is suspended: leases depend on that.
+  // Keeps counting while the process or the machine is suspended: promises depend on that.
   virtual Instant Now() const = 0;
   virtual WallMs WallNow() const = 0;
-  // The processor time that the calling thread has used. In virtual time, work takes none.
-  virtual Duration ThreadTime() const { return {}; }
 };
 
 }  // namespace gimbal

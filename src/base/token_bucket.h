@@ -12,7 +12,7 @@ namespace gimbal {
 // rate has become by then, so the size of one piece is not limited.
 class TokenBucket {
  public:
-  // Unspent bytes accumulate for up to `burst`, which makes up for a loop that wakes late.
+  // What is not spent is saved for up to `burst`, which makes up for a loop that wakes late.
   explicit TokenBucket(Duration burst) : burst_(burst) {}
 
   // A negative number gives back what was spent and not used.

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
-gimbal_layer(cli gimbal_bench gimbal_check gimbal_server gimbal_proxy gimbal_transfer
+gimbal_layer(cli gimbal_bench gimbal_check gimbal_node gimbal_proxy gimbal_transfer
              CLI11::CLI11 nlohmann_json::nlohmann_json)
 
 add_library(gimbal_main OBJECT gimbal_main.cc)
@@ -19,7 +19,7 @@ endif()
 
 # For the tests of upgrades: the same program, as if one and two formats later.
 foreach(ahead 1 2)
-  add_executable(gimbal-ahead-${ahead} $<TARGET_OBJECTS:gimbal_main> ../protocol/format.cc)
+  add_executable(gimbal-ahead-${ahead} $<TARGET_OBJECTS:gimbal_main> ../wire/format.cc)
   target_compile_definitions(gimbal-ahead-${ahead} PRIVATE GIMBAL_FORMATS_AHEAD=${ahead})
   target_link_libraries(gimbal-ahead-${ahead} PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,gimbal_cli>")
 endforeach()

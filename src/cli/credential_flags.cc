@@ -33,8 +33,7 @@ CLI::Option* AddSecretFlag(CLI::App& app, const std::string& flag, std::string& 
 }
 
 CLI::Option* AddCaFlag(CLI::App& app, const std::string& flag, std::string& ca_file) {
-  return AddFileFlag(app, flag,
-                     "Connect with TLS, and trust the certificate authority in this file.",
+  return AddFileFlag(app, flag, "Use TLS, and trust the certificates that this authority signed",
                      [&ca_file](const std::string& path) {
                        LoadOrThrow({.ca = path});
                        ca_file = path;
@@ -52,24 +51,21 @@ void AlsoFromEnvironment(CLI::Option* option) {
 void AddCredentialFlags(CLI::App& app, Credentials& credentials) {
   if (credentials.has_peers) {
     AddSecretFlag(app, "--secret-file", credentials.peer_secret, kSecretBytesMin,
-                  "Read the cluster's secret from this file. All servers and coordinators must "
-                  "have the same one.");
+                  "The secret that all servers and coordinators share");
   }
   CredentialFiles& files = credentials.files;
-  AddFileFlag(app, "--token-file", "Require the token in this file from callers of the HTTP port.",
+  AddFileFlag(app, "--token-file", "The token that its HTTP port demands",
               [&](const std::string& path) {
                 credentials.token.Set(OrThrow("--token-file", ReadSecret(path, kSecretBytesMin)));
                 files.token = path;
               });
   // CLI11 runs these in the order in which they are added.
-  CLI::Option* ca = AddFileFlag(
-      app, "--tls-ca", "Trust peers whose certificates were signed by the authority in this file.",
-      [&](const std::string& path) { files.tls.ca = path; });
-  CLI::Option* key =
-      AddFileFlag(app, "--tls-key", "Read the private key of --tls-cert from this file.",
-                  [&](const std::string& path) { files.tls.key = path; });
+  CLI::Option* ca = AddFileFlag(app, "--tls-ca", "Who signed its peers' certificates",
+                                [&](const std::string& path) { files.tls.ca = path; });
+  CLI::Option* key = AddFileFlag(app, "--tls-key", "The key of its certificate",
+                                 [&](const std::string& path) { files.tls.key = path; });
   CLI::Option* certificate =
-      AddFileFlag(app, "--tls-cert", "Use TLS on every port, with the certificate in this file.",
+      AddFileFlag(app, "--tls-cert", "Speak only TLS, on every port, with this certificate",
                   [&](const std::string& path) {
                     files.tls.certificate = path;
                     credentials.tls = LoadOrThrow(files.tls);
@@ -80,9 +76,7 @@ void AddCredentialFlags(CLI::App& app, Credentials& credentials) {
 }
 
 void AddUsersFlag(CLI::App& app, Credentials& credentials) {
-  AddFileFlag(app, "--users-file",
-              "Require clients to log in as one of the users in this file. Each line has a name, "
-              "read-only or read-write, and a password.",
+  AddFileFlag(app, "--users-file", "Lines of NAME read-only|read-write PASSWORD",
               [&credentials](const std::string& path) {
                 credentials.users = OrThrow("--users-file", ReadUsers(path));
                 credentials.files.users = path;
@@ -91,17 +85,16 @@ void AddUsersFlag(CLI::App& app, Credentials& credentials) {
 
 void AddLoginFlags(CLI::App& app, client::Login& login, const std::string& system) {
   const std::string prefix = system.empty() ? "--" : "--" + system + "-";
-  AlsoFromEnvironment(app.add_option(prefix + "user", login.user,
-                                     "Log in as this user. Without it, the user is \"default\".")
+  AlsoFromEnvironment(app.add_option(prefix + "user", login.user, "Whom to log in as [default]")
                           ->group("Credentials"));
-  AlsoFromEnvironment(AddSecretFlag(app, prefix + "password-file", login.password, 1,
-                                    "Read the user's password from this file."));
+  AlsoFromEnvironment(
+      AddSecretFlag(app, prefix + "password-file", login.password, 1, "Has that user's password"));
   AlsoFromEnvironment(AddCaFlag(app, prefix + "tls-ca", login.tls_ca_file));
 }
 
 void AddAdminLoginFlags(CLI::App& app, AdminLogin& login) {
-  AlsoFromEnvironment(AddSecretFlag(app, "--token-file", login.token, 1,
-                                    "Read the token for the admin API from this file."));
+  AlsoFromEnvironment(
+      AddSecretFlag(app, "--token-file", login.token, 1, "Has the admin API's token"));
   AlsoFromEnvironment(AddCaFlag(app, "--tls-ca", login.tls_ca_file));
 }
 

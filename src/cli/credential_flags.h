@@ -6,7 +6,7 @@
 #include <string>
 
 #include "gimbal/client.h"
-#include "server/credentials.h"
+#include "node/credentials.h"
 
 namespace gimbal {
 

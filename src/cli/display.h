@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "server/coordinator/admin_json.h"
+#include "node/coordinator/admin_json.h"
 
 namespace gimbal {
 

@@ -49,8 +49,7 @@ CLI::Option* AddCpusFlag(CLI::App& app, std::vector<int>& cpus, const std::strin
 
 void AddAtFlag(CLI::App& app, std::vector<Endpoint>& coordinators) {
   coordinators = {{"127.0.0.1", 7400}};
-  AddEndpointsFlag(app, "--at", coordinators,
-                   "The addresses of one or more coordinators. The default is 127.0.0.1:7400.")
+  AddEndpointsFlag(app, "--at", coordinators, "Any of the coordinators [127.0.0.1:7400]")
       ->envname("GIMBAL_AT");
 }
 

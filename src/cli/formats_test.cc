@@ -14,13 +14,13 @@
 #include <map>
 #include <sstream>
 
-#include "command/collection/encoding.h"
-#include "coordinator/reconcile/moves.h"
+#include "command/data/hash_value.h"
+#include "coordinator/decide/moves.h"
+#include "disk/checked_frame.h"
+#include "disk/log_format.h"
 #include "io/peer/frame.h"
 #include "io/peer/handshake.h"
-#include "persistence/checked_frame.h"
-#include "persistence/log_format.h"
-#include "tools/transfer/backup_file.h"
+#include "transfer/backup_file.h"
 
 namespace gimbal {
 namespace {
@@ -86,7 +86,7 @@ class Description {
 
 std::string SampleRecords() {
   std::string hash;
-  collection::AppendPair({"field", "value"}, hash);
+  HashValue::AppendField({"field", "value"}, hash);
   std::string run;
   AppendRecord({{"string"}, "value", Next(StartOf(Epoch{3}))}, run);
   AppendRecord({{"hash"}, hash, Version{2}, ValueType::kHash, 1'700'000'000'000}, run);
@@ -126,7 +126,7 @@ void ExpectUnchanged(const Description& description, std::string_view kind, uint
   if (std::getenv("GIMBAL_WRITE_FORMATS") != nullptr) std::ofstream(path) << description.Text();
   EXPECT_EQ((std::ostringstream() << std::ifstream(path).rdbuf()).str(), description.Text())
       << "This is not the format in " << path << ". If that one has been released, keep to the "
-      << "rules in src/protocol/format.h and raise its number. Then record the new one:\n"
+      << "rules in src/wire/format.h and raise its number. Then record the new one:\n"
       << "  ninja -C build cli_test && GIMBAL_WRITE_FORMATS=1 build/cli_test";
 }
 
@@ -201,7 +201,7 @@ TEST(Formats, FilesChangeOnlyWithTheirNumber) {
   description.AddBytes("sample: a frame's head", FrameHead(FileKind::kLog, std::string(999, 'x')));
 
   std::ostringstream backup;
-  transfer::BackupFileWriter writer(backup);
+  transfer::BackupWriter writer(backup);
   writer.Add(SampleRecords());
   writer.Finish();
   description.AddBytes("sample: a backup", backup.str());

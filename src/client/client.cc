@@ -3,10 +3,10 @@
 #include <utility>
 
 #include "client/command_kinds.h"
-#include "client/keyspace_commands.h"
 #include "client/net/reactor.h"
 #include "client/object_pool.h"
 #include "client/routing/router.h"
+#include "client/sweeps.h"
 
 namespace gimbal::client {
 namespace {

@@ -11,6 +11,8 @@
 
 #include "client/fake_shard.h"
 #include "client/net/reactor.h"
+#include "client/net/send_window.h"
+#include "client/routing/hedging.h"
 
 namespace {
 
@@ -20,17 +22,12 @@ std::atomic<int> look_ups_begun = 0;
 }  // namespace
 
 // Stands in for libc's: "slow.test" is the loopback address, once a test lets DNS answer.
-// "brief.test" is the same, after a moment.
 extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints,
                            addrinfo** found) {
   if (std::string_view(host) == "slow.test" && (hints->ai_flags & AI_NUMERICHOST) == 0) {
     ++look_ups_begun;
     for (int i = 0; i < 20'000 && !dns_answers; ++i) usleep(1000);
     host = dns_answers ? "127.0.0.1" : "";
-  }
-  if (std::string_view(host) == "brief.test" && (hints->ai_flags & AI_NUMERICHOST) == 0) {
-    usleep(20'000);
-    host = "127.0.0.1";
   }
   const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
   return real(host, port, hints, found);
@@ -148,17 +145,6 @@ TEST_F(ClientTest, ASlowLookUpOfANameHoldsUpOnlyTheRequestsForThatHost) {
   EXPECT_EQ(redirected, "1");
 }
 
-TEST_F(ClientTest, ACallerThatPollsSeldomStillConnectsByName) {
-  SetStockOwner(0);
-  Client client({.seeds = {fmt::format("brief.test:{}", shards_[0].port())}});
-  for (int polls = 0; polls < 20 && shards_[0].connections() == 0; ++polls) {
-    client.Poll(0ms);
-    std::this_thread::sleep_for(600ms);  // The answer goes stale.
-    shards_[0].Serve(map_);
-  }
-  EXPECT_GT(shards_[0].connections(), 0);
-}
-
 TEST_F(ClientTest, ARedirectedReadGoesToAnOldBackupAndAWriteToTheNewOwner) {
   SetMembers({0, 1, 2});
   Connect();
@@ -253,31 +239,6 @@ TEST_F(ClientTest, AWriteThatWaitsHoldsUpNoRead) {
   ASSERT_TRUE(client_->Set("held", "v", [](const Result&) { FAIL(); }));
   RunUntil([&] { return shards_[0].script.empty(); });
   EXPECT_EQ(Get(), "0");
-}
-
-TEST_F(ClientTest, LargeRequestsAndRepliesUseASecondConnection) {
-  SetMembers({0});
-  Connect({.timeout = 30s, .large_apart = true});
-  EXPECT_EQ(Get(), "0");
-  RunUntil([&] { return shards_[0].connections() == 1; });
-  const std::string large(100'000, 'v');
-  shards_[0].script = {"-LARGE\r\n", fmt::format("${}\r\n{}\r\n", large.size(), large)};
-  EXPECT_EQ(Get(), large);
-  EXPECT_EQ(shards_[0].connections(), 2);
-
-  shards_[0].script = {":1\r\n", ":2\r\n"};
-  shards_[0].received.clear();
-  ASSERT_TRUE(client_->Set("first", std::string(1 << 20, 'v'), [](const Result&) {}));
-  EXPECT_EQ(Set().outcome, Outcome::kOk);
-  EXPECT_THAT(shards_[0].received.front(), testing::StartsWith("SETV k "));
-}
-
-TEST_F(ClientTest, ALargeReadLeavesAServerThatDoesNotAnswerPings) {
-  SetMembers({0, 1});
-  Connect({.timeout = 30s, .large_apart = true});
-  EXPECT_EQ(Get(), "0");
-  shards_[0].paused = true;
-  EXPECT_EQ(Get(std::string(100'000, 'k')), "1");
 }
 
 TEST_F(ClientTest, AServerThatCannotMultiplexIsAskedAtItsShardsPorts) {
@@ -489,6 +450,43 @@ TEST_F(ClientTest, ReadsForAServerWithAQueueLeaveTogether) {
   EXPECT_GT(Reactor::Now() - began, 20ms);
   shards_[0].paused = false;
   RunUntil([&] { return unfinished == 0; });
+}
+
+TEST(SendWindow, ClosesOnlyBehindSeveralRequestsInAQueue) {
+  const Instant now{1s};
+  SendWindow window;
+  window.NoteSent(now);
+  for (int i = 0; i < 100; ++i) window.NoteAnswered(30ms);
+  EXPECT_LE(window.ClosedUntil(50, 100), now) << "the link is only long";
+
+  for (int i = 0; i < 100; ++i) window.NoteAnswered(40ms);
+  EXPECT_GT(window.ClosedUntil(2, 100), now + 30ms);
+  EXPECT_LE(window.ClosedUntil(1, 100), now);
+  EXPECT_LE(window.ClosedUntil(2, 100'000), now) << "the packets are full already";
+
+  window.NoteAnswered(1h);
+  EXPECT_LE(window.ClosedUntil(2, 100), now + 100ms);
+}
+
+TEST(Hedging, WaitsLongerOnlyWhenMostAnswersAreSlow) {
+  Hedging hedging(0.05);
+  for (int i = 0; i < 1000; ++i) hedging.NoteAnswer(i % 3 == 0 ? 8ms : 100us);
+  EXPECT_LE(hedging.delay(), 3ms);
+  for (int i = 0; i < 1000; ++i) hedging.NoteAnswer(8ms);
+  EXPECT_GT(hedging.delay(), 7ms);
+  for (int i = 0; i < 200; ++i) hedging.NoteAnswer(100us);
+  EXPECT_LE(hedging.delay(), 3ms);
+}
+
+TEST(Hedging, FindsThe99thPercentileAndKeepsToItsShare) {
+  Hedging hedging(0.05);
+  int hedges = 0;
+  for (int i = 0; i < 100'000; ++i) {
+    hedging.NoteAnswer(i * 617 % 1000 * 2us);
+    hedges += hedging.TakeCredit();
+  }
+  EXPECT_NEAR(hedging.delay() / 1us, 1980, 200);
+  EXPECT_NEAR(hedges, 5000, 110);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@
 namespace gimbal {
 
 struct HostAndPort {
-  // Redis may leave the host empty, which means the host that was asked.
+  // Redis may leave it empty, for the host that was asked.
   std::string_view host;
   uint16_t port = 0;
 };

@@ -24,21 +24,12 @@ Kinds ListKinds() {
   add(CommandKind::kRead, {"get", "mget", "strlen", "getrange", "getv", "slotdump"});
   add(CommandKind::kRead, {"hget", "hmget", "hgetall", "hexists", "hlen", "hstrlen", "hscan"});
   add(CommandKind::kRead, {"hkeys", "hvals", "exists", "touch", "type", "ttl", "pttl"});
-  add(CommandKind::kRead, {"expiretime", "pexpiretime", "eval_ro", "evalsha_ro"});
-  add(CommandKind::kRead, {"keydump", "hrandfield", "httl", "hpttl"});
-  add(CommandKind::kRead, {"hexpiretime", "hpexpiretime", "scard", "sismember", "smismember"});
-  add(CommandKind::kRead, {"smembers", "srandmember", "sscan", "sunion", "sinter", "sdiff"});
-  add(CommandKind::kRead, {"zcard", "zscore", "zmscore", "zrank", "zrevrank", "zcount", "zscan"});
-  add(CommandKind::kRead, {"zlexcount", "zrange", "zrevrange", "zrangebyscore", "zrangebylex"});
-  add(CommandKind::kRead, {"zrevrangebyscore", "zrevrangebylex", "zrandmember"});
-  add(CommandKind::kRead, {"getbit", "bitcount", "bitpos", "bitfield_ro"});
-  add(CommandKind::kRead, {"sintercard", "zunion", "zinter", "zdiff", "zintercard"});
+  add(CommandKind::kRead, {"expiretime", "pexpiretime"});
   add(CommandKind::kReadAtOwner, {"stamp", "slotcount"});
   add(CommandKind::kKeyless, {"ping", "echo", "select", "asking", "wait", "cluster", "info"});
-  add(CommandKind::kKeyless, {"role", "slowlog", "latency", "config", "command", "time"});
+  add(CommandKind::kKeyless, {"role", "slowlog", "latency", "config", "command"});
   add(CommandKind::kOfAConnection, {"multi", "exec", "discard", "watch", "unwatch", "hello"});
   add(CommandKind::kOfAConnection, {"auth", "quit", "client", "readonly", "readwrite", "gimbal"});
-  add(CommandKind::kOfAConnection, {"script"});
   add(CommandKind::kScan, {"scan"});
   add(CommandKind::kCountKeys, {"dbsize"});
   add(CommandKind::kFlush, {"flushall", "flushdb"});
@@ -50,21 +41,6 @@ size_t CountIn(std::string_view word) {
   size_t count = 0;
   std::from_chars(word.begin(), word.end(), count);
   return count;
-}
-
-// These have a script or its SHA-1, the number of keys, and then the keys.
-bool IsScript(Words command) {
-  return command.size() > 2 &&
-         std::ranges::equal(command[0].substr(0, 4), std::string_view("eval"), {}, Lower);
-}
-
-// That word is the number of the keys, or an operator.
-bool HasAWordBeforeItsKeys(Words command) {
-  static constexpr std::array<std::string_view, 7> kNames = {
-      "bitop", "sintercard", "zdiff", "zinter", "zintercard", "zmpop", "zunion"};
-  return !command.empty() && std::ranges::any_of(kNames, [&](std::string_view name) {
-    return std::ranges::equal(command[0], name, {}, Lower);
-  });
 }
 
 // The words are the name, a key, the number of watches, the watches and the commands.
@@ -94,7 +70,6 @@ CommandKind KindOf(std::string_view name) {
 
 CommandKind KindOf(Words command) {
   if (command.empty()) return CommandKind::kOfAConnection;
-  if (IsScript(command) && CountIn(command[2]) == 0) return CommandKind::kKeyless;
   const bool is_transaction =
       std::ranges::equal(command[0], std::string_view("transact"), {}, Lower);
   return is_transaction ? KindOfTransaction(command) : KindOf(command[0]);
@@ -105,8 +80,7 @@ bool HasItsOwnName(Words command) {
 }
 
 std::string_view FirstKeyOf(Words command) {
-  if (HasItsOwnName(command)) command = command.subspan(std::min(kWordsOfOnce, command.size()));
-  const size_t position = IsScript(command) ? 3 : HasAWordBeforeItsKeys(command) ? 2 : 1;
+  const size_t position = 1 + (HasItsOwnName(command) ? kWordsOfOnce : 0);
   return position < command.size() ? command[position] : std::string_view();
 }
 

@@ -14,25 +14,24 @@ namespace gimbal::client {
 enum class CommandKind : uint8_t {
   kRead,
   kReadAtOwner,
-  // A command that the library does not know also counts as a write.
+  // Also any command that the library has not heard of.
   kWrite,
   kKeyless,
-  // The command changes or describes a connection, and the library's connections are shared.
+  // It changes or describes a connection, and the library's connections are shared.
   kOfAConnection,
   kScan,
   kCountKeys,
   kFlush,
 };
 
-// The name may be in any case of letters.
+// In any case of letters.
 CommandKind KindOf(std::string_view name);
 
-// Like the other KindOf(), but a TRANSACT is a write only if a command in it is. The servers keep
-// the reply to a write, and a user who may only read must not be able to fill their memory with
-// those.
+// The same, but a TRANSACT is a write only if a command in it is. The servers keep the reply to a
+// write, and a user who may only read must not be able to fill their memory with those.
 CommandKind KindOf(Words command);
 
-// How many words ONCE puts before those of the command that it carries.
+// Before the words of the command that it carries.
 inline constexpr size_t kWordsOfOnce = 4;
 
 // Whether the command is a ONCE already.

@@ -95,7 +95,7 @@ class FakeShard {
   };
 
   void Answer(Connection& connection, const RespValue& words, const std::string& map) {
-    if (words.elements.size() > 1 && words.elements[1].text == "MULTIPLEX") {
+    if (words.elements.back().text == "MULTIPLEX") {
       connection.output += multiplexes ? "+OK\r\n" : "-ERR unknown subcommand\r\n";
       if (multiplexes) connection.number = 0;
       return;

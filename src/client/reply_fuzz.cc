@@ -11,8 +11,7 @@ namespace {
 
 struct NoOwner final : client::Request::Owner {
   void OnAlarm(client::Request&) override {}
-  void OnReply(client::Request&, client::Remote&, const RespValue&, std::string_view,
-               Duration) override {}
+  void OnReply(client::Request&, client::Remote&, const RespValue&, Duration) override {}
   void OnBroken(client::Request&, client::Remote&, bool) override {}
 };
 
@@ -32,7 +31,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     if (read.status != RespRead::Status::kComplete) break;
     CHECK(read.size > 0 && read.size <= input.size());
     CHECK(ReadResp(input.substr(0, read.size - 1), part).status == RespRead::Status::kIncomplete);
-    CHECK(RespScanner().HasWhole(1, input.substr(0, read.size)));
     remotes.Find(ReadRedirect(reply.text));
     client::RetryHintIn(reply.text);
     using enum client::Verb;

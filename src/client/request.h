@@ -36,7 +36,7 @@ struct Operation {
   WriteOptions options;
   std::optional<Duration> timeout;  // Instead of the client's.
   Words words;
-  // If this is set, the operation is not sent, and this is its error.
+  // If set, it is not sent, and this is its error.
   std::string_view refusal;
 };
 
@@ -44,14 +44,13 @@ struct Operation {
 struct WriteName {
   uint64_t client;
   uint64_t sequence;
-  // The version that the log had reached before the first attempt. It spares a filling owner a
-  // pull.
+  // What the log had reached before the first attempt. It spares a filling owner a pull.
   uint64_t since;
 };
 
 void EncodeOperation(const Operation& operation, std::optional<WriteName> name, std::string& out);
 
-// Whether a server would close the connection over this request, and so disturb others.
+// A server would close the connection over it, and so disturb other requests.
 bool IsTooLarge(std::string_view encoded);
 
 // "TRYAGAIN <ms> <why>" from Gimbal; Redis gives no number.
@@ -63,7 +62,7 @@ struct Request {
    public:
     virtual void OnAlarm(Request& request) = 0;
     virtual void OnReply(Request& request, Remote& from, const RespValue& reply,
-                         std::string_view raw, Duration round_trip) = 0;
+                         Duration round_trip) = 0;
     // `sent`: the server may have received it.
     virtual void OnBroken(Request& request, Remote& from, bool sent) = 0;
 
@@ -89,15 +88,13 @@ struct Request {
   Reactor::Alarm alarm;
   std::string encoded;
   Client::Callback done;
-  // The remotes that were asked and have not answered. The request is kept until they all have.
+  // Those that were asked and have not answered. The request is kept until they all have.
   std::vector<Remote*> awaited;
 
   Verb verb = Verb::kGet;
   Slot slot = 0;
-  // The request must go on an ordinary connection to the shard itself, as a transaction must.
+  // It must go on an ordinary connection to the shard itself, as a transaction must.
   bool in_order = false;
-  // See Options::large_apart.
-  bool is_large = false;
   // Requests of one batch share a connection to each remote, and so its system calls.
   uint64_t batch = 0;
   Instant deadline;

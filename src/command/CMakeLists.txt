@@ -1,11 +1,6 @@
-# Lua 5.1 is the version that Redis's scripts are written for. Its C++ form unwinds with exceptions.
-find_package(PkgConfig REQUIRED)
-pkg_check_modules(LUA REQUIRED IMPORTED_TARGET GLOBAL lua5.1-c++)
-
-gimbal_layer(command gimbal_crypto gimbal_protocol gimbal_store PkgConfig::LUA)
+gimbal_layer(command gimbal_crypto gimbal_tablet)
 target_compile_definitions(gimbal_command PRIVATE GIMBAL_VERSION="${PROJECT_VERSION}")
 gimbal_fuzzer(request gimbal_command)
-gimbal_fuzzer(script gimbal_command)
 
 # To bring the page up to date: build/command_docs > docs/commands.md
 add_executable(command_docs EXCLUDE_FROM_ALL docs_main.cc)

@@ -10,7 +10,7 @@
 #include "command/node/map_replies.h"
 #include "command/table.h"
 #include "command/unsupported.h"
-#include "protocol/log_messages.h"
+#include "wire/log_messages.h"
 
 namespace gimbal {
 namespace {
@@ -51,16 +51,15 @@ const Command* Identify(Args args, Reply& reply) {
   return command;
 }
 
-std::optional<Slot> SlotOfKeys(KeyPositions keys, Args args, Reply& reply,
-                               const KnownSlot& known = {}) {
+std::optional<Slot> SlotOfKeys(KeyPositions keys, Args args, Reply& reply) {
   const size_t last = keys.LastOf(args);
   std::optional<Slot> slot;
-  for (size_t i = keys.first; i <= last; i = keys.After(i)) {
+  for (size_t i = keys.first; i <= last; i += keys.step) {
     if (args[i].size() > kKeyBytesMax) {
       reply.Error("ERR key is too large: the limit is 64 KiB");
       return std::nullopt;
     }
-    const Slot next = known.Of(args[i]);
+    const Slot next = SlotOfKey(args[i]);
     if (slot && *slot != next) {
       reply.Error(kCrossSlot);
       return std::nullopt;
@@ -77,7 +76,7 @@ void ReplyForbidden(const Command& command, Rights rights, Reply& reply) {
 }
 
 // Checks one request, but not those that it carries.
-Route CheckOne(Args args, Rights rights, Reply& reply, const KnownSlot& known = {}) {
+Route CheckOne(Args args, Rights rights, Reply& reply) {
   const Command* command = Identify(args, reply);
   if (command == nullptr) return {};
   if (rights < command->needs) {
@@ -85,19 +84,8 @@ Route CheckOne(Args args, Rights rights, Reply& reply, const KnownSlot& known = 
     return {};
   }
   std::optional<Slot> slot;
-  const KeyPositions keys = command->keys;
-  if (keys.count_at != 0) {
-    if (!CheckKeyCount(keys, args, reply)) return {};
-    if (command->on_node == nullptr && args[keys.count_at] == "0") {
-      reply.Error(
-          fmt::format("ERR at least 1 input key is needed for '{}' command", command->name));
-      return {};
-    }
-  }
-  // ONCE has the slot of the request that it carries.
-  if (keys.first != 0 && command->carries != Carries::kOneRequest &&
-      std::cmp_less_equal(keys.first, keys.LastOf(args))) {
-    slot = SlotOfKeys(keys, args, reply, known);
+  if (command->keys.first != 0) {
+    slot = SlotOfKeys(command->keys, args, reply);
     if (!slot) return {};
   }
   for (const std::string_view argument : args) {
@@ -111,8 +99,7 @@ Route CheckOne(Args args, Rights rights, Reply& reply, const KnownSlot& known = 
   return {.command = command, .slot = *slot, .writes = writes};
 }
 
-Route Check(Args args, Rights rights, Reply& reply, const Route* carrier,
-            const KnownSlot& known = {});
+Route Check(Args args, Rights rights, Reply& reply, const Route* carrier = nullptr);
 
 Route CheckTransaction(Route route, Args args, Rights rights, Reply& reply) {
   const std::optional<TransactArguments> transact = TransactArguments::Of(args);
@@ -139,8 +126,8 @@ Route CheckTransaction(Route route, Args args, Rights rights, Reply& reply) {
 }
 
 // `carrier` is the request that this one is a part of, if any.
-Route Check(Args args, Rights rights, Reply& reply, const Route* carrier, const KnownSlot& known) {
-  Route route = CheckOne(args, rights, reply, known);
+Route Check(Args args, Rights rights, Reply& reply, const Route* carrier) {
+  const Route route = CheckOne(args, rights, reply);
   if (route.command == nullptr) return {};
   if (carrier != nullptr) {
     if (!route.slot || route.command->carries >= carrier->command->carries) {
@@ -148,19 +135,18 @@ Route Check(Args args, Rights rights, Reply& reply, const Route* carrier, const 
                               carrier->command->name));
       return {};
     }
-    if (carrier->slot && route.slot != carrier->slot) {
+    if (route.slot != carrier->slot) {
       reply.Error(kCrossSlot);
       return {};
     }
   }
-  if (route.command->carries <= Carries::kScript) [[likely]] {
+  if (route.command->carries == Carries::kNothing) [[likely]] {
     return route;
   }
   if (route.command->carries == Carries::kTransaction) {
     return CheckTransaction(route, args, rights, reply);
   }
-  route.slot = Check(args.subspan(kOnceWords), rights, reply, &route).slot;
-  return route.slot ? route : Route{};
+  return Check(args.subspan(kOnceWords), rights, reply, &route).command ? route : Route{};
 }
 
 // Calls `run` with a metered reply. If the meter stops it, calls `undo` and discards what it
@@ -178,10 +164,6 @@ MeteredRun RunMetered(WorkMeter& meter, WorkBudget budget, const Reply& reply, R
     if (exhausted.reply_too_large && budget.is_congested) {
       ReplyTryAgain(own, "too many replies are unread");
       return {meter.used()};
-    }
-    if (budget.small_only) {
-      own.Error("LARGE the request needs more than this connection allows");
-      return {std::min(meter.used(), budget.time)};
     }
     if (budget.time < kRequestWorkMax) return {std::min(meter.used(), budget.time), true};
     if (!exhausted.reply_too_large) {
@@ -202,36 +184,6 @@ void ReplyTryAgain(Reply& reply, std::string_view why) {
   reply.Error(fmt::format("TRYAGAIN {} {}", kRetryHintMs, why));
 }
 
-bool CheckKeyCount(KeyPositions keys, Args args, Reply& reply) {
-  const std::optional<int64_t> count = IntegerArgument(args[keys.count_at], reply);
-  if (!count) return false;
-  if (*count >= 0 && *count < std::ssize(args) - keys.count_at) return true;
-  reply.Error(*count < 0 ? "ERR Number of keys can't be negative"
-                         : "ERR Number of keys can't be greater than number of args");
-  return false;
-}
-
-Route CheckScriptsRequest(Args args, Reply& reply) {
-  const Command* command = FindCommand(args[0]);
-  if (command == nullptr) {
-    reply.Error("ERR Unknown Redis command called from script");
-  } else if (command->in_multi != InMulti::kQueued || command->carries != Carries::kNothing) {
-    reply.Error("ERR This Redis command is not allowed from script");
-  } else if (!command->Accepts(args.size())) {
-    reply.Error("ERR Wrong number of args calling Redis command from script");
-  } else {
-    return CheckOne(args, Rights::kReadWrite, reply);
-  }
-  return {};
-}
-
-void ReplyTime(const Clock& clock, Reply& reply) {
-  const WallMs now = clock.WallNow();
-  reply.Array(2);
-  reply.Bulk(std::to_string(now / 1000));
-  reply.Bulk(std::to_string(now % 1000 * 1000));
-}
-
 std::string_view NameOf(const Command& command) { return command.name; }
 
 bool MayShareAKey(const Route& one, Args one_args, const Route& other, Args other_args) {
@@ -242,19 +194,16 @@ bool MayShareAKey(const Route& one, Args one_args, const Route& other, Args othe
   const KeyPositions others = other.command->keys;
   if (ones.first == 0 || others.first == 0) return true;
   size_t comparisons = 0;
-  for (size_t i = ones.first; i <= ones.LastOf(one_args); i = ones.After(i)) {
-    for (size_t j = others.first; j <= others.LastOf(other_args); j = others.After(j)) {
+  for (size_t i = ones.first; i <= ones.LastOf(one_args); i += ones.step) {
+    for (size_t j = others.first; j <= others.LastOf(other_args); j += others.step) {
       if (++comparisons > kComparisonsMax || one_args[i] == other_args[j]) return true;
     }
   }
   return false;
 }
 
-Commands::Commands(NodeView& node, Users users, std::shared_ptr<ScriptCache> scripts)
-    : node_(node),
-      users_(std::move(users)),
-      map_replies_(std::make_unique<MapReplies>(node)),
-      scripts_(std::move(scripts)) {}
+Commands::Commands(NodeView& node, Users users)
+    : node_(node), users_(std::move(users)), map_replies_(std::make_unique<MapReplies>(node)) {}
 
 Commands::~Commands() = default;
 
@@ -270,14 +219,10 @@ void Commands::CheckLogin(ClientState& client) const {
   client.quit = true;
 }
 
-Route Commands::Resolve(Args& args, ClientState& client, Reply& reply, const KnownSlot& known) {
+Route Commands::Resolve(Args& args, ClientState& client, Reply& reply) {
   if (client.users_version != users_version_) [[unlikely]]
     CheckLogin(client);
-  Route route = Check(args, client.rights, reply, nullptr, known);
-  if (route.command != nullptr && route.command->carries != Carries::kNothing) {
-    route.command = script_resolver_.Resolve(*route.command, args, reply);
-    if (route.command == nullptr) route = {};
-  }
+  Route route = Check(args, client.rights, reply);
   if (route.command == nullptr) {
     client.multi.refused |= client.multi.open;
   } else if (client.multi.open || route.command->in_multi == InMulti::kExecutes) {
@@ -289,8 +234,7 @@ Route Commands::Resolve(Args& args, ClientState& client, Reply& reply, const Kno
 Route Commands::ResolveForTransaction(const Route& route, Args& args, ClientState& client,
                                       Reply& reply) {
   const Command& command = *route.command;
-  const bool lacks_keys = command.in_multi == InMulti::kQueued && !route.slot;
-  switch (lacks_keys ? InMulti::kRefused : command.in_multi) {
+  switch (command.in_multi) {
     case InMulti::kRunsAtOnce:
       return route;
     case InMulti::kExecutes: {
@@ -340,8 +284,7 @@ MeteredRun Commands::RunOnNode(const Command& command, Args args, ClientState& c
   return RunMetered(
       meter, budget, Reply(out, client.protocol),
       [&](Reply metered) {
-        NodeCall call{args,      node_,     users_, client, *map_replies_,
-                      slow_log_, *scripts_, meter,  metered};
+        NodeCall call{args, node_, users_, client, *map_replies_, slow_log_, meter, metered};
         command.on_node(call);
       },
       [] {});

@@ -14,13 +14,10 @@
 #include "command/procedure.h"
 #include "command/reply.h"
 #include "command/request_parser.h"
-#include "command/request_stats.h"
-#include "command/script/script_cache.h"
-#include "command/script/script_resolver.h"
-#include "command/transaction.h"
 #include "command/users.h"
-#include "protocol/cluster_map.h"
 #include "store/slot_store.h"
+#include "tablet/transaction.h"
+#include "wire/cluster_map.h"
 
 namespace gimbal {
 
@@ -28,16 +25,6 @@ namespace gimbal {
 // each with an address and an id. Commands on keys are the same at both, but the backup owns no
 // slots. See journal/one-node-two-roles.md.
 enum class Role : uint8_t { kPrimary, kBackup };
-
-// Which replicas a node lists for stock clients. See docs/clients.md.
-enum class ReplicaListing : uint8_t {
-  // A tablet's backups, where the reply's format can show them.
-  kBackups,
-  // Only each primary's own second address, which serves exactly that primary's slots.
-  kOwnAddress,
-  // For a node that has no second address.
-  kNone,
-};
 
 // What a connection has asked for.
 struct ClientState {
@@ -50,8 +37,6 @@ struct ClientState {
   bool skips_filling = false;
   // It has sent GIMBAL MULTIPLEX.
   bool multiplexed = false;
-  // After GIMBAL MULTIPLEX SMALL.
-  bool small_only = false;
   Rights rights = Rights::kReadWrite;
   uint8_t wrong_passwords = 0;
   // Whom it has logged in as, if anyone, and which list of users that was last checked against.
@@ -78,13 +63,11 @@ struct NodeFacts {
   size_t memory_used = 0;
   // In the slots that this shard owns.
   size_t keys = 0;
-  size_t expiring_keys = 0;
   uint64_t commands = 0;
   // Background slices that overran, and the longest of all.
   uint64_t stalls = 0;
   Duration longest_slice{};
   Duration uptime{};
-  RequestStats requests;
 };
 
 // What commands without keys may know of the shard that runs them.
@@ -95,8 +78,6 @@ class NodeView {
   virtual const ServerInfo& Server() const = 0;
   virtual const ClusterMap& Map() const = 0;
   virtual NodeFacts Facts() const = 0;
-  virtual const Clock& clock() const = 0;
-  virtual ReplicaListing Listing() const = 0;
   // A few records' part of the digest of this shard's complete copy as a member, if it has one.
   virtual std::optional<DigestPart> DigestOf(Slot slot, uint32_t hash_from) const = 0;
   // A scan misses the slots that move during it, so the balancer is told to wait.
@@ -131,10 +112,10 @@ bool MayShareAKey(const Route& one, Args one_args, const Route& other, Args othe
 inline constexpr std::string_view kTooMuchWork = "ERR the request would take too long: split it up";
 
 struct MeteredRun {
-  // An estimate of the time that the run took.
+  // An estimate.
   Duration work{};
-  // The command needs more than the budget that it was given, which was less than kRequestWorkMax.
-  // It has written no reply and changed nothing, and can be run again.
+  // It needs more than the budget that it was given, which was less than kRequestWorkMax. It has
+  // written no reply and changed nothing, and can be run again.
   bool stopped = false;
 };
 
@@ -142,11 +123,10 @@ struct MeteredRun {
 // It must outlive the ClientStates that it is given.
 class Commands {
  public:
-  explicit Commands(NodeView& node, Users users = {},
-                    std::shared_ptr<ScriptCache> scripts = std::make_shared<ScriptCache>());
+  explicit Commands(NodeView& node, Users users = {});
   ~Commands();
 
-  // The rights of a new connection.
+  // Those of a new connection.
   Rights FirstRights() const { return users_.empty() ? Rights::kReadWrite : Rights::kNone; }
 
   // A connection whose user is no longer listed, with the same password and rights, gets NOAUTH for
@@ -154,19 +134,19 @@ class Commands {
   void SetUsers(Users users);
 
   // Finds the command and checks the right to run it, its arity and its keys: their size, and that
-  // they share a slot. Inside MULTI it queues the request. For EXEC, and for the EVALSHA of a known
-  // script, it replaces `args` until the next call.
-  Route Resolve(Args& args, ClientState& client, Reply& reply, const KnownSlot& known = {});
+  // they share a slot. Inside MULTI it queues the request; for EXEC it replaces `args`, until the
+  // next call.
+  Route Resolve(Args& args, ClientState& client, Reply& reply);
 
   // Every command is run by one of the next three, under a WorkMeter. One that needs more than
   // kRequestWorkMax changes nothing, and its reply is an error.
 
-  // Runs a command that has a slot. It writes exactly one reply, unless it is stopped.
+  // For a route with a slot. Writes exactly one reply, unless it is stopped.
   static MeteredRun RunOnSlot(const Route& route, Args args, Transaction& transaction, Reply& reply,
                               WorkBudget budget = {});
 
-  // Runs a command that has no slot. It appends exactly one reply to `out` or leaves a procedure,
-  // unless it is stopped.
+  // For a route without. Appends exactly one reply to `out`, or leaves a procedure, unless it is
+  // stopped.
   MeteredRun RunOnNode(const Command& command, Args args, ClientState& client, std::string& out,
                        WorkBudget budget = {});
 
@@ -187,8 +167,6 @@ class Commands {
   std::vector<std::string> exec_request_;
   std::vector<std::string_view> exec_args_;
   std::unique_ptr<MapReplies> map_replies_;
-  std::shared_ptr<ScriptCache> scripts_;
-  ScriptResolver script_resolver_{*scripts_};
 };
 
 }  // namespace gimbal

@@ -20,7 +20,6 @@ error texts included, except where this page says otherwise; a test compares the
 - A key may have 64 KiB, a value 1 MiB, a request 8 MiB in 65,536 arguments, and a reply 16 MiB, or 8 on a server that is nearly full.
 - A request whose work is estimated at over 30 ms gets an error and changes nothing. That allows an `MSET` or `MGET` of as many short
   keys as fit in a request, but not a `DEL` of more than about 55,000.
-- A hash, a set or a sorted set may have 10,000,000 elements. [collections.md](collections.md) has their limits and costs.
 - All the keys of a command must be in one slot. Give them the same `{hash tag}`.
 - A write is acknowledged once three servers have it, and every read is linearizable.
 - A full server refuses writes. It never evicts.

@@ -2,18 +2,14 @@
 
 // For tests and the fuzzer: a node with one connection, no peers, and a std::map for a store.
 
-#include <algorithm>
 #include <map>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "base/check.h"
-#include "command/collection/head.h"
-#include "command/collection/upkeep.h"
 #include "command/command.h"
 #include "command/table.h"
-#include "store/deletion_counts.h"
+#include "tablet/slots/deletion_counts.h"
 
 namespace gimbal {
 
@@ -24,16 +20,10 @@ class FakeNode : public NodeView, private Transaction {
   ServerInfo server{.id = ServerId{1}, .name = "s1", .host = "h1", .port = 7000};
   ClusterMap map;
   ClientState client;
-  ReplicaListing listing = ReplicaListing::kBackups;
   WallMs now = 1'000'000;
-  // Only scripts read it. Unless a test supplies another, it stands still.
-  const Clock* script_clock = &stopped_clock_;
   // Calls to Transaction::Get(), and transactions that wrote.
   int reads = 0;
   int commits = 0;
-  // Of the values that the last transaction wrote.
-  size_t bytes_written = 0;
-  bool upgraded = true;
 
   // Returns the replies to all the whole requests in `input`.
   std::string Receive(std::string_view input) {
@@ -75,40 +65,7 @@ class FakeNode : public NodeView, private Transaction {
   // An inline command.
   std::string operator()(std::string_view line) { return Receive(std::string(line) + "\n"); }
 
-  // Does what a shard does in the background for collections, until there is nothing left to do.
-  void ReviewCollections() {
-    for (int commits_before = -1; std::exchange(commits_before, commits) != commits;) {
-      std::vector<CollectionId> ids;
-      for (const auto& [name, stored] : records_) {
-        if (const auto id = IdInKeyOf(PageNumber::kAnchor, stored.record.key)) ids.push_back(*id);
-      }
-      for (const CollectionId& id : ids) {
-        meter() = WorkMeter();
-        collection::Review(id, *this);
-        commits += undo_.empty() ? 0 : 1;
-        undo_.clear();
-      }
-    }
-    written_bytes_ = 0;
-  }
-
-  // The keys of the records of collections' pages, in order.
-  std::vector<std::string> PageKeys() const {
-    std::vector<std::string> keys;
-    for (const auto& [name, stored] : records_) {
-      if (name.first == KeySpace::kPage && !stored.record.ExpiredAt(now))
-        keys.push_back(name.second);
-    }
-    return keys;
-  }
-  void LosePage(const std::string& key) { records_.erase({KeySpace::kPage, key}); }
-
  private:
-  struct StoppedClock final : Clock {
-    Instant Now() const override { return {}; }
-    WallMs WallNow() const override { return 1'000'250; }
-  } stopped_clock_;
-
   struct Stored {
     std::string value;
     Record record;
@@ -119,28 +76,18 @@ class FakeNode : public NodeView, private Transaction {
     slot_ = *route.slot;
     Commands::RunOnSlot(route, args, *this, reply);
     if (!undo_.empty()) {
-      // A read of a hash writes only if it meets a field that has expired.
-      CHECK((route.writes || HasFieldDeadlines()) &&
+      CHECK(route.writes &&
             (!reply.Written().starts_with('-') || reply.Written().starts_with("-CONFLICT")));
       ++commits;
     }
     undo_.clear();
-    bytes_written = std::exchange(written_bytes_, 0);
-  }
-
-  bool HasFieldDeadlines() const {
-    return std::ranges::any_of(undo_, [](const auto& write) {
-      const auto head =
-          write.second ? collection::HeadOf(write.second.mapped().record) : std::nullopt;
-      return head && head->has_field_deadlines;
-    });
+    written_bytes_ = 0;
   }
 
   NodeId Self() const override { return {server.id, 0}; }
   const ServerInfo& Server() const override { return server; }
   const ClusterMap& Map() const override { return map; }
   NodeFacts Facts() const override { return {.keys = records_.size()}; }
-  ReplicaListing Listing() const override { return listing; }
   void OnScan() override {}
   std::optional<DigestPart> DigestOf(Slot slot, uint32_t /*hash_from*/) const override {
     return slot % 2 == 0 ? std::optional(DigestPart{slot}) : std::nullopt;
@@ -178,8 +125,7 @@ class FakeNode : public NodeView, private Transaction {
   KeyCount CountKeysToEndOfTablet() override { return {records_.size(), kAllSlots.last}; }
   uint32_t ScanPositionOf(const Key& key) const override { return IndexHashOf({}, key); }
 
-  void DoPut(const Key& key, ValueType type, std::string_view value, WallMs expires_at,
-             Growth /*growth*/) override {
+  void DoPut(const Key& key, ValueType type, std::string_view value, WallMs expires_at) override {
     CHECK(key.bytes.size() <= kKeyBytesMax && value.size() <= kValueBytesMax);
     DoDelete(key);
     auto& [name, stored] = *records_.try_emplace({key.space, std::string(key.bytes)}).first;
@@ -194,14 +140,10 @@ class FakeNode : public NodeView, private Transaction {
     undo_.emplace_back(name, records_.extract(name));
   }
 
-  bool MayStoreCollections() override { return upgraded; }
   size_t WrittenBytes() const override { return written_bytes_; }
 
-  void DiscardWrites() override { RollBackTo(0); }
-  size_t Savepoint() const override { return undo_.size(); }
-
-  void RollBackTo(size_t savepoint) override {
-    for (; undo_.size() > savepoint; undo_.pop_back()) {
+  void DiscardWrites() override {
+    for (; !undo_.empty(); undo_.pop_back()) {
       records_.erase(undo_.back().first);
       records_.insert(std::move(undo_.back().second));
     }
@@ -209,7 +151,6 @@ class FakeNode : public NodeView, private Transaction {
 
   Version WriteVersion() const override { return Version{static_cast<uint64_t>(commits) + 1}; }
   WallMs Now() const override { return now; }
-  const Clock& clock() const override { return *script_clock; }
 
   Records records_;
   DeletionCounts deletions_;

@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <string_view>
 
-#include "command/work_meter.h"
+#include "tablet/work_meter.h"
 
 namespace gimbal {
 

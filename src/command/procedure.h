@@ -5,7 +5,7 @@
 
 #include "base/slot.h"
 #include "command/reply.h"
-#include "command/transaction.h"
+#include "tablet/transaction.h"
 
 namespace gimbal {
 
@@ -32,7 +32,7 @@ class Procedure {
   // May be run again before its round ends, and then only the last run counts.
   virtual void RunStep(Slot slot, Transaction& transaction) = 0;
 
-  // What the procedure has allocated and keeps between rounds. Its connection is charged for that.
+  // What it has allocated and keeps between rounds. Its connection is charged for that.
   virtual size_t MemoryBytes() const = 0;
 };
 

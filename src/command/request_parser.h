@@ -32,14 +32,14 @@ class RequestParser {
   // Forgets an unfinished request, or an error.
   void Restart() { scanned_ = 0; }
 
-  // The arguments are valid until the next call, and only while the input is.
+  // Last until the next call, and while the input does.
   Args args() const { return args_; }
   std::string_view error() const { return error_; }
 
   size_t MemoryBytes() const {
     return args_.capacity() * sizeof(std::string_view) + words_.capacity();
   }
-  // Invalidates args(). An unfinished request is not forgotten.
+  // Ends args(). An unfinished request is not forgotten.
   void ReleaseMemory() {
     std::vector<std::string_view>().swap(args_);
     std::string().swap(words_);

@@ -1,22 +1,96 @@
 #include "command/table.h"
 
-#include "command/collection_rows.h"
 #include "command/data/handlers.h"
 #include "command/multi/multi.h"
 #include "command/node/handlers.h"
-#include "command/script/scripts.h"
-#include "command/table_rows.h"
 
 namespace gimbal {
 namespace {
 
-using namespace rows;
+namespace h = handlers;
 
-// It runs on the node if it names no key.
-constexpr Command Script(NodeHandler* without_keys, Command command) {
-  command.on_node = without_keys;
-  return After(InMulti::kQueued, Carrying(Carries::kScript, command));
+constexpr KeyPositions kOneKey{1, 1, 1};
+constexpr KeyPositions kTwoKeys{1, 2, 1};
+constexpr KeyPositions kAllKeys{1, -1, 1};
+constexpr KeyPositions kKeysAndValues{1, -1, 2};
+
+// `usage` is the name, then a space and the arguments if there are any.
+constexpr Command Row(std::string_view usage, int arity, std::string_view summary,
+                      std::string_view difference) {
+  const size_t space = std::min(usage.find(' '), usage.size());
+  return {.name = usage.substr(0, space),
+          .syntax = usage.substr(space),
+          .arity = arity,
+          .summary = summary,
+          .difference = difference};
 }
+
+template <Access access>
+constexpr Command OnSlot(std::string_view usage, int arity, KeyPositions keys, SlotHandler* handler,
+                         std::string_view summary, std::string_view difference) {
+  Command command = Row(usage, arity, summary, difference);
+  command.access = access;
+  command.needs = access == Access::kWrite ? Rights::kReadWrite : Rights::kRead;
+  command.in_multi = InMulti::kQueued;
+  command.keys = keys;
+  command.on_slot = handler;
+  return command;
+}
+
+constexpr Command Read(std::string_view usage, int arity, KeyPositions keys, SlotHandler* handler,
+                       std::string_view summary, std::string_view difference = {}) {
+  return OnSlot<Access::kRead>(usage, arity, keys, handler, summary, difference);
+}
+
+constexpr Command Write(std::string_view usage, int arity, KeyPositions keys, SlotHandler* handler,
+                        std::string_view summary, std::string_view difference = {}) {
+  return OnSlot<Access::kWrite>(usage, arity, keys, handler, summary, difference);
+}
+
+constexpr Command Node(std::string_view usage, int arity, NodeHandler* handler,
+                       std::string_view summary, std::string_view difference = {}) {
+  Command command = Row(usage, arity, summary, difference);
+  command.on_node = handler;
+  return command;
+}
+
+constexpr Command Family(std::string_view name, std::string_view summary) {
+  return Row(name, -2, summary, {});
+}
+
+constexpr Command After(InMulti in_multi, Command command) {
+  command.in_multi = in_multi;
+  return command;
+}
+
+constexpr Command Needing(Rights rights, Command command) {
+  command.needs = rights;
+  return command;
+}
+
+// For clients to route by, though the command does not simply run on their slot.
+constexpr Command WithKeys(KeyPositions keys, Command command) {
+  command.keys = keys;
+  return command;
+}
+
+constexpr Command OnWholeSlot(Command command) {
+  command.reads_whole_slot = true;
+  return command;
+}
+
+constexpr Command Carrying(Carries carries, Command command) {
+  command.carries = carries;
+  return After(InMulti::kRefused, OnWholeSlot(command));
+}
+
+// A read that only the owner can answer. It is routed as a write is.
+constexpr Command AtOwner(Command command) {
+  command.access = Access::kWrite;
+  return After(InMulti::kRefused, command);
+}
+
+constexpr std::string_view kOwn = "Gimbal's own.";
 
 constexpr Command kStrings[] = {
     Read("get key", 2, kOneKey, h::Get, "Returns the value."),
@@ -65,16 +139,12 @@ constexpr Command kSlots[] = {
     OnWholeSlot(
         Read("slotdump key cursor", 3, kOneKey, h::SlotDump,
              "Returns the next cursor and some encoded records of the key's slot; cursor 0 is both "
-             "ends. Of a large collection it gives only the head, which cannot be loaded.",
+             "ends.",
              kOwn)),
-    Read("keydump key cursor", 3, kOneKey, h::KeyDump,
-         "Returns the next cursor, some records with parts of a large collection, and the key.",
-         kOwn),
     OnWholeSlot(Write(
         "slotload key REPLACE|NX records...", -4, kOneKey, h::SlotLoad,
         "Stores such records in the key's slot, with a new version, and counts them. They may be "
-        "cut into several arguments anywhere. A part of a collection is sent alone, and the key is "
-        "stored with its last part.",
+        "cut into several arguments anywhere.",
         kOwn)),
     OnWholeSlot(
         Write("slotflush key cursor", 3, kOneKey, h::SlotFlush,
@@ -87,17 +157,37 @@ constexpr Command kSlots[] = {
                              kOwn))),
 };
 
+constexpr Command kHashes[] = {
+    Read("hget key field", 3, kOneKey, h::HGet, "Returns a field's value."),
+    Read("hmget key field...", -3, kOneKey, h::HMGet, "Returns several fields' values."),
+    Read("hgetall key", 2, kOneKey, h::HGetAll, "Returns every field and value."),
+    Read("hexists key field", 3, kOneKey, h::HExists, "Says whether a field exists."),
+    Read("hlen key", 2, kOneKey, h::HLen, "Counts the fields."),
+    Read("hstrlen key field", 3, kOneKey, h::HStrlen, "Returns the length of a field's value."),
+    Read("hscan key cursor [MATCH pattern] [COUNT n]", -3, kOneKey, h::HScan,
+         "Returns the fields that match, with their values.",
+         "All at once, as Redis does for a small hash. Patterns are limited as for SCAN."),
+    Read("hkeys key", 2, kOneKey, h::HKeys, "Returns every field's name."),
+    Read("hvals key", 2, kOneKey, h::HVals, "Returns every field's value."),
+    Write("hset key field value...", -4, kOneKey, h::HSet, "Sets fields and counts the new ones.",
+          "A hash is one record of at most 1 MiB, and every change rewrites it."),
+    Write("hmset key field value...", -4, kOneKey, h::HMSet, "Sets fields."),
+    Write("hsetnx key field value", 4, kOneKey, h::HSetNx, "Sets a field if it is absent."),
+    Write("hdel key field...", -3, kOneKey, h::HDel, "Deletes fields, and the key with the last."),
+    Write("hincrby key field n", 4, kOneKey, h::HIncrBy, "Adds an integer to a field."),
+    Write("hincrbyfloat key field x", 4, kOneKey, h::HIncrByFloat,
+          "Adds a floating-point number to a field."),
+};
+
 constexpr Command kKeys[] = {
     Read("exists key...", -2, kAllKeys, h::Exists, "Counts the keys that exist."),
     Read("touch key...", -2, kAllKeys, h::Exists, "The same as EXISTS, since nothing is evicted."),
-    Read("type key", 2, kOneKey, h::Type, "Returns string, hash, set, zset or none."),
+    Read("type key", 2, kOneKey, h::Type, "Returns string, hash or none."),
     Write("del key...", -2, kAllKeys, h::Del, "Deletes keys and counts them."),
     Write("unlink key...", -2, kAllKeys, h::Del, "The same as DEL."),
     Write("rename key new", 3, kTwoKeys, h::Rename,
           "Gives the value and its expiry to another key."),
     Write("renamenx key new", 3, kTwoKeys, h::RenameNx, "The same, if that key is absent."),
-    Write("copy key new [DB 0] [REPLACE]", -3, kTwoKeys, h::Copy,
-          "Copies the value and its expiry to another key."),
     Write("expire key seconds [NX|XX|GT|LT]", -3, kOneKey, h::Expire, "Sets the time to live."),
     Write("pexpire key ms [NX|XX|GT|LT]", -3, kOneKey, h::PExpire, "Sets the time to live."),
     Write("expireat key seconds [NX|XX|GT|LT]", -3, kOneKey, h::ExpireAt,
@@ -120,8 +210,8 @@ constexpr Command kTransactions[] = {
               "exec", 1, {}, h::Exec,
               "Runs the queued commands atomically, with one version for all their writes.",
               "All keys, watched ones too, must be in one slot. Sends and writes at most 8 MiB. "
-              "One whose work is estimated at over 30 ms "
-              "gets an error and has no effect. MOVED and OOM come here, not as "
+              "One whose work is estimated at over 30 ms, such as seven passes over a hash of "
+              "90,000 fields, gets an error and has no effect. MOVED and OOM come here, not as "
               "commands are queued; after WATCH, nil comes instead of MOVED.")),
     After(InMulti::kRunsAtOnce,
           Node("discard", 1, h::Discard, "Forgets the queued commands and the watches.")),
@@ -139,31 +229,6 @@ constexpr Command kTransactions[] = {
                   "connection. The key selects the slot. The words are `watches` pairs of a key "
                   "and its stamp, and then the commands, each after the number of its own words.",
                   kOwn)),
-};
-
-constexpr KeyPositions kScriptsKeys{.first = 3, .step = 1, .count_at = 2};
-
-constexpr Command kScripts[] = {
-    Script(h::EvalWithoutKeys,
-           Write("eval script numkeys [key...] [argument...]", -3, kScriptsKeys, h::Eval,
-                 "Runs a Lua script atomically, on the slot of its keys.",
-                 "A script that ends in an error changes nothing. See [scripts](scripts.md).")),
-    Script(h::EvalShaWithoutKeys,
-           Write("evalsha sha numkeys [key...] [argument...]", -3, kScriptsKeys, h::EvalSha,
-                 "Runs a script that this node has been sent before.")),
-    Script(h::EvalWithoutKeys,
-           Read("eval_ro script numkeys [key...] [argument...]", -3, kScriptsKeys, h::EvalReadOnly,
-                "Runs a script that only reads. A backup can do so too.")),
-    Script(h::EvalShaWithoutKeys, Read("evalsha_ro sha numkeys [key...] [argument...]", -3,
-                                       kScriptsKeys, h::EvalSha, "The same by its SHA-1.")),
-    Family("script", "Manages this node's scripts."),
-    Node("script|load script", 3, h::ScriptLoad, "Keeps a script, and returns its SHA-1.",
-         "Beyond 1 MiB of scripts, the least recently used are forgotten."),
-    Node("script|exists sha...", -3, h::ScriptExists, "Says which of the scripts it has."),
-    Needing(Rights::kReadWrite,
-            Node("script|flush [SYNC|ASYNC]", -2, h::ScriptFlush, "Forgets every script.")),
-    Node("script|kill", 2, h::ScriptKill, "Returns NOTBUSY.",
-         "Never needed: a script is stopped after 30 ms."),
 };
 
 constexpr Command kConnection[] = {
@@ -184,8 +249,6 @@ constexpr Command kConnection[] = {
     Node("client|setinfo LIB-NAME|LIB-VER text", 4, h::ClientSetInfo, "Names the client library."),
     Node("client|capa word [word ...]", -3, h::ClientCapa, "Says what the client can do.",
          "The only word is SKIP-FILLING: the client reads from complete members during a move."),
-    Node("client|tracking ON|OFF", -3, h::ClientTracking, "Refuses ON, and says why.",
-         "Gimbal sends no invalidations, so a client must not cache."),
     Node("client|info", 2, h::ClientInfo, "Describes the connection.", "Has fewer fields."),
 };
 
@@ -198,31 +261,27 @@ constexpr Command kCluster[] = {
          "Never needed: a write is acknowledged only when both backups have it."),
     Family("cluster", "Describes the cluster."),
     Node("cluster|slots", 2, h::ClusterSlots, "Lists each tablet with its owner and backups.",
-         "A replica backs up ranges of several primaries. One that is filling is left out where a "
-         "complete member can take its place."),
+         "A replica backs up ranges of several primaries."),
     Node("cluster|shards", 2, h::ClusterShards, "The same in Redis 7's form.",
          "One entry for each tablet."),
     Node("cluster|nodes", 2, h::ClusterNodes, "Lists the live primaries and the slots they own.",
-         "Each shard's second address is listed as its only replica: this form cannot show "
-         "backups."),
+         "Lists no replicas but the one that is asked: this form gives each only one primary."),
     Node("cluster|info", 2, h::ClusterInfo, "Summarises the cluster.",
          "The state stays `ok` while some slots are unavailable."),
     Node("cluster|myid", 2, h::ClusterMyId, "Returns this node's id.", "It changes at each start."),
     Node("cluster|keyslot key", 3, h::ClusterKeySlot, "Returns the key's slot."),
     Family("gimbal", "Serves Gimbal's own client and tests."),
-    Node("gimbal|map [known]", -2, h::GimbalMap,
-         "Returns [version, [[first, last, epoch, [[host, port, filling]...], reached]...], "
-         "[[host, first port, shards]...]]. The tablets list live members only, the owner first. "
-         "`reached` is a version that the log has come to, or 0 while the tablet changes hands. "
-         "The last list has the live servers. With a `known` version, it lists only the tablets "
-         "that may have changed since, and no servers unless one has.",
-         kOwn),
-    Node("gimbal|multiplex [SMALL]", -2, h::GimbalMultiplex,
+    Node(
+        "gimbal|map [known]", -2, h::GimbalMap,
+        "Returns [version, [[first, last, epoch, [[host, port, filling]...], reached]...], "
+        "[[host, first port, shards]...]]. The tablets list live members only, the owner first. "
+        "`reached` is a version that the log has come to, or 0 while the tablet changes hands. "
+        "The last list has the live servers. If the version is `known`, it returns only [version].",
+        kOwn),
+    Node("gimbal|multiplex", 2, h::GimbalMultiplex,
          "Lets the connection reach every shard of the server. Later requests have no order, and "
          "each reply follows an integer: the number of its request, counted from 0. Only commands "
-         "on keys (not WATCH), PING and GIMBAL MAP are allowed after it. With SMALL, a command on "
-         "keys that needs over 200 µs or a reply of over 64 KiB gets a LARGE error instead, and "
-         "changes nothing.",
+         "on keys (not WATCH), PING and GIMBAL MAP are allowed after it.",
          kOwn),
     Node("gimbal|scan cursor [MATCH pattern] [COUNT n] [TYPE type]", -3, h::GimbalScan,
          "As SCAN, but it passes over no slot, so one cursor covers the whole cluster, also during "
@@ -239,11 +298,9 @@ constexpr Command kCluster[] = {
 
 constexpr Command kServer[] = {
     Node("info [section...]", -1, h::Info, "Describes this node.",
-         "Has fewer fields. Memory is the whole server's, and commands' times are sampled."),
+         "Has fewer fields. Memory is the whole server's; keys that expire are not counted apart."),
     Node("role", 1, h::ShowRole, "Says whether this address is a primary's or a replica's.",
          "Lists no replicas and no offsets. A replica names its own shard as its primary."),
-    Node("time", 1, h::Time, "Returns the Unix time in seconds, and the microseconds since.",
-         "Counts whole milliseconds."),
     Node("dbsize", 1, h::DbSize, "Counts the keys in the slots that this node owns.",
          "During a move, counts only those that have arrived. A replica owns none, and after "
          "READONLY refuses."),
@@ -290,14 +347,9 @@ constexpr CommandGroup kGroups[] = {
     {"string", "Strings", kStrings},
     {"version", "Versioned commands", kVersions},
     {"hash", "Hashes", kHashes},
-    {"hash", "Expiry of fields", kFieldExpiry},
-    {"set", "Sets", kSets},
-    {"sorted-set", "Sorted sets", kSortedSets},
-    {"bitmap", "Bits", kBits},
     {"generic", "Keys", kKeys},
     {"slot", "Whole slots, for backup and restore", kSlots},
     {"transactions", "Transactions", kTransactions},
-    {"scripting", "Scripts", kScripts},
     {"connection", "Connections", kConnection},
     {"cluster", "The cluster", kCluster},
     {"server", "The server", kServer},

@@ -7,7 +7,6 @@
 #include <string_view>
 #include <utility>
 
-#include "command/arguments.h"
 #include "command/command.h"
 
 namespace gimbal {
@@ -20,7 +19,6 @@ struct NodeCall {
   ClientState& client;
   MapReplies& map_replies;
   SlowLog& slow_log;
-  ScriptCache& scripts;
   WorkMeter& meter;
   Reply reply;
 
@@ -44,25 +42,17 @@ enum class InMulti : uint8_t {
   kExecutes,
 };
 
-// What a command's arguments hold that runs as requests. A command may carry only those that
-// come before it here, so requests nest at most three deep.
-enum class Carries : uint8_t { kNothing, kScript, kTransaction, kOneRequest };
+// What a command's arguments hold that is run as a request. A command may carry only those that
+// come before it here, so requests nest at most two deep.
+enum class Carries : uint8_t { kNothing, kTransaction, kOneRequest };
 
 // Which arguments are keys, as COMMAND reports it: `last` is -1 for "to the end".
 struct KeyPositions {
   int first = 0;
   int last = 0;
   int step = 0;
-  // If set, this argument is the number of the keys that follow it, and `last` is not used.
-  int count_at = 0;
 
-  // The count, if there is one, must have been checked. It may leave no keys at all.
-  size_t LastOf(Args args) const {
-    if (count_at != 0) return count_at + *ParseInteger<size_t>(args[count_at]);
-    return last < 0 ? args.size() - 1 : last;
-  }
-  // Where the next key is.
-  size_t After(size_t key) const { return key + step + std::cmp_equal(key + step, count_at); }
+  size_t LastOf(Args args) const { return last < 0 ? args.size() - 1 : last; }
 };
 
 struct Command {
@@ -70,22 +60,20 @@ struct Command {
   std::string_view name;
   // The arguments, for people.
   std::string_view syntax;
-  // The number of words, counting the name. A negative -n means n or more.
+  // Counts the name; -n means n or more.
   int arity = 0;
   Access access = Access::kNone;
   Rights needs = Rights::kRead;
   InMulti in_multi = InMulti::kRefused;
   KeyPositions keys;
-  // The command's key only selects the slot, and it may read any key there.
+  // Its key only selects the slot, and it may read any key there.
   bool reads_whole_slot = false;
-  // Two runs on the same data may give different replies, because it draws at random.
-  bool is_random = false;
   Carries carries = Carries::kNothing;
-  // Both are set if it may name no keys, and neither if it only has subcommands.
+  // At most one is set; none for a command that only has subcommands.
   SlotHandler* on_slot = nullptr;
   NodeHandler* on_node = nullptr;
   std::string_view summary;
-  // How the command differs from Redis's; empty if it does not.
+  // How it differs from Redis; empty if it does not.
   std::string_view difference;
 
   bool Accepts(size_t words) const {
@@ -104,20 +92,10 @@ struct CommandGroup {
 // A command's subcommands come straight after it.
 std::span<const CommandGroup> CommandTable();
 
-// Looks a command up, whatever the case of `name`. Returns null if there is none.
+// Whatever the case of `name`. Null if there is none.
 const Command* FindCommand(std::string_view name);
 const Command* FindSubcommand(const Command& parent, std::string_view name);
 std::span<const Command> SubcommandsOf(const Command& parent);
 const CommandGroup& GroupOf(const Command& command);
-
-// Returns false, and writes the error, if the request's count of keys does not fit its length.
-bool CheckKeyCount(KeyPositions keys, Args args, Reply& reply);
-
-// Checks a request that a script makes, as Commands::Resolve() would. If it is refused, the route
-// has no command and the error has been written.
-Route CheckScriptsRequest(Args args, Reply& reply);
-
-// The reply to TIME.
-void ReplyTime(const Clock& clock, Reply& reply);
 
 }  // namespace gimbal

@@ -6,7 +6,7 @@
 
 namespace gimbal {
 
-// Each level of rights includes those before it.
+// Each includes those before it.
 enum class Rights : uint8_t { kNone, kRead, kReadWrite };
 
 struct User {
@@ -17,8 +17,8 @@ struct User {
   bool operator==(const User&) const = default;
 };
 
-// With no users, every connection may do anything. A name may appear twice, so that its password
-// can be changed without an outage.
+// With none, every connection may do anything. A name may come twice, so that its password can be
+// changed without an outage.
 using Users = std::vector<User>;
 
 }  // namespace gimbal

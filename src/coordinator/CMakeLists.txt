@@ -1,1 +1,1 @@
-gimbal_layer(coordinator gimbal_protocol)
+gimbal_layer(coordinator gimbal_wire)

@@ -16,8 +16,8 @@
 #include "base/latency_counts.h"
 #include "base/slot.h"
 #include "base/time.h"
-#include "protocol/cluster_map.h"
-#include "protocol/report_messages.h"
+#include "wire/cluster_map.h"
+#include "wire/report_messages.h"
 
 namespace gimbal {
 
@@ -27,15 +27,14 @@ struct Traffic {
   double writes = 0;
 };
 
-// The state of a server's disk, combined over all of its shards.
+// Of all of a server's shards.
 struct ServerDisk {
   bool present = false;
   uint64_t bytes = 0;
-  // `stopping` means that the server was told to stop. `closed` means that it has, with everything
-  // saved.
+  // It was told to stop; and it has, with everything saved.
   bool stopping = false;
   bool closed = false;
-  // The remaining fields say what the server found on its disk when it started.
+  // What it found at its start.
   uint64_t records_loaded = 0;
   WallMs saved_at = 0;
   bool stopped_cleanly = false;
@@ -43,16 +42,16 @@ struct ServerDisk {
 };
 
 struct ServerStatus {
-  // The current incarnation of the server with this name.
+  // The name's current incarnation.
   ServerInfo info;
-  // The server is much slower than the others, and so is given no tablets.
+  // It is much slower than the others, and so is given no tablets.
   bool limping = false;
-  // The records in all the copies that the server holds.
+  // Every copy held.
   uint64_t records = 0;
   uint64_t memory_used = 0;
   Traffic traffic;
   uint32_t slots_owned = 0;
-  // The tablets of which the server is a member or a donor. A drain is over when this is 0.
+  // Tablets of which it is a member or a donor. A drain is over when this is 0.
   uint32_t copies = 0;
   ServerDisk disk;
 };
@@ -73,20 +72,19 @@ struct TabletStatus {
   std::string owner;
   std::vector<std::string> backups;
   std::vector<std::string> filling;
-  // The filling servers that cannot go on until memory is found.
+  // Those of `filling` that cannot go on until memory is found.
   std::vector<std::string> lacking_memory;
   std::vector<std::string> donors;
   TabletState state = TabletState::kOk;
   bool started = false;
-  // How far the tablet is from three complete copies on live servers. In a move, the donors' copies
-  // count for those that are still filling.
+  // How far it is from three complete copies on live servers. A move's donors make up for fillers.
   uint32_t copies_missing = 0;
-  // The share of the tablet's slots that are complete at the slowest member.
+  // The share of its slots that the slowest member has complete.
   double progress = 1;
   Traffic traffic;
   uint64_t records = 0;
   uint64_t key_value_bytes = 0;
-  // The copies on servers' disks. They are listed only while the tablet is unavailable.
+  // Only while it is unavailable.
   std::vector<DiskCopy> disks;
 };
 
@@ -98,33 +96,33 @@ struct ClusterStatus {
   bool balancer_on = false;
   // How many more servers could be lost, with the memory left to make their copies again.
   uint32_t repairable_crashes = 0;
-  // The servers, sorted by name.
+  // By name.
   std::vector<ServerStatus> servers;
   std::vector<TabletStatus> tablets;
 };
 
 // Who owns a range while its target fills. See docs/moves.md.
 enum class Way : uint8_t {
-  // The move chooses its way, and corrects its choice. This appears only in a request.
+  // Only in a request: the move chooses, and corrects its choice.
   kAuto,
-  // The source owns the range.
+  // The source.
   kCopyFirst,
-  // The target owns the range.
+  // The target.
   kOwnershipFirst,
-  // The source's backups own the range.
+  // The source's backups.
   kThroughBackups,
 };
 
 struct MoveRequest {
   SlotRange slots;
-  // The name of the target server.
+  // A server's name.
   std::string to;
   bool new_backups = false;
   Way way = Way::kAuto;
   // Bulk bytes a second for the whole move; 0 leaves it to the flow controller.
   uint64_t rate_max = 0;
 
-  // In the stored form, `way` takes the byte and the name of a flag of format 2.
+  // The stored form calls `way` by the name of the flag that format 2 has in the same byte.
   auto Fields() { return std::tie(slots, to, new_backups, way, rate_max); }
   auto Fields() const { return std::tie(slots, to, new_backups, way, rate_max); }
   static constexpr const char* FieldNames() {
@@ -147,8 +145,8 @@ struct MoveStatus {
   MoveId id{};
   MoveRequest request;
   MoveState state = MoveState::kRunning;
-  // For kOvertaken and kCancelled, this says what happened. For kDone it is empty, unless a later
-  // move took over or a donor was too busy to free its memory in time.
+  // For kOvertaken and kCancelled, what happened. For kDone it is empty, unless a later move took
+  // over or a donor was too busy to free its memory in time.
   std::string why;
   // The target owns the whole range, and serves it.
   bool handed_over = false;
@@ -156,12 +154,12 @@ struct MoveStatus {
   FillCounts filled;
   // What `filled.bytes` is expected to reach.
   uint64_t bytes_total = 0;
-  // The longest pause that any of the move's tablets had in its handover.
+  // The longest of the tablets' pauses.
   Duration handover{};
   Duration elapsed{};
   GIMBAL_FIELDS(id, request, state, why, handed_over, filled, bytes_total, handover, elapsed)
 
-  // The remaining fields are stored with the move's Course. `way` is the last way that was taken.
+  // The rest is stored with the move's Course. The way is the last one taken.
   Way way = Way::kOwnershipFirst;
   std::string why_this_way;
   uint32_t changes_of_way = 0;
@@ -173,7 +171,7 @@ struct MoveStatus {
 // One step that the balancer would take.
 struct PlannedMove {
   SlotRange slots;
-  // The names of the members, owner first.
+  // Names, owner first.
   std::vector<std::string> from;
   std::vector<std::string> to;
   uint64_t bytes = 0;
@@ -188,8 +186,6 @@ struct Event {
   // "election", "server", "network", "init", "repair", "move", "drain", "balancer" or "loss".
   std::string kind;
   std::string text;
-  // It tells of a failure.
-  bool is_warning = false;
 };
 
 // The requests that all shards reported within one second, and whether data moved in it.
@@ -200,41 +196,18 @@ struct LatencySecond {
   bool repairing = false;
 };
 
-// The requests of the last few seconds. Rates are for one second.
-struct RequestSummary {
-  struct Server {
-    std::string name;
-    LatencyCounts latency;
-    double requests = 0;
-    // Error replies, of which redirects are counted apart.
-    double errors = 0;
-    double redirects = 0;
-  };
-  struct Key {
-    Slot slot = 0;
-    std::string key;
-    double requests = 0;
-  };
-
-  std::vector<Server> servers;
-  // The hottest is first.
-  std::vector<Key> hot_keys;
-};
-
 // The words that operators see.
 std::string_view NameOf(ServerState state);
 std::string_view NameOf(TabletState state);
 std::string_view NameOf(MoveState state);
 std::string_view NameOf(Way way);
 
-// The operations of the admin API. A refusal changes nothing, and its message is meant for the
-// operator. Only kUnavailable is worth repeating, here or at another coordinator. It means that the
-// request came too early, or that the coordinator was deposed before it knew whether the change was
-// recorded.
+// A refusal changes nothing, and its message is meant for the operator. Only kUnavailable is worth
+// repeating, here or at another coordinator: the request came too early, or the coordinator was
+// deposed before it knew whether the change was recorded.
 class Admin {
  public:
-  // This is called once, perhaps before the operation returns: with a refusal, or when the change
-  // is recorded.
+  // Called once, perhaps before the call returns: with a refusal, or when the change is recorded.
   using Done = std::function<void(absl::Status)>;
   template <typename T>
   using Reply = std::function<void(absl::StatusOr<T>)>;
@@ -248,18 +221,16 @@ class Admin {
   virtual void Init(size_t servers, Done done) = 0;
 
   virtual void StartMove(const MoveRequest& request, Reply<MoveId> reply) = 0;
-  // Gives the slots that have not arrived back to their old members. MoveProgress() shows when that
-  // is done.
+  // Sends the slots that have not arrived back to their members. Follow it by MoveProgress().
   virtual void CancelMove(MoveId id, Done done) = 0;
   // Makes a running move take that way from now on.
   virtual void SetWay(MoveId id, Way way, Done done) = 0;
-  // A move outlives its coordinator, so the next coordinator can be asked. Returns kNotFound once
-  // the move is long over.
+  // A move outlives its coordinator: ask the next one. kNotFound once it is long over.
   virtual absl::StatusOr<MoveStatus> MoveProgress(MoveId id) const = 0;
   // Operators' moves, running and recent.
   virtual std::vector<MoveStatus> Moves() const = 0;
 
-  // Moves every copy off the server. ServerStatus::copies shows when that is done.
+  // Follow it by ServerStatus::copies.
   virtual void Drain(const std::string& server, Done done) = 0;
   virtual void CancelDrain(const std::string& server, Done done) = 0;
 
@@ -271,11 +242,10 @@ class Admin {
   // Lets the unavailable tablets among `slots` go on with whatever has survived. Gives their
   // ranges.
   virtual void AcceptLoss(SlotRange slots, Reply<std::vector<SlotRange>> reply) = 0;
-  // Like AcceptLoss() for all slots, but only if the servers' disks have them as of just before a
-  // crash.
+  // The same for all slots, but only if the servers' disks have them, as of just before a crash.
   virtual void Recover(Reply<std::vector<SlotRange>> reply) = 0;
 
-  // Has every server save its state and exit. ServerDisk::closed shows when each has.
+  // Has every server save its state and exit. Follow it by ServerDisk::closed.
   virtual void ShutDown(bool force, Done done) = 0;
 };
 

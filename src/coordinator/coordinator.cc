@@ -3,10 +3,9 @@
 #include <optional>
 #include <utility>
 
-#include "coordinator/health/observations.h"
-#include "coordinator/health/recent_requests.h"
-#include "coordinator/metadata/election.h"
+#include "coordinator/ledger/election.h"
 #include "coordinator/term.h"
+#include "coordinator/watch/senses.h"
 
 namespace gimbal {
 namespace {
@@ -25,23 +24,23 @@ class Coordinator::Parts {
       : config(std::move(config)),
         outbox(outbox),
         store(store),
-        observations(clock, this->config.extra_timeout),
-        election(this->config, observations.clock, store, observations.events),
+        senses(clock, this->config.grace),
+        election(this->config, senses.clock, store, senses.events),
         next_round(clock.Now()) {}
 
   const ClusterMap& map() const { return term ? term->ledger().map() : last_map; }
 
-  // A standby cannot tell which servers belong to another cluster, so it listens to all.
+  // A standby cannot tell, and listens to all.
   bool IsStray(ServerId id) const {
-    const Reports::Server* server = observations.reports.Find(id);
+    const Reports::Server* server = senses.reports.Find(id);
     return server == nullptr || (term && IsForeign(*server, map()));
   }
 
   void OnReport(NodeId from, const Report& report) {
-    if (!observations.reports.Take(from, report)) return;
+    if (!senses.reports.Take(from, report)) return;
     if (IsStray(from.server)) return;
-    observations.detector.Take(from, report);
-    if (!term || !term->metadata_rollback().empty()) return;
+    senses.detector.Take(from, report);
+    if (!term || !term->amnesia().empty()) return;
 
     if (report.map_version <= map().version()) {
       term->publisher().CatchUp(from, report.map_version);
@@ -56,15 +55,14 @@ class Coordinator::Parts {
   }
 
   void OnMapCheck(NodeId from, const MapCheck& check) {
-    if (!term || !term->metadata_rollback().empty() || IsStray(from.server)) return;
-    const Duration age = observations.real_clock.Now() - term->ledger().confirmed_at();
+    if (!term || !term->amnesia().empty() || IsStray(from.server)) return;
+    const Duration age = senses.real_clock.Now() - term->ledger().confirmed_at();
     outbox.Send(from, MapChecked{check.sent_at, map().version(), age});
   }
 
   void OnLatency(NodeId from, const LatencyReport& report) {
-    observations.latency_history.Take(report.requests);
-    observations.latencies.Take(from, report);
-    recent_requests.Take(from.server, report);
+    senses.pulse.Take(report.requests);
+    senses.latencies.Take(from, report);
   }
 
   void Hurry() {
@@ -73,20 +71,19 @@ class Coordinator::Parts {
   }
 
   void Round() {
-    observations.reports.ForgetTheLongGone();
-    observations.latencies.ForgetTheOld();
+    senses.reports.ForgetTheLongGone();
+    senses.latencies.ForgetTheOld();
     const ClusterMap none;
-    observations.detector.Review(term ? term->draft_map() : none);
-    heard = observations.reports.CountHeard();
+    senses.detector.Review(term ? term->draft_map() : none);
+    heard = senses.reports.CountHeard();
     if (term) term->Decide();
-    if (term) observations.latency_history.NoteActivity(map());
-    last_round = observations.real_clock.Now();
+    if (term) senses.pulse.NoteActivity(map());
+    last_round = senses.real_clock.Now();
     next_round = last_round + kCoordinatorTick;
   }
 
   void StepDown() {
-    observations.events.Add("election", "{} steps down: {}", config.name,
-                            term->ledger().why_ended());
+    senses.events.Add("election", "{} steps down: {}", config.name, term->ledger().why_ended());
     last_map = term->ledger().map();
     std::exchange(term, nullptr)->Abandon();
   }
@@ -94,23 +91,22 @@ class Coordinator::Parts {
   void StandBy() {
     const std::optional<Recorded> won = election.Advance(heard);
     if (!won) return;
-    observations.events.Add("election", "{} is active in term {}", config.name, won->head.term);
-    term = std::make_unique<Term>(config, observations, outbox, store, *won);
+    senses.events.Add("election", "{} is active in term {}", config.name, won->head.term);
+    term = std::make_unique<Term>(config, senses, outbox, store, *won);
     Round();
   }
 
   const CoordinatorConfig config;
   Outbox& outbox;
   MetaStore& store;
-  Observations observations;
-  RecentRequests recent_requests{observations.real_clock};
+  Senses senses;
   Election election;
   std::unique_ptr<Term> term;
-  // The map of this coordinator's last term.
+  // From its last term.
   ClusterMap last_map;
   size_t heard = 0;
   bool resigning = false;
-  // This time is on the real clock.
+  // On the real clock.
   Instant next_round;
   Instant last_round = next_round;
 };
@@ -122,30 +118,30 @@ Coordinator::Coordinator(CoordinatorConfig config, const Clock& clock, Outbox& o
 Coordinator::~Coordinator() = default;
 
 void Coordinator::OnMessage(NodeId from, const Message& message) {
-  parts_->observations.clock.Advance();
+  parts_->senses.clock.Advance();
   if (const auto* report = std::get_if<Report>(&message)) {
     parts_->OnReport(from, *report);
   } else if (const auto* load = std::get_if<LoadReport>(&message)) {
-    if (!parts_->IsStray(from.server)) parts_->observations.load.Take(from, *load, map());
+    if (!parts_->IsStray(from.server)) parts_->senses.load.Take(from, *load, map());
   } else if (const auto* latency = std::get_if<LatencyReport>(&message)) {
     if (!parts_->IsStray(from.server)) parts_->OnLatency(from, *latency);
   } else if (const auto* links = std::get_if<LinkReport>(&message)) {
-    if (!parts_->IsStray(from.server)) parts_->observations.detector.Take(from, *links);
+    if (!parts_->IsStray(from.server)) parts_->senses.detector.Take(from, *links);
   } else if (const auto* check = std::get_if<MapCheck>(&message)) {
     parts_->OnMapCheck(from, *check);
   }
 }
 
 void Coordinator::OnHangUp(NodeId from) {
-  parts_->observations.clock.Advance();
-  parts_->observations.reports.NoteHangUp(from);
+  parts_->senses.clock.Advance();
+  parts_->senses.reports.NoteHangUp(from);
 }
 
 void Coordinator::EndTurn() {
   Parts& parts = *parts_;
-  parts.observations.clock.Advance();
+  parts.senses.clock.Advance();
   if (parts.term && parts.term->ledger().ended()) parts.StepDown();
-  if (parts.observations.real_clock.Now() >= parts.next_round) parts.Round();
+  if (parts.senses.real_clock.Now() >= parts.next_round) parts.Round();
   if (parts.resigning) {
     if (parts.term) parts.term->Resign();
     return;
@@ -167,13 +163,12 @@ Leader Coordinator::leader() const {
 }
 
 absl::StatusOr<Admin*> Coordinator::admin() {
-  parts_->observations.clock.Advance();
+  parts_->senses.clock.Advance();
   const Leader known = leader();
   if (known.is_self) {
-    const std::string& metadata_rollback = parts_->term->metadata_rollback();
-    if (metadata_rollback.empty()) return parts_->term.get();
-    if (parts_->term->rollback_is_certain())
-      return absl::FailedPreconditionError(metadata_rollback);
+    const std::string& amnesia = parts_->term->amnesia();
+    if (amnesia.empty()) return parts_->term.get();
+    if (parts_->term->amnesia_is_certain()) return absl::FailedPreconditionError(amnesia);
     return absl::UnavailableError("the coordinator is checking that it is still the active one");
   }
   if (!known.name.empty()) {
@@ -186,20 +181,12 @@ absl::StatusOr<Admin*> Coordinator::admin() {
 
 const ClusterMap& Coordinator::map() const { return parts_->map(); }
 
-RequestSummary Coordinator::SummarizeRequests() const {
-  return parts_->recent_requests.Summarize(map());
-}
-
 std::vector<LatencySecond> Coordinator::RecentLatency() const {
-  return parts_->observations.latency_history.Seconds();
+  return parts_->senses.pulse.Seconds();
 }
 
 std::vector<Event> Coordinator::EventsAfter(uint64_t sequence) const {
-  return parts_->observations.events.After(sequence);
-}
-
-void Coordinator::CheckInvariants() const {
-  if (parts_->term) parts_->term->CheckInvariants();
+  return parts_->senses.events.After(sequence);
 }
 
 }  // namespace gimbal

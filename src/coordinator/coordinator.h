@@ -10,23 +10,44 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "coordinator/admin.h"
-#include "coordinator/config.h"
-#include "protocol/message.h"
-#include "protocol/meta_store.h"
+#include "coordinator/meta_store.h"
+#include "wire/message.h"
 
 namespace gimbal {
 
-// One coordinator process, active or standing by. It is not thread-safe. The driver calls EndTurn()
-// after any other calls, including admin calls and the MetaStore's callbacks, and also by
-// NextDeadline(). A coordinator sends only to shards from which it has had a message.
+struct CoordinatorConfig {
+  std::string name;
+  // Where its admin interface is, as HOST:PORT, for standbys to pass on.
+  std::string address;
+  // Must differ from one start to the next.
+  uint64_t seed = 0;
+  // Starts every key in the MetaStore.
+  std::string key_prefix = "gimbal/";
+  // How many tablets each shard owns after init; fewer in a large cluster.
+  size_t tablets_per_shard = 4;
+  // How much longer than usual a server or a link may be silent, even on a network that seems
+  // steady.
+  Duration grace{};
+};
+
+// Who is in charge, as far as this coordinator knows.
+struct Leader {
+  // Both are empty if it knows of none.
+  std::string name;
+  std::string address;
+  bool is_self = false;
+};
+
+// One coordinator process, active or standing by. Not thread-safe. After any calls, callbacks from
+// the MetaStore and admin calls included, the driver calls EndTurn(); it also does so by
+// NextDeadline(). It sends only to shards from which it has had a message.
 class Coordinator {
  public:
   Coordinator(CoordinatorConfig config, const Clock& clock, Outbox& outbox, MetaStore& store);
   ~Coordinator();
 
   void OnMessage(NodeId from, const Message& message);
-  // Reports that a shard has closed its connection, as happens when its process ends. The driver
-  // may leave this out.
+  // The other end has closed the connection, as happens when its process ends. It need not be told.
   void OnHangUp(NodeId from);
   void EndTurn();
   Instant NextDeadline() const;
@@ -39,16 +60,12 @@ class Coordinator {
   // kUnavailable on a standby; kFailedPrecondition if the store has lost what the servers have
   // seen. The pointer is good until the next call on this object or callback from the store.
   absl::StatusOr<Admin*> admin();
-  // The latest map that this coordinator knows to be recorded. A standby's may be old.
+  // The latest map that it knows to be recorded. A standby's may be old.
   const ClusterMap& map() const;
   // The recent events after that sequence number, oldest first.
   std::vector<Event> EventsAfter(uint64_t sequence) const;
-  // The cluster's latency in each second of the last few minutes, oldest first.
+  // The last few minutes, oldest first.
   std::vector<LatencySecond> RecentLatency() const;
-  RequestSummary SummarizeRequests() const;
-
-  // Crashes if an invariant of the term is broken. The simulator calls this after every turn.
-  void CheckInvariants() const;
 
  private:
   class Parts;

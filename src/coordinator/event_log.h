@@ -26,12 +26,6 @@ class EventLog {
                        fmt::format(format, std::forward<Args>(args)...)});
   }
 
-  template <typename... Args>
-  void Warn(std::string_view kind, fmt::format_string<Args...> format, Args&&... args) {
-    Add(kind, format, std::forward<Args>(args)...);
-    events_.back().is_warning = true;
-  }
-
   std::vector<Event> After(uint64_t sequence) const {
     const uint64_t newer = sequence < sequence_ ? sequence_ - sequence : 0;
     return {events_.end() - std::min<ptrdiff_t>(newer, std::ssize(events_)), events_.end()};

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <map>
 
-#include "coordinator/placement/holders.h"
-#include "coordinator/placement/memory_account.h"
+#include "coordinator/decide/holders.h"
+#include "coordinator/decide/memory_account.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -23,13 +23,12 @@ bool IsPresent(const Context& context, NodeId member) {
   return context.IsRunning(member.server) && !IsLost(context, member.server);
 }
 
-// Whether the member's process is known to have ended. The status shows this before any verdict,
-// because whoever asks may be about to stop another server on the strength of it.
+// Known before any verdict: whoever asks may be about to stop another server on the strength of it.
 bool HasEnded(const Context& context, NodeId member) {
   return context.reports.HasHungUp(member.server, Duration{});
 }
 
-// With too few servers, a tablet that has lost a member cannot get another, and so cannot serve.
+// With fewer, a tablet that has lost a member cannot get another, and so cannot serve.
 bool HasEnoughServers(const Context& context) {
   size_t present = 0;
   for (const auto& [id, server] : context.map().servers()) {

@@ -1,10 +1,10 @@
 #pragma once
 
 #include "coordinator/admin.h"
-#include "coordinator/placement/context.h"
+#include "coordinator/decide/context.h"
 namespace gimbal::coordination {
 
-// Fills in the whole status except the coordinator's name.
+// All but the coordinator's name.
 ClusterStatus DescribeCluster(const Context& context);
 
 size_t CountUnavailable(const Context& context);

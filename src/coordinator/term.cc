@@ -5,43 +5,40 @@
 #include <set>
 #include <utility>
 
-#include "base/check.h"
-#include "coordinator/health/metadata_rollback.h"
-#include "coordinator/placement/layout.h"
-#include "coordinator/reconcile/recovery.h"
-#include "coordinator/reconcile/restarts.h"
-#include "coordinator/reconcile/settling.h"
-#include "coordinator/reconcile/upkeep.h"
+#include "coordinator/decide/layout.h"
+#include "coordinator/decide/recovery.h"
+#include "coordinator/decide/restarts.h"
+#include "coordinator/decide/settling.h"
+#include "coordinator/decide/upkeep.h"
 #include "coordinator/status.h"
+#include "coordinator/watch/amnesia.h"
 
 namespace gimbal::coordination {
 namespace {
 
-// Renewing and merging tablets are not urgent, and each looks at every tablet.
 constexpr Duration kUpkeepInterval = 1s;
 
 uint64_t DrawClusterId(uint64_t seed) { return std::mt19937_64(seed)() | 1; }
 
 }  // namespace
 
-Term::Term(const CoordinatorConfig& config, Observations& observations, Outbox& outbox,
-           MetaStore& store, const Recorded& recorded)
+Term::Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, MetaStore& store,
+           const Recorded& recorded)
     : config_(config),
-      ledger_({config.key_prefix}, observations.real_clock, store, recorded,
+      ledger_({config.key_prefix}, senses.real_clock, store, recorded,
               [this](const MapUpdate& update) { publisher_.Publish(update); }),
-      publisher_(observations.clock, outbox, ledger_.map(), recorded.updates),
-      draft_(observations.clock, recorded.map, DrawClusterId(config.seed + recorded.head.term)),
-      context_{observations.clock, observations.reports,   observations.detector,
-               observations.load,  observations.latencies, draft_,
-               observations.events},
+      publisher_(senses.clock, outbox, ledger_.map(), recorded.updates),
+      draft_(senses.clock, recorded.map, DrawClusterId(config.seed + recorded.head.term)),
+      context_{senses.clock,     senses.reports, senses.detector, senses.load,
+               senses.latencies, draft_,         senses.events},
       roster_(context_, recorded.notes),
       moves_(context_, recorded.notes),
-      repair_(context_, moves_, reinstatement_),
+      repair_(context_, moves_, absentees_),
       balancer_(context_, roster_, moves_) {
-  ReviewMetadataRollback();
-  if (!metadata_rollback_.empty()) return;
-  for (const auto& [id, server] : observations.reports.servers()) {
-    if (!observations.reports.Hears(id) || IsForeign(server, recorded.map)) continue;
+  ReviewAmnesia();
+  if (!amnesia_.empty()) return;
+  for (const auto& [id, server] : senses.reports.servers()) {
+    if (!senses.reports.Hears(id) || IsForeign(server, recorded.map)) continue;
     for (uint16_t shard = 0; shard < server.shards.size(); ++shard) {
       publisher_.CatchUp({id, shard}, server.shards[shard].report.map_version);
     }
@@ -49,8 +46,8 @@ Term::Term(const CoordinatorConfig& config, Observations& observations, Outbox& 
 }
 
 void Term::Decide() {
-  ReviewMetadataRollback();
-  if (!metadata_rollback_.empty()) return;
+  ReviewAmnesia();
+  if (!amnesia_.empty()) return;
 
   roster_.Review();
   SeatHeirs(context_, moves_);
@@ -59,7 +56,7 @@ void Term::Decide() {
   RecordProgress(context_, moves_, held_back);
   ReleaseLoadedCopies(context_);
   if (!roster_.IsRegrouping()) repair_.Review();
-  reinstatement_.Review();
+  absentees_.Review();
   repair_.ReplaceStragglers();
   repair_.ReplaceLeavers();
   repair_.ReplaceLimpers();
@@ -79,28 +76,26 @@ void Term::NoteUnavailable() {
   const size_t count = CountUnavailable(context_);
   if (std::exchange(unavailable_, count) == count) return;
   if (count == 0) return context_.events.Add("repair", "no tablet is unavailable any more");
-  context_.events.Warn("loss", "{} tablets are unavailable: too few copies or servers are in reach",
-                       count);
+  context_.events.Add("loss", "{} tablets are unavailable: too few copies or servers are in reach",
+                      count);
 }
 
-// A deposed coordinator sees the same signs, in its successor's maps. So a rollback is not
-// announced until a later write has shown that the term is still on.
-void Term::ReviewMetadataRollback() {
-  if (std::string metadata_rollback = FindMetadataRollback(context_.reports, ledger_.map());
-      metadata_rollback != metadata_rollback_) {
-    metadata_rollback_ = std::move(metadata_rollback);
-    rollback_is_certain_ = false;
+// A deposed coordinator sees the same signs, in its successor's maps. So it is not said until a
+// later write has shown that the term is still on.
+void Term::ReviewAmnesia() {
+  if (std::string amnesia = FindAmnesia(context_.reports, ledger_.map()); amnesia != amnesia_) {
+    amnesia_ = std::move(amnesia);
+    amnesia_is_certain_ = false;
     ledger_.Doubt();
   }
-  if (metadata_rollback_.empty() || ledger_.doubted() || std::exchange(rollback_is_certain_, true))
-    return;
-  context_.events.Add("election", "{}", metadata_rollback_);
+  if (amnesia_.empty() || ledger_.doubted() || std::exchange(amnesia_is_certain_, true)) return;
+  context_.events.Add("election", "{}", amnesia_);
 }
 
 void Term::Record(size_t heard) {
   ledger_.Advance();
   if (!ledger_.Idle()) return;
-  const bool has_batch = draft_.HasBatch() && metadata_rollback_.empty();
+  const bool has_batch = draft_.HasBatch() && amnesia_.empty();
   if (!has_batch && !ledger_.BeatDue()) return;
   // When most servers take nothing from this coordinator, a standby may do better.
   const size_t deaf = std::min(heard, publisher_.CountDeafServers());
@@ -115,13 +110,6 @@ void Term::Resign() {
 void Term::Abandon() {
   moves_.AbandonWaiting();
   Ledger::Abandon(draft_.TakeBatch());
-}
-
-void Term::CheckInvariants() const {
-  ledger_.CheckInvariants();
-  if (ledger_.ended()) return;
-  const MapVersion recorded = ledger_.map().version();
-  CHECK(recorded <= draft_.version() && draft_.version() <= recorded + (ledger_.Idle() ? 1 : 2));
 }
 
 ClusterStatus Term::Status() const {

@@ -5,27 +5,24 @@
 #include "coordinator/admin.h"
 #include "coordinator/balance/balancer.h"
 #include "coordinator/coordinator.h"
-#include "coordinator/health/observations.h"
-#include "coordinator/metadata/draft.h"
-#include "coordinator/metadata/ledger.h"
-#include "coordinator/metadata/publisher.h"
-#include "coordinator/placement/context.h"
-#include "coordinator/reconcile/moves.h"
-#include "coordinator/reconcile/reinstatement.h"
-#include "coordinator/reconcile/repair.h"
-#include "coordinator/reconcile/roster.h"
+#include "coordinator/decide/absentees.h"
+#include "coordinator/decide/context.h"
+#include "coordinator/decide/moves.h"
+#include "coordinator/decide/repair.h"
+#include "coordinator/decide/roster.h"
+#include "coordinator/ledger/draft.h"
+#include "coordinator/ledger/ledger.h"
+#include "coordinator/ledger/publisher.h"
+#include "coordinator/watch/senses.h"
 
 namespace gimbal::coordination {
 
-// One period as the active coordinator. It lets each part decide in turn, records what they
-// decided, and publishes what is recorded. It decides nothing itself.
-//
-// Invariant: the draft is ahead of the recorded map by at most the batch that is being written, and
-// the changes that have been made since.
+// One spell as the active coordinator: it has the parts decide in turn, records what they decided,
+// and publishes what is recorded. It decides nothing itself.
 class Term : public Admin {
  public:
-  Term(const CoordinatorConfig& config, Observations& observations, Outbox& outbox,
-       MetaStore& store, const Recorded& recorded);
+  Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, MetaStore& store,
+       const Recorded& recorded);
 
   const Ledger& ledger() const { return ledger_; }
   const ClusterMap& draft_map() const { return draft_.map(); }
@@ -34,19 +31,16 @@ class Term : public Admin {
   void Decide();
   // `heard` is how many servers this coordinator hears.
   void Record(size_t heard);
-  // Call this in place of Record(), until the ledger has ended.
+  // In place of Record(), until the ledger has ended.
   void Resign();
-  // Answers the requests that are still waiting. Call it once the ledger has ended.
+  // Once the ledger has ended: answers those who are still waiting.
   void Abandon();
 
-  // Describes how servers have seen a map that etcd does not have; empty if they have not. While it
-  // is set nothing may be changed or published, because epochs and versions would be given out
-  // twice.
-  const std::string& metadata_rollback() const { return metadata_rollback_; }
-  // If this is false, the same signs may only mean that this coordinator has been deposed.
-  bool rollback_is_certain() const { return rollback_is_certain_; }
-
-  void CheckInvariants() const;
+  // Why nothing may be changed or published; empty unless servers have seen a map that the store
+  // does not have. Epochs and versions would then be given out twice.
+  const std::string& amnesia() const { return amnesia_; }
+  // Otherwise this coordinator may only have been deposed.
+  bool amnesia_is_certain() const { return amnesia_is_certain_; }
 
   ClusterStatus Status() const override;
   void Init(size_t servers, Done done) override;
@@ -64,7 +58,7 @@ class Term : public Admin {
   void ShutDown(bool force, Done done) override;
 
  private:
-  void ReviewMetadataRollback();
+  void ReviewAmnesia();
   void NoteUnavailable();
 
   void ConfirmWhenRecorded(const absl::Status& status, Done done);
@@ -78,12 +72,12 @@ class Term : public Admin {
   const Context context_;
   Roster roster_;
   coordination::Moves moves_;
-  Reinstatement reinstatement_{context_};
+  Absentees absentees_{context_};
   Repair repair_;
   Balancer balancer_;
 
-  std::string metadata_rollback_;
-  bool rollback_is_certain_ = false;
+  std::string amnesia_;
+  bool amnesia_is_certain_ = false;
   size_t unavailable_ = 0;
   Instant next_upkeep_;
 };

@@ -6,16 +6,13 @@
 
 namespace gimbal {
 
-// Compares two secrets in a time that does not show where they differ, or whether their lengths do.
+// Its time tells nothing of where the two differ, or of whether their lengths do.
 bool SecretsMatch(std::string_view given, std::string_view expected);
 
-// Returns the HMAC-SHA-256 of the text.
+// HMAC-SHA-256.
 std::string Sign(std::string_view secret, std::string_view text);
 
-// This is how Redis names a script. It is not for secrets.
-std::string Sha1InHex(std::string_view text);
-
-// Returns cryptographically random bytes.
+// Unpredictable.
 std::string RandomBytes(size_t count);
 
 }  // namespace gimbal

@@ -34,19 +34,17 @@ class TlsSession {
   // Null makes a session that has failed.
   explicit TlsSession(ssl_st* ssl);
 
-  // Takes bytes from the wire, and passes the plain text that they complete to `sink`. Returns
-  // false once the session has ended.
+  // Takes bytes from the wire, and shows `sink` what they complete. False when it is all over.
   [[nodiscard]] bool Decrypt(std::string_view wire, const Sink& sink);
-  // Appends any handshake output to `wire`. Once the handshake is over, it also encrypts all of
-  // `plain`, and clears that.
+  // Appends to `wire` what the handshake has to say; once that is over, also all of `plain`, which
+  // is then cleared.
   [[nodiscard]] bool Encrypt(std::string& plain, std::string& wire);
 
   bool Established() const;
   bool HasHandshakeOutput() const { return !pipe_->outgoing.empty(); }
-  // Returns a value that is the same at both ends only if nobody is in between. The session must be
-  // established.
+  // The same at both ends only if nobody is in between. Requires Established().
   std::string Binding() const;
-  // Why the session ended; empty if the other end closed it in good order.
+  // Why it is over; empty if the other end closed it in good order.
   const std::string& error() const { return error_; }
 
   // What OpenSSL has in place of a socket.
@@ -69,10 +67,9 @@ class TlsSession {
 // Loaded certificates. Copies share them, and may be used by different threads.
 class TlsContext {
  public:
-  // Makes a context without TLS, whose sessions are null.
+  // No TLS: it makes null sessions.
   TlsContext() = default;
-  // There is no TLS if no file is named. If a file cannot be used, error() says why and every
-  // session fails.
+  // No TLS if no file is named. If one cannot be used, error() says why and every session fails.
   explicit TlsContext(const TlsFiles& files);
 
   bool enabled() const { return enabled_; }

@@ -7,7 +7,7 @@
 namespace gimbal {
 namespace {
 
-void TryUnauthenticated(std::string_view payload) {
+void TryAsStranger(std::string_view payload) {
   std::string out;
   Handshake dialer("secret", {}, out);
   Handshake answerer("secret");
@@ -17,7 +17,7 @@ void TryUnauthenticated(std::string_view payload) {
 
 // What decodes must survive being sent on, and be safe to apply if it is a map.
 void TryPayload(std::string_view payload) {
-  TryUnauthenticated(payload);
+  TryAsStranger(payload);
   const std::optional<Message> message = DecodeMessage(payload);
   if (!message) return;
 

@@ -10,7 +10,6 @@ class SystemClock final : public Clock {
  public:
   Instant Now() const override { return Instant(Read(CLOCK_BOOTTIME)); }
   WallMs WallNow() const override { return Since1970() / 1ms; }
-  Duration ThreadTime() const override { return Read(CLOCK_THREAD_CPUTIME_ID); }
   static Duration Since1970() { return Read(CLOCK_REALTIME); }
 
  private:

@@ -1,1 +1,1 @@
-gimbal_layer(proxy gimbal_client gimbal_server)
+gimbal_layer(proxy gimbal_client gimbal_node)

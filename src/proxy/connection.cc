@@ -17,8 +17,6 @@ constexpr size_t kReadAheadBytesMax = 32 * kMiB;
 // Enough to keep the output buffer of an auction for the next one.
 constexpr size_t kSpareBytes = 32 * kKiB;
 constexpr size_t kIdleBytesMax = 128 * kKiB;
-// The servers answer a batch of reads within about this long of each other.
-constexpr Duration kOutputHoldMax = 300us;
 
 }  // namespace
 
@@ -28,7 +26,7 @@ Connection::Connection(Services& services, Socket socket, std::unique_ptr<TlsSes
               kSpareBytes),
       session_(std::make_unique<Session>(services.sessions, static_cast<Link&>(*this))),
       account_(services.memory, *this),
-      unauthenticated_place_(services.unauthenticated.Add(*this, services.loop.Now())) {
+      stranger_(services.strangers.Add(*this, services.loop.Now())) {
   AskForTurn();
 }
 
@@ -75,13 +73,11 @@ bool Connection::ShouldReadAhead() const {
 }
 
 bool Connection::FinishTurn(Instant now) {
-  const bool holds = HoldsOutput(now);
-  if (broken_ || (!holds && !stream_.Flush()) || !MayStay()) return false;
+  if (broken_ || !stream_.Flush() || !MayStay()) return false;
   const bool answered = session_->Idle() && stream_.Unsent() == 0;
   if (answered && (session_->Finished() || (input_ended_ && !HasInputWaiting()))) return false;
 
   woken_ = false;
-  if (holds) AskForTurn(*held_until_);
   if (CanResume()) {
     if (!services_.memory.IsExceeded()) Resume();
     AskForTurn();
@@ -95,26 +91,13 @@ bool Connection::FinishTurn(Instant now) {
   return true;
 }
 
-// Sending each server's part of an auction as it comes would delay the last part, by the time of
-// those system calls, and would wake the client for nothing.
-bool Connection::HoldsOutput(Instant now) {
-  if (stream_.Unsent() > 0 && stream_.Unsent() < kSpareBytes && session_->IsInMidBatch()) {
-    if (!held_until_) held_until_ = now + kOutputHoldMax;
-    if (now < *held_until_) return true;
-  }
-  held_until_.reset();
-  return false;
-}
-
-bool Connection::IsBulky() const { return account_.buffered_bytes() > 2 * kIdleBytesMax; }
-
 bool Connection::MayStay() {
   if (account_.admitted()) return true;
   if (!session_->Authenticated() || (stream_.tls() != nullptr && !stream_.tls()->Established())) {
     return stream_.Unconsumed().size() + stream_.BytesAhead() + stream_.Unsent() <=
-           UnauthenticatedConnections<Connection>::kBytesMax;
+           Strangers<Connection>::kBytesMax;
   }
-  services_.unauthenticated.Remove(unauthenticated_place_);
+  services_.strangers.Remove(stranger_);
   if (!TakesAReservedDescriptor(stream_.socket()) && account_.Admit(FixedBytes())) return true;
   if (session_->Idle()) {
     stream_.Output() += "-ERR max number of clients reached\r\n";
@@ -142,8 +125,7 @@ void Connection::Wake() {
   if (services_.memory.IsExceeded()) services_.memory.Reclaim(services_.loop.Now());
 }
 
-void Connection::AskForTurn(Instant by) {
-  services_.turn_due_at = std::min(services_.turn_due_at, by);
+void Connection::AskForTurn() {
   if (!std::exchange(woken_, true)) services_.woken.push_back(this);
 }
 
@@ -154,7 +136,7 @@ void Connection::ReleaseSpareMemory() {
 }
 
 void Connection::TurnAway() {
-  services_.unauthenticated.Remove(unauthenticated_place_);
+  services_.strangers.Remove(stranger_);
   broken_ = true;
   session_->Close();
   std::string().swap(stream_.Output());

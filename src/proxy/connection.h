@@ -1,13 +1,12 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "io/net/stream.h"
+#include "node/server/strangers.h"
 #include "proxy/session.h"
-#include "server/unauthenticated_connections.h"
 #include "shard/client_memory.h"
 
 namespace gimbal::proxy {
@@ -21,26 +20,22 @@ class Connection final : private Watcher, private Session::Link, private ClientM
     EventLoop& loop;
     ClientMemory& memory;
     SessionServices& sessions;
-    UnauthenticatedConnections<Connection> unauthenticated;
-    // The connections that need a call to FinishTurn(). Each is listed once.
+    Strangers<Connection> strangers;
+    // Those that need a call to FinishTurn(). Each is listed once.
     std::vector<Connection*> woken;
-    // When the first of them needs it.
-    Instant turn_due_at = Instant::max();
   };
 
   Connection(Services& services, Socket socket, std::unique_ptr<TlsSession> tls);
-  ~Connection() override { services_.unauthenticated.Remove(unauthenticated_place_); }
+  ~Connection() override { services_.strangers.Remove(stranger_); }
 
   // Whether its descriptor is among those that are kept for reaching the cluster, and for probes.
   static bool TakesAReservedDescriptor(const Socket& socket);
 
   // Sends its replies, and goes on with input that had to wait. Returns false when it is over.
   bool FinishTurn(Instant now);
-  // Whether that may take long, because it holds many bytes.
-  bool IsBulky() const;
-  // Ends the connection at its next turn.
+  // It ends at its next turn.
   void TurnAway();
-  // Ends the connection as soon as it has answered what it has read.
+  // It ends as soon as it has answered what it has read.
   void Drain();
   // The session may have to outlive the connection.
   std::unique_ptr<Session> TakeSession();
@@ -58,23 +53,20 @@ class Connection final : private Watcher, private Session::Link, private ClientM
   bool HasInputWaiting() const { return session_->stalled() || stream_.BytesAhead() > 0; }
   bool CanResume() const;
   bool ShouldReadAhead() const;
-  bool HoldsOutput(Instant now);
   bool MayStay();
   size_t FixedBytes() const;
   void Recount();
-  void AskForTurn(Instant by = {});
+  void AskForTurn();
 
   Services& services_;
   Stream stream_;
   std::unique_ptr<Session> session_;
   ClientMemory::Account account_;
-  UnauthenticatedConnections<Connection>::Place unauthenticated_place_;
+  Strangers<Connection>::Place stranger_;
   // No more will be read from the socket. The client may still want its replies.
   bool input_ended_ = false;
   bool broken_ = false;
   bool woken_ = false;
-  // While its output is held for the rest of a batch.
-  std::optional<Instant> held_until_;
 };
 
 }  // namespace gimbal::proxy

@@ -34,38 +34,37 @@ Worker::Setup SetupFor(const ProxyOptions& options) {
                .memory_budget = options.memory_bytes},
       .cluster = {.login = options.login,
                   .timeout = options.timeouts.request,
-                  .requests_max = options.memory_bytes / options.threads / kBytesPerRequest,
-                  .large_apart = true},
+                  .requests_max = options.memory_bytes / options.threads / kBytesPerRequest},
       .timeouts = options.timeouts,
       .users = identity.credentials.users.value_or(Users()),
-      .workers = options.threads,
-      .busy_poll = options.busy_poll};
+      .workers = options.threads};
   for (const Endpoint& server : options.servers) setup.cluster.seeds.push_back(server.ToString());
   return setup;
 }
 
-void AddMetrics(const Worker::Stats& stats, const Metrics::Labels& thread, Metrics& metrics) {
+void AddMetrics(const Worker::Vitals& vitals, const Metrics::Labels& thread, Metrics& metrics) {
   const auto add = [&](const char* name, const char* help, const auto& value) {
     metrics.Add(std::string("proxy_") + name, help, value, thread);
   };
-  add("connections", "Open connections of clients.", stats.connections);
-  add("commands_total", "Commands that clients have sent.", stats.traffic.commands);
+  add("connections", "Open connections of clients.", vitals.connections);
+  add("commands_total", "Commands that clients have sent.", vitals.traffic.commands);
   add("read_seconds",
       "From a read's arrival to its result, for each key of an MGET that spans slots.",
-      stats.traffic.reads);
-  add("write_seconds", "The same for every other request to the cluster.", stats.traffic.writes);
-  add("late_total", "Requests and keys that were given up with TRYAGAIN.", stats.traffic.late);
-  add("uncertain_total", "Writes that were given up with UNCERTAIN.", stats.traffic.uncertain);
-  add("requests_in_flight", "Requests that the cluster has yet to answer.", stats.unfinished);
-  add("redirects_total", "MOVED replies that were followed.", stats.cluster.redirects);
-  add("retries_total", "Attempts that failed and were repeated.", stats.cluster.retries);
-  add("hedges_total", "Late requests that were also sent to another server.", stats.cluster.hedges);
-  add("map_loads_total", "Times that the cluster's map was asked for.", stats.cluster.map_loads);
+      vitals.traffic.reads);
+  add("write_seconds", "The same for every other request to the cluster.", vitals.traffic.writes);
+  add("late_total", "Requests and keys that were given up with TRYAGAIN.", vitals.traffic.late);
+  add("uncertain_total", "Writes that were given up with UNCERTAIN.", vitals.traffic.uncertain);
+  add("requests_in_flight", "Requests that the cluster has yet to answer.", vitals.unfinished);
+  add("redirects_total", "MOVED replies that were followed.", vitals.cluster.redirects);
+  add("retries_total", "Attempts that failed and were repeated.", vitals.cluster.retries);
+  add("hedges_total", "Late requests that were also sent to another server.",
+      vitals.cluster.hedges);
+  add("map_loads_total", "Times that the cluster's map was asked for.", vitals.cluster.map_loads);
   add("client_bytes", "Memory that clients' connections hold.",
-      stats.memory.fixed_bytes + stats.memory.buffered_bytes);
+      vitals.memory.fixed_bytes + vitals.memory.buffered_bytes);
   add("clients_evicted_total", "Connections that were closed for the memory that they held.",
-      stats.memory.evicted);
-  add("clients_refused_total", "Connections for which there was no memory.", stats.memory.refused);
+      vitals.memory.evicted);
+  add("clients_refused_total", "Connections for which there was no memory.", vitals.memory.refused);
 }
 
 }  // namespace
@@ -90,7 +89,7 @@ absl::StatusOr<std::unique_ptr<Proxy>> Proxy::Start(const ProxyOptions& options)
   }
   for (const auto& worker : proxy->workers_) worker->Start();
   proxy->http_ = *std::move(http);
-  AddMonitorRoutes(*proxy->http_, std::bind_front(&Proxy::CheckHealth, proxy.get()));
+  AddMonitorRoutes(*proxy->http_, std::bind_front(&Proxy::CheckUp, proxy.get()));
   proxy->http_->Start();
   spdlog::info("serving at {}:{} with {} threads", identity.host, identity.port, options.threads);
   proxy->ReportFirstContact();
@@ -124,7 +123,7 @@ void Proxy::AcceptFrom(Socket listener, TlsContext tls) {
 // A sidecar may start before its cluster, so a wrong address or password is no reason to exit.
 void Proxy::ReportFirstContact() const {
   const auto deadline = std::chrono::steady_clock::now() + kFirstContactWithin;
-  while (const auto trouble = workers_.front()->AskForStats().get().trouble) {
+  while (const auto trouble = workers_.front()->AskForVitals().get().trouble) {
     if (std::chrono::steady_clock::now() >= deadline) {
       return spdlog::warn("no server has given the cluster's map yet: {}", *trouble);
     }
@@ -133,30 +132,30 @@ void Proxy::ReportFirstContact() const {
   spdlog::info("it has the cluster's map");
 }
 
-absl::StatusOr<HealthReport> Proxy::CheckHealth() const {
-  HealthReport health{.serving = "serving", .readiness = "", .metrics = Metrics("proxy", name_)};
-  const auto deadline = std::chrono::steady_clock::now() + kHealthCheckTimeout;
+absl::StatusOr<Checkup> Proxy::CheckUp() const {
+  Checkup checkup{.serving = "serving", .readiness = "", .metrics = Metrics("proxy", name_)};
+  const auto deadline = std::chrono::steady_clock::now() + kCheckupWaitMax;
   for (size_t i = 0; i < workers_.size(); ++i) {
-    std::future<Worker::Stats> answer = workers_[i]->AskForStats();
+    std::future<Worker::Vitals> answer = workers_[i]->AskForVitals();
     if (answer.wait_until(deadline) != std::future_status::ready) {
       return absl::UnavailableError(fmt::format("thread {} does not answer", i));
     }
-    const Worker::Stats stats = answer.get();
-    AddMetrics(stats, {{"thread", std::to_string(i)}}, health.metrics);
-    if (stats.trouble) {
-      health.serving = absl::UnavailableError("no map of the cluster yet: " + *stats.trouble);
+    const Worker::Vitals vitals = answer.get();
+    AddMetrics(vitals, {{"thread", std::to_string(i)}}, checkup.metrics);
+    if (vitals.trouble) {
+      checkup.serving = absl::UnavailableError("no map of the cluster yet: " + *vitals.trouble);
     }
   }
-  if (leaving_) health.serving = absl::UnavailableError("stopping");
-  health.readiness = health.serving;
-  return health;
+  if (leaving_) checkup.serving = absl::UnavailableError("stopping");
+  checkup.readiness = checkup.serving;
+  return checkup;
 }
 
 absl::Status Proxy::ReloadCredentials() {
   if (absl::Status reloaded = credentials_.Reload(); !reloaded.ok()) return reloaded;
   for (const auto& worker : workers_) worker->SetUsers(credentials_.users.value_or(Users()));
   // A worker runs what is posted to it in order, so an answer shows that it has the users.
-  CheckHealth().IgnoreError();
+  CheckUp().IgnoreError();
   return absl::OkStatus();
 }
 

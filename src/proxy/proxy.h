@@ -11,10 +11,10 @@
 
 #include "gimbal/client.h"
 #include "io/net/acceptor.h"
+#include "node/http/http_server.h"
+#include "node/identity.h"
+#include "node/monitor/monitor.h"
 #include "proxy/worker.h"
-#include "server/http/http_server.h"
-#include "server/identity.h"
-#include "server/monitor/monitor.h"
 #include "store/memory/memory_pool.h"
 
 namespace gimbal::proxy {
@@ -22,11 +22,10 @@ namespace gimbal::proxy {
 struct ProxyOptions {
   Identity identity{.name = "proxy", .credentials = {.has_peers = false, .users = Users()}};
   std::vector<Endpoint> servers;
-  // The proxy logs in to the cluster with this, for all its clients.
+  // With which it logs in to the cluster, for all its clients.
   client::Login login;
   std::string socket_path;
   uint16_t threads = 1;
-  BusyPoll busy_poll = BusyPoll::kAuto;
   uint64_t memory_bytes = uint64_t{512} << 20;
   Timeouts timeouts;
 };
@@ -48,17 +47,17 @@ class Proxy {
  private:
   // The first worker accepts, and the workers take the connections in turn.
   void AcceptFrom(Socket listener, TlsContext tls);
-  absl::StatusOr<HealthReport> CheckHealth() const;
+  absl::StatusOr<Checkup> CheckUp() const;
   void ReportFirstContact() const;
 
   const std::string name_;
   Credentials credentials_;
-  // The pool holds no data, and only gives the connections their budget.
+  // It holds no data, and only gives the connections their budget.
   MemoryPool pool_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::deque<Acceptor> acceptors_;
   size_t next_worker_ = 0;
-  // The path of the Unix socket, or empty unless the proxy has made that file.
+  // Empty unless it has made that file.
   std::string socket_path_;
   std::atomic<bool> leaving_ = false;
   std::unique_ptr<HttpServer> http_;

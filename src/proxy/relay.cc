@@ -2,9 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <cstdint>
-#include <initializer_list>
 #include <string>
 #include <vector>
 
@@ -54,82 +51,11 @@ void WriteValue(const client::Reply& value, Reply& reply) {
   }
 }
 
-// What RESP3 makes of a reply that RESP2 gives as strings, or as a flat array of them.
-enum class Shape : uint8_t {
-  kSame,
-  kMap,
-  kSet,
-  kScores,
-  // A name and its score, in one array.
-  kScoredName,
-  // An array for each name, with its score or its value.
-  kScoredPairs,
-  kValuePairs,
-  // ZMPOP's key, and then pairs that are nested already.
-  kKeyAndScoredPairs,
-};
-
-// For a request that the cluster has accepted.
-Shape ShapeOf(Args request) {
-  const auto is_one_of = [&](std::initializer_list<std::string_view> names) {
-    return std::ranges::any_of(names,
-                               [&](std::string_view name) { return IsWord(request[0], name); });
-  };
-  const auto pairs_if_asked_from = [&](size_t first_option) {
-    const auto asks = [](std::string_view word) { return IsWord(word, "withscores"); };
-    const Args options = request.subspan(std::min(first_option, request.size()));
-    return std::ranges::any_of(options, asks) ? Shape::kScoredPairs : Shape::kSame;
-  };
-  if (is_one_of({"hgetall"})) return Shape::kMap;
-  if (is_one_of({"hrandfield"})) return request.size() > 3 ? Shape::kValuePairs : Shape::kSame;
-  if (is_one_of({"smembers", "spop", "sunion", "sinter", "sdiff"})) return Shape::kSet;
-  if (is_one_of({"zadd", "zincrby", "zscore", "zmscore"})) return Shape::kScores;
-  if (is_one_of({"zpopmin", "zpopmax"})) {
-    return request.size() > 2 ? Shape::kScoredPairs : Shape::kScoredName;
-  }
-  if (is_one_of({"zmpop"})) return Shape::kKeyAndScoredPairs;
-  if (is_one_of({"zrandmember"})) return pairs_if_asked_from(3);
-  if (is_one_of({"zrange", "zrevrange", "zrangebyscore", "zrevrangebyscore"})) {
-    return pairs_if_asked_from(4);
-  }
-  if (is_one_of({"zunion", "zinter", "zdiff"})) {
-    return pairs_if_asked_from(2 + ParseInteger<size_t>(request[1]).value_or(0));
-  }
-  return Shape::kSame;
-}
-
-void WriteInShape(Shape shape, const client::Reply& value, Reply& reply) {
-  if (shape == Shape::kScores && value.type == Type::kString) return reply.Double(value.text);
-  if (shape == Shape::kSame || value.type != Type::kArray) return WriteValue(value, reply);
-  const size_t size = value.elements.size();
-  const bool nests = shape == Shape::kScoredPairs || shape == Shape::kValuePairs;
-  if (shape == Shape::kMap) {
-    reply.Map(size / 2);
-  } else if (shape == Shape::kSet) {
-    reply.Set(size);
-  } else {
-    reply.Array(nests ? size / 2 : size);
-  }
-  for (size_t i = 0; i < size; ++i) {
-    const client::Reply& element = value.elements[i];
-    const bool is_second = i % 2 == 1;
-    if (nests && !is_second) reply.Array(2);
-    if (shape == Shape::kKeyAndScoredPairs && is_second) {
-      reply.Array(element.elements.size());
-      for (const client::Reply& pair : element.elements)
-        WriteInShape(Shape::kScoredName, pair, reply);
-      continue;
-    }
-    const bool follows_its_name = shape == Shape::kScoredName || shape == Shape::kScoredPairs;
-    const bool is_score = shape == Shape::kScores || (follows_its_name && is_second);
-    WriteInShape(is_score ? Shape::kScores : Shape::kSame, element, reply);
-  }
-}
-
-// The cluster speaks RESP2.
+// The cluster speaks RESP2. Among the commands on keys, only nil and this one differ in RESP3.
 void WriteReplyTo(Args request, const client::Reply& value, Reply& reply) {
-  const bool may_differ = reply.protocol() == Protocol::kResp3 && !IsWord(request[0], "get");
-  WriteInShape(may_differ ? ShapeOf(request) : Shape::kSame, value, reply);
+  if (value.type != Type::kArray || !IsWord(request[0], "hgetall")) return WriteValue(value, reply);
+  reply.Map(value.elements.size() / 2);
+  for (const client::Reply& element : value.elements) WriteValue(element, reply);
 }
 
 void WriteExec(Args args, const client::Reply& value, Reply& reply) {
@@ -158,6 +84,12 @@ void WriteTimeOut(const RelayedRequest& request, std::string_view why, Reply& re
   for (size_t i = 0; i < keys; ++i) reply.Error(error);
 }
 
+size_t BytesOf(const client::Reply& value) {
+  size_t bytes = value.text.size() + sizeof(value.integer);
+  for (const client::Reply& element : value.elements) bytes += BytesOf(element);
+  return bytes;
+}
+
 }  // namespace
 
 bool SendToCluster(const RelayedRequest& request, Duration timeout, client::Client& cluster,
@@ -183,7 +115,6 @@ void WriteResult(const RelayedRequest& request, const client::Result& result, Re
   }
   if (request.form == Form::kWatch) return reply.Ok();
   if (request.form == Form::kExec) return WriteExec(request.args.args(), *result.reply, reply);
-  if (reply.protocol() == Protocol::kResp2 && !result.raw.empty()) return reply.Raw(result.raw);
   WriteReplyTo(request.args.args(), *result.reply, reply);
 }
 
@@ -198,6 +129,10 @@ void NoteWatched(const RelayedRequest& watch, const client::Result& result, Mult
     multi.watched.emplace_back(keys[i]);
     multi.watched.emplace_back(result.reply->elements[i].text);
   }
+}
+
+size_t ReplyBytesOf(const client::Result& result) {
+  return result.reply == nullptr ? 0 : BytesOf(*result.reply);
 }
 
 }  // namespace gimbal::proxy

@@ -20,4 +20,7 @@ void WriteResult(const RelayedRequest& request, const client::Result& result, Re
 // Adds the keys of a WATCH, with the stamps in its result, to the connection's transaction.
 void NoteWatched(const RelayedRequest& watch, const client::Result& result, MultiState& multi);
 
+// About how long the reply will be.
+size_t ReplyBytesOf(const client::Result& result);
+
 }  // namespace gimbal::proxy

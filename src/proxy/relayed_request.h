@@ -42,14 +42,10 @@ struct RelayedRequest {
   Form form = Form::kPlain;
   Protocol protocol = Protocol::kResp2;
   bool is_read = false;
-  // An equal read that was waiting when this one left may be given the same result.
-  bool may_share_result = false;
   // The session's round in which it was parsed or, once it is, sent.
   uint64_t round = 0;
   Instant arrived;
   Instant deadline;
-  // The session's time lost to others, when it arrived.
-  Duration lost_before{};
   HeldArgs args;
   std::string reply;
   // What the session has counted for it.

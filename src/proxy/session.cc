@@ -7,7 +7,6 @@
 #include "base/bytes.h"
 #include "command/arguments.h"
 #include "command/multi/multi.h"
-#include "command/script/scripts.h"
 #include "command/table.h"
 #include "proxy/relay.h"
 
@@ -31,12 +30,6 @@ constexpr size_t kSmallBytesMax = 4 * kKiB;
 // turned away.
 constexpr size_t kOrphanedBytesMax = 16 * kMiB;
 
-// Once the library has this many requests, a connection may have only an equal share of them in
-// flight. So this bounds what a request can find ahead of it, unless there are more connections.
-constexpr size_t kSharedRequestsMax = 2048;
-// The replies that a connection has asked for may be expected to take this much.
-constexpr size_t kExpectedBytesMax = 4 * kMiB;
-
 // After this much work on one connection, the others have their turn.
 constexpr Duration kTurnWorkMax = 200us;
 constexpr Duration kWorkPerRequest = 300ns;
@@ -54,21 +47,16 @@ bool IsLegalMGetOverSlots(Args args, const ClientState& client) {
          std::ranges::all_of(args, [](std::string_view key) { return key.size() <= kKeyBytesMax; });
 }
 
-// Returns false if the request may touch keys that it does not name. A script is trusted to name
-// those whose order matters, or else no two scripts of a connection could be in flight at once.
-bool NamesItsKeys(const Command& command) {
-  return !command.reads_whole_slot || command.carries == Carries::kScript;
-}
+// Returns false if the request may touch keys that it does not name.
+bool NamesItsKeys(const Command& command) { return !command.reads_whole_slot; }
 
 void AddKeys(const Command& command, Args args, RelayedRequest& request, KeyOrder& order) {
   const KeyPositions keys = command.keys;
-  for (size_t i = keys.first; i <= keys.LastOf(args); i = keys.After(i))
-    order.Add(request, args[i]);
+  for (size_t i = keys.first; i <= keys.LastOf(args); i += keys.step) order.Add(request, args[i]);
 }
 
 bool IsSameRead(const RelayedRequest& one, const RelayedRequest& other) {
-  return one.may_share_result && other.may_share_result &&
-         std::ranges::equal(one.args.args(), other.args.args());
+  return one.is_read && other.is_read && std::ranges::equal(one.args.args(), other.args.args());
 }
 
 }  // namespace
@@ -89,7 +77,7 @@ bool Session::HasRoom() const {
 }
 
 bool Session::Ready() const {
-  return !client_.quit && !last_runs_alone_ && !IsSpreading() && costly_ == nullptr && HasRoom();
+  return !client_.quit && !last_runs_alone_ && !IsSpreading() && HasRoom();
 }
 
 bool Session::CanResendFirst() const {
@@ -103,7 +91,16 @@ size_t Session::Receive(std::string_view input) {
   const size_t offered = input.size();
   ++round_;
   now_ = services_.clock.Now();
-  if (CanResendFirst()) ResendFirst();
+  if (CanResendFirst()) {
+    // The time that the client took to read is not the cluster's.
+    for (RelayedRequest& request : requests_) {
+      const bool keeps_its_deadline = request.is_read && services_.timeouts.read;
+      if (&request == &requests_.front() || !keeps_its_deadline) {
+        request.deadline = DeadlineFor(request, now_);
+      }
+    }
+    unblocked_.push_back(&requests_.front());
+  }
   Spread();
   auto status = RequestParser::Status::kRequest;
   for (Duration work{}; status == RequestParser::Status::kRequest && Ready() && work < kTurnWorkMax;
@@ -124,19 +121,6 @@ size_t Session::Receive(std::string_view input) {
   return offered - input.size();
 }
 
-// The requests have waited for their connection's earlier replies, which is not held against them.
-// Their wait for other connections is, so a crowd that asks for too much is refused in time.
-void Session::ResendFirst() {
-  for (RelayedRequest& request : requests_) {
-    const bool keeps_its_deadline = request.is_read && services_.timeouts.read;
-    if (&request == &requests_.front() || !keeps_its_deadline) {
-      request.deadline = DeadlineFor(request, now_) - (lost_to_others_ - request.lost_before);
-    }
-  }
-  requests_.front().state = State::kBlocked;
-  unblocked_.push_front(&requests_.front());
-}
-
 Duration Session::Dispatch(Args args) {
   ++services_.traffic.commands;
   const Args whole = args;
@@ -151,28 +135,21 @@ Duration Session::Dispatch(Args args) {
     Answer(local_reply_);
   } else if (spreads) {
     BeginSpreading(whole);
-  } else if (route.slot && route.command->on_slot != handlers::EvalSha) {
-    // The EVALSHA of a script that the proxy has is an EVAL by now, so no server need have it.
+  } else if (route.slot) {
     RelayOnKeys(route, args);
   } else {
-    work += RunLocally(*route.command, args, kTurnWorkMax);
+    work += RunLocally(*route.command, args);
   }
   return work;
 }
 
-Duration Session::RunLocally(const Command& command, Args args, Duration budget) {
+Duration Session::RunLocally(const Command& command, Args args) {
   if (command.name.starts_with("gimbal|") && command.name != "gimbal|map") {
     Answer("-ERR this command is for servers, and this is a proxy\r\n");
     return {};
   }
-  const MeteredRun run =
-      services_.commands.RunOnNode(command, args, client_, local_reply_, {.time = budget});
-  if (run.stopped) {
-    costly_ = &command;
-    costly_args_.Assign(args);
-    costly_deadline_ = now_ + services_.timeouts.request;
-    services_.costly.push_back(this);
-  } else if (std::exchange(client_.procedure, nullptr) == nullptr) {
+  const MeteredRun run = services_.commands.RunOnNode(command, args, client_, local_reply_);
+  if (std::exchange(client_.procedure, nullptr) == nullptr) {
     Answer(local_reply_);
   } else {
     // A command that leaves a procedure has found its arguments good, and needs the data.
@@ -181,30 +158,12 @@ Duration Session::RunLocally(const Command& command, Args args, Duration budget)
   return run.work;
 }
 
-void Session::RunCostlyCommand() {
-  now_ = services_.clock.Now();
-  local_reply_.clear();
-  const Command& command = *std::exchange(costly_, nullptr);
-  if (now_ < costly_deadline_) {
-    RunLocally(command, costly_args_.args(), kRequestWorkMax);
-  } else {
-    Reply reply(local_reply_, client_.protocol);
-    ReplyTryAgain(reply, "too many requests are waiting");
-    Answer(local_reply_);
-  }
-  costly_args_.Clear();
-  Settle();
-  link_->Wake();
-}
-
 void Session::RelayOnKeys(const Route& route, Args args) {
   const Command& command = *route.command;
   if (command.in_multi != InMulti::kExecutes) {
     if (!NamesItsKeys(command)) return RelayAlone(Form::kPlain, args);
     RelayedRequest& request =
         Enqueue(IsMGet(args) ? Form::kMGet : Form::kPlain, args, !route.writes);
-    // A script may draw at random too.
-    request.may_share_result &= !command.is_random && command.carries == Carries::kNothing;
     AddKeys(command, args, request, order_);
     return Admit(request);
   }
@@ -248,12 +207,10 @@ void Session::Spread() {
 void Session::Answer(std::string_view reply) {
   if (requests_.empty()) {
     link_->Output() += reply;
-    last_passed_arrived_ = now_;
     return;
   }
   RelayedRequest& place = requests_.emplace_back();
   place.state = State::kAnswered;
-  place.arrived = now_;
   place.reply = reply;
   Recount(place);
 }
@@ -262,11 +219,10 @@ RelayedRequest& Session::Enqueue(Form form, Args args, bool is_read) {
   RelayedRequest& request = requests_.emplace_back();
   request.form = form;
   request.protocol = client_.protocol;
-  request.is_read = request.may_share_result = is_read;
+  request.is_read = is_read;
   request.round = round_;
   request.arrived = now_;
   request.deadline = DeadlineFor(request, now_);
-  request.lost_before = lost_to_others_;
   request.args.Assign(args);
   return request;
 }
@@ -283,14 +239,6 @@ Instant Session::DeadlineFor(const RelayedRequest& request, Instant now) const {
   return now + (request.is_read ? timeouts.read.value_or(timeouts.request) : timeouts.request);
 }
 
-// Every connection may have one request in flight, so the end of one always lets it go on.
-bool Session::MaySend() const {
-  if (in_flight_ == 0) return true;
-  if (in_flight_ * expected_reply_bytes_ >= kExpectedBytesMax) return false;
-  return services_.cluster.unfinished() < kSharedRequestsMax ||
-         in_flight_ < kSharedRequestsMax / services_.sessions_in_flight;
-}
-
 void Session::Send(RelayedRequest& request) {
   const bool may_go = now_ < request.deadline && (request.bytes <= kSmallBytesMax ||
                                                   services_.orphaned_bytes < kOrphanedBytesMax);
@@ -299,10 +247,7 @@ void Session::Send(RelayedRequest& request) {
                     [this, &request](const auto& result) { OnResult(request, result); })) {
     request.state = State::kSent;
     request.round = round_;
-    if (in_flight_++ == 0) {
-      ++services_.sessions_in_flight;
-      waiting_since_ = now_;
-    }
+    ++in_flight_;
   } else {
     const std::string_view why = now_ < request.deadline ? "too many requests are waiting" : "";
     Finish(request, request.round, {.outcome = Outcome::kTimedOut, .error = why});
@@ -310,12 +255,9 @@ void Session::Send(RelayedRequest& request) {
 }
 
 void Session::OnResult(RelayedRequest& request, const client::Result& result) {
-  const auto waiting = static_cast<int64_t>(services_.sessions_in_flight);
-  services_.sessions_in_flight -= --in_flight_ == 0;
+  --in_flight_;
   if (link_ == nullptr) return;
-  expected_reply_bytes_ = std::max(result.raw.size(), expected_reply_bytes_ / 2);
   now_ = services_.clock.Now();
-  lost_to_others_ += (now_ - std::exchange(waiting_since_, now_)) * (waiting - 1) / waiting;
   const uint64_t sent_in_round = request.round;
   for (RelayedRequest* next = &request; next != nullptr;) {
     if (!HasRoomForReply(*next, result)) {
@@ -331,7 +273,7 @@ void Session::OnResult(RelayedRequest& request, const client::Result& result) {
 bool Session::HasRoomForReply(const RelayedRequest& request, const client::Result& result) const {
   if (!request.is_read || bytes_ + link_->Unsent() < kRepliesBytesMax) return true;
   if (&request == &requests_.front() && link_->Unsent() < kRepliesBytesMax) return true;
-  return result.raw.size() <= kSmallBytesMax;
+  return ReplyBytesOf(result) <= kSmallBytesMax;
 }
 
 RelayedRequest* Session::Finish(RelayedRequest& request, uint64_t sent_in_round,
@@ -366,15 +308,12 @@ RelayedRequest* Session::Finish(RelayedRequest& request, uint64_t sent_in_round,
 // Sends the requests that have become free to go, and passes on the replies that are next.
 void Session::Settle() {
   do {
-    while (!unblocked_.empty() && MaySend()) {
-      RelayedRequest& request = *unblocked_.front();
-      unblocked_.pop_front();
-      Send(request);
-    }
+    // By index, since a request that fails at once unblocks others.
+    for (size_t i = 0; i < unblocked_.size(); ++i) Send(*unblocked_[i]);
+    unblocked_.clear();
     bool passed_any = false;
     for (; !requests_.empty() && requests_.front().state == State::kAnswered; passed_any = true) {
       link_->Output() += requests_.front().reply;
-      last_passed_arrived_ = requests_.front().arrived;
       bytes_ -= requests_.front().bytes;
       requests_.pop_front();
     }
@@ -383,7 +322,7 @@ void Session::Settle() {
         --requests_.front().blockers == 0) {
       unblocked_.push_back(&requests_.front());
     }
-  } while (!unblocked_.empty() && MaySend());
+  } while (!unblocked_.empty());
 }
 
 void Session::Recount(RelayedRequest& request) {
@@ -400,10 +339,7 @@ void Session::Close() {
   services_.orphaned_bytes += bytes_;
   // The callbacks that are still to come do not look at their requests.
   std::deque<RelayedRequest>().swap(requests_);
-  unblocked_.clear();
   spread_keys_.Clear();
-  if (std::exchange(costly_, nullptr) != nullptr) std::erase(services_.costly, this);
-  costly_args_.Clear();
   order_ = {};
   client_.multi.End();
   ReleaseSpareMemory();
@@ -411,9 +347,8 @@ void Session::Close() {
 
 size_t Session::MemoryBytes() const {
   // The library keeps a copy of each request for its retries.
-  return 2 * bytes_ + spread_keys_.MemoryBytes() + costly_args_.MemoryBytes() +
-         order_.MemoryBytes() + parser_.MemoryBytes() + local_reply_.capacity() +
-         client_.MemoryBytes();
+  return 2 * bytes_ + spread_keys_.MemoryBytes() + order_.MemoryBytes() + parser_.MemoryBytes() +
+         local_reply_.capacity() + client_.MemoryBytes();
 }
 
 void Session::ReleaseSpareMemory() {

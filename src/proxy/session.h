@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/latency_counts.h"
 #include "base/time.h"
@@ -17,10 +18,9 @@
 namespace gimbal::proxy {
 
 struct Timeouts {
-  // The time allowed for a request with all its retries, counted from its arrival.
+  // For a request with all its retries, counted from its arrival.
   Duration request = 3s;
-  // The time allowed for a read of keys, counted from its arrival. If it is not set, `request`
-  // applies.
+  // For a read of keys, counted from its arrival. Without it, reads have the other one.
   std::optional<Duration> read;
 };
 
@@ -34,8 +34,6 @@ struct Traffic {
   LatencyCounts writes;
 };
 
-class Session;
-
 // What the sessions of one thread share.
 struct SessionServices {
   const Clock& clock;
@@ -45,12 +43,8 @@ struct SessionServices {
   // As in the library's options.
   size_t requests_max = 0;
   Traffic traffic;
-  // The size of the requests that the library still holds for connections that have closed.
+  // Of the requests that the library still holds for connections that have closed.
   size_t orphaned_bytes = 0;
-  // Those that have requests in the library.
-  size_t sessions_in_flight = 0;
-  // Those that wait for RunCostlyCommand(), in order. The caller takes each off the queue first.
-  std::deque<Session*> costly;
 };
 
 // One client's conversation with the proxy. Commands without keys are answered here, by the code
@@ -62,11 +56,6 @@ struct SessionServices {
 // - An MGET that spans slots becomes one GET for each key. All that is read from the connection
 //   together reaches the library before its next Poll(), and so is one batch.
 // - The requests and the replies that it holds are bounded, whatever the client sends or reads.
-// - It gets a fair share of the cluster: a bounded number of bytes in flight, and in a crowd no
-//   more requests than any other. The library keeps large requests out of the way of small ones.
-// - A command that is answered here and needs more than a turn's work, such as a long script
-// without
-//   keys, waits in the thread's queue of costly commands.
 // - It must not be destroyed while HasRequestsInFlight().
 class Session {
  public:
@@ -95,15 +84,8 @@ class Session {
   bool Ready() const;
   // Whether Receive() has something to do, even with no input.
   bool CanResume() const;
-  // Runs the command for which it has been waiting in the queue of costly ones.
-  void RunCostlyCommand();
 
-  // The next reply is to a read that arrived together with the request before it.
-  bool IsInMidBatch() const {
-    return !requests_.empty() && requests_.front().is_read &&
-           requests_.front().arrived == last_passed_arrived_;
-  }
-  bool Idle() const { return requests_.empty() && !IsSpreading() && costly_ == nullptr; }
+  bool Idle() const { return requests_.empty() && !IsSpreading(); }
   // The connection should be closed once its output has been sent.
   bool Finished() const { return client_.quit && Idle(); }
   bool Authenticated() const { return client_.rights != Rights::kNone; }
@@ -125,10 +107,9 @@ class Session {
 
   // Returns an estimate of the work that it did here.
   Duration Dispatch(Args args);
-  Duration RunLocally(const Command& command, Args args, Duration budget);
+  Duration RunLocally(const Command& command, Args args);
   void RelayOnKeys(const Route& route, Args args);
   void RelayAlone(Form form, Args args);
-  void ResendFirst();
   void BeginSpreading(Args mget);
   void Spread();
   void Answer(std::string_view reply);
@@ -136,7 +117,6 @@ class Session {
   RelayedRequest& Enqueue(Form form, Args args, bool is_read);
   void Admit(RelayedRequest& request);
   Instant DeadlineFor(const RelayedRequest& request, Instant now) const;
-  bool MaySend() const;
   void Send(RelayedRequest& request);
   void OnResult(RelayedRequest& request, const client::Result& result);
   bool HasRoomForReply(const RelayedRequest& request, const client::Result& result) const;
@@ -147,7 +127,7 @@ class Session {
   void Recount(RelayedRequest& request);
 
   SessionServices& services_;
-  // Null once the session is closed.
+  // Null once it is closed.
   Link* link_;
   ClientState client_;
   RequestParser parser_;
@@ -158,31 +138,18 @@ class Session {
   Instant now_;
 
   std::deque<RelayedRequest> requests_;
-  // When the request arrived whose reply was last passed to the output.
-  Instant last_passed_arrived_;
   KeyOrder order_;
-  // For Settle() to send, as far as MaySend() allows.
-  std::deque<RelayedRequest*> unblocked_;
+  // For Settle() to send.
+  std::vector<RelayedRequest*> unblocked_;
   // The last of `requests_` must run alone.
   bool last_runs_alone_ = false;
   size_t in_flight_ = 0;
-  // Each wait for the cluster is divided equally among the sessions that were waiting. This adds up
-  // the others' parts, as far as `waiting_since_`.
-  Duration lost_to_others_{};
-  Instant waiting_since_;
-  // About the largest of its last few replies. At first it leaves room in flight for one auction.
-  size_t expected_reply_bytes_ = size_t{64} * 1024;
   // The sum of the requests' `bytes`.
   size_t bytes_ = 0;
 
   // The keys of an MGET that spans slots, and the first that has not been made a request.
   HeldArgs spread_keys_;
   size_t next_spread_key_ = 0;
-
-  // The command that waits in the queue of costly ones, if any.
-  const Command* costly_ = nullptr;
-  HeldArgs costly_args_;
-  Instant costly_deadline_;
 };
 
 }  // namespace gimbal::proxy

@@ -2,7 +2,6 @@
 
 #include <pthread.h>
 
-#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -12,11 +11,6 @@ namespace {
 
 // For a client to take its last replies, after the requests have had their timeout.
 constexpr Duration kLastRepliesTime = 1s;
-// Connections with megabytes to send take turns within this, and all others are served every turn.
-constexpr Duration kBulkyTimePerTurn = 1ms;
-constexpr Duration kInputTimeMin = 200us;
-// Waking a thread takes about 50 us, so a reply that comes this soon is worth polling for.
-constexpr Duration kPollTimeMax = 200us;
 
 ClusterMap MapOfOneNode(const ServerInfo& self) {
   ClusterMap map;
@@ -34,8 +28,7 @@ ClusterMap MapOfOneNode(const ServerInfo& self) {
 Worker::Worker(const Setup& setup, MemoryPool& pool)
     : self_(setup.self),
       map_(MapOfOneNode(self_)),
-      busy_poll_(setup.busy_poll),
-      commands_(*this, setup.users, setup.scripts),
+      commands_(*this, setup.users),
       memory_(pool, setup.workers),
       cluster_(setup.cluster),
       sessions_{clock_, commands_, cluster_, setup.timeouts, setup.cluster.requests_max},
@@ -60,54 +53,18 @@ void Worker::Stop() {
 
 // The requests of all connections that are read in one turn leave together, one message a server.
 void Worker::Turn() {
-  const Instant began = loop_.Now();
-  RunCostlyCommand();
   cluster_.Poll();
   FinishConnectionsTurns();
   std::erase_if(orphans_, [](const auto& session) { return !session->HasRequestsInFlight(); });
   if (leave_by_) has_left_ = connections_.empty() || loop_.Now() >= *leave_by_;
-  const Instant now = loop_.Now();
-  Instant wake_at = std::min(services_.turn_due_at, now + cluster_.NextTimeout());
-  if (!sessions_.costly.empty()) wake_at = std::min(wake_at, next_costly_at_);
-  // Input gets as much time as replies took, or large replies would starve it.
-  if (loop_.Poll(ShouldPoll(now) ? now : wake_at, std::max(kInputTimeMin, now - began))) {
-    last_input_at_ = loop_.Now();
-  }
-}
-
-// Costly commands get at most half of the thread's time.
-void Worker::RunCostlyCommand() {
-  if (sessions_.costly.empty()) return;
-  const Instant began = clock_.Now();
-  if (began < next_costly_at_) return;
-  Session* session = sessions_.costly.front();
-  sessions_.costly.pop_front();
-  session->RunCostlyCommand();
-  next_costly_at_ = began + 2 * (clock_.Now() - began);
-}
-
-bool Worker::ShouldPoll(Instant now) const {
-  if (busy_poll_ != BusyPoll::kAuto) return busy_poll_ == BusyPoll::kOn;
-  return cluster_.unfinished() > 0 && now < last_input_at_ + kPollTimeMax;
+  loop_.Poll(services_.woken.empty() ? loop_.Now() + cluster_.NextTimeout() : Instant{});
 }
 
 void Worker::FinishConnectionsTurns() {
   const Instant now = loop_.Now();
-  while (Connection* unauthenticated = services_.unauthenticated.NextUnwelcome(now))
-    unauthenticated->TurnAway();
+  while (Connection* stranger = services_.strangers.NextUnwelcome(now)) stranger->TurnAway();
   finishing_.swap(services_.woken);
-  services_.turn_due_at = Instant::max();
-  size_t put_off = 0;
-  bool served_a_bulky_one = false;
   for (Connection* connection : finishing_) {
-    if (connection->IsBulky() && std::exchange(served_a_bulky_one, true) &&
-        loop_.Now() > now + kBulkyTimePerTurn) {
-      // It is ahead of those that have just had their turn.
-      services_.woken.insert(services_.woken.begin() + static_cast<ptrdiff_t>(put_off++),
-                             connection);
-      services_.turn_due_at = {};
-      continue;
-    }
     if (connection->FinishTurn(now)) continue;
     orphans_.push_back(connection->TakeSession());
     connections_.erase(connection);
@@ -120,8 +77,7 @@ void Worker::Adopt(Socket socket, const TlsContext& tls) {
   loop_.Post([this, socket = std::make_shared<Socket>(std::move(socket)), tls] {
     if (leave_by_) return;
     if (Connection::TakesAReservedDescriptor(*socket)) {
-      while (Connection* unauthenticated = services_.unauthenticated.NextToMakeRoom())
-        unauthenticated->TurnAway();
+      while (Connection* stranger = services_.strangers.NextToMakeRoom()) stranger->TurnAway();
     }
     connections_.insert(std::make_unique<Connection>(services_, std::move(*socket), tls.Accept()));
   });
@@ -138,17 +94,17 @@ void Worker::Leave() {
   });
 }
 
-std::future<Worker::Stats> Worker::AskForStats() {
-  auto promise = std::make_shared<std::promise<Stats>>();
-  loop_.Post([this, promise] { promise->set_value(TakeStats()); });
+std::future<Worker::Vitals> Worker::AskForVitals() {
+  auto promise = std::make_shared<std::promise<Vitals>>();
+  loop_.Post([this, promise] { promise->set_value(TakeVitals()); });
   return promise->get_future();
 }
 
-Worker::Stats Worker::TakeStats() const {
-  Stats stats{sessions_.traffic, cluster_.counters(), memory_.usage(), connections_.size(),
-              cluster_.unfinished()};
-  if (!cluster_.ready()) stats.trouble = cluster_.last_trouble();
-  return stats;
+Worker::Vitals Worker::TakeVitals() const {
+  Vitals vitals{sessions_.traffic, cluster_.counters(), memory_.usage(), connections_.size(),
+                cluster_.unfinished()};
+  if (!cluster_.ready()) vitals.trouble = cluster_.last_trouble();
+  return vitals;
 }
 
 NodeFacts Worker::Facts() const {

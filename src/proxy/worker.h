@@ -15,7 +15,6 @@
 #include "io/loop/event_loop.h"
 #include "proxy/connection.h"
 #include "proxy/session.h"
-#include "scheduler/scheduler.h"
 #include "shard/client_memory.h"
 
 namespace gimbal::proxy {
@@ -32,20 +31,16 @@ class Worker final : private NodeView, private Watcher {
     client::Options cluster;
     Timeouts timeouts;
     Users users;
-    // All workers share them, since a client may load a script on one connection and run it on
-    // another.
-    std::shared_ptr<ScriptCache> scripts = std::make_shared<ScriptCache>();
     size_t workers = 1;
-    BusyPoll busy_poll = BusyPoll::kAuto;
   };
 
-  struct Stats {
+  struct Vitals {
     Traffic traffic;
     client::Counters cluster;
     ClientMemory::Usage memory;
     size_t connections = 0;
     size_t unfinished = 0;
-    // Why the worker has no map of the cluster yet; nothing once it has.
+    // Why it has no map of the cluster yet; nothing once it has.
     std::optional<std::string> trouble;
   };
 
@@ -54,8 +49,8 @@ class Worker final : private NodeView, private Watcher {
 
   void Adopt(Socket socket, const TlsContext& tls);
   void SetUsers(Users users);
-  std::future<Stats> AskForStats();
-  // Has the worker answer the requests that it has read, and close its connections.
+  std::future<Vitals> AskForVitals();
+  // It answers the requests that it has read, and closes its connections.
   void Leave();
   bool HasLeft() const { return has_left_; }
 
@@ -67,10 +62,8 @@ class Worker final : private NodeView, private Watcher {
 
  private:
   void Turn();
-  void RunCostlyCommand();
-  bool ShouldPoll(Instant now) const;
   void FinishConnectionsTurns();
-  Stats TakeStats() const;
+  Vitals TakeVitals() const;
 
   // The library's descriptor only wakes the loop, since every turn polls the library.
   void OnReady(Readiness /*ready*/) override {}
@@ -79,8 +72,6 @@ class Worker final : private NodeView, private Watcher {
   const ServerInfo& Server() const override { return self_; }
   const ClusterMap& Map() const override { return map_; }
   NodeFacts Facts() const override;
-  const Clock& clock() const override { return clock_; }
-  ReplicaListing Listing() const override { return ReplicaListing::kNone; }
   std::optional<DigestPart> DigestOf(Slot /*slot*/, uint32_t /*hash_from*/) const override {
     return std::nullopt;
   }
@@ -88,7 +79,6 @@ class Worker final : private NodeView, private Watcher {
 
   const ServerInfo self_;
   const ClusterMap map_;
-  const BusyPoll busy_poll_;
   const SystemClock clock_;
   const Instant started_at_ = clock_.Now();
   EventLoop loop_;
@@ -102,8 +92,6 @@ class Worker final : private NodeView, private Watcher {
   // The sessions of closed connections, until the library has ended their requests.
   std::vector<std::unique_ptr<Session>> orphans_;
 
-  Instant last_input_at_;
-  Instant next_costly_at_;
   std::optional<Instant> leave_by_;
   std::atomic<bool> has_left_ = false;
   bool stopping_ = false;

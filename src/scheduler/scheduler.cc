@@ -56,7 +56,6 @@ void Scheduler::EndForeground(Instant now, bool served) {
   now_ = now;
   if (served) served_at_ = now;
   busy_time_ += took;
-  last_turn_ = took;
   busy_since_idle_ = input_found_at_ ? busy_since_idle_ + took : Duration{};
   debt_ = std::min(debt_ + took / kShareDivisor, 2 * kDebtMax);
 
@@ -73,8 +72,7 @@ std::optional<Duration> Scheduler::RunBackground() {
   do {
     Entry* entry = NextTask(!has_time);
     if (entry == nullptr) {
-      // Work that appears later in a long busy spell does not have to wait for a new debt.
-      debt_ = input_found_at_ ? std::min(debt_, kDebtMax) : Duration{};
+      if (has_time) debt_ = {};
       break;
     }
     entry->task.run_slice();
@@ -84,14 +82,9 @@ std::optional<Duration> Scheduler::RunBackground() {
     entry->virtual_time = virtual_time_ + took / entry->task.shares;
     debt_ = std::max(debt_ - took, Duration{});
     charged += took;
-    if (entry->task.moves_bulk_data) {
-      bulk_time_ += took;
-      moved_bulk_data_at_ = now_;
-    }
     has_time = debt_ > kDebtMax;
   } while (has_time && charged < kBackgroundTimeMax);
   if (charged == Duration{}) return std::nullopt;
-  last_turn_ += now_ - began;
   return now_ - began;
 }
 
@@ -115,14 +108,13 @@ bool Scheduler::IsPolling() const {
 }
 
 bool Scheduler::WantsCpuWait() const {
-  const Instant due = cpu_wait_noted_at_ + kCpuWaitInterval;
-  return now_ >= due && (PollsByChoice() || moved_bulk_data_at_ > cpu_wait_noted_at_);
+  return busy_poll_ == BusyPoll::kAuto && IsPolling() &&
+         now_ >= cpu_wait_noted_at_ + kCpuWaitInterval;
 }
 
 void Scheduler::NoteCpuWait(Duration total) {
   const Duration interval = now_ - std::exchange(cpu_wait_noted_at_, now_);
   const bool waited = total - std::exchange(cpu_wait_, total) > interval / kCpuWaitShareDivisor;
-  if (!PollsByChoice()) return;
   waited_in_ = (waited_in_ << 1 | (waited ? 1 : 0)) & kLatestIntervals;
   if (std::popcount(waited_in_) < kIntervalsToBelieve) return;
   waited_in_ = 0;

@@ -11,7 +11,7 @@ namespace gimbal {
 
 // Whether a shard with nothing to do keeps polling its sockets instead of sleeping.
 enum class BusyPoll : uint8_t {
-  // Poll while the shard has requests, unless it has to compete for its CPU.
+  // While it has requests, unless it has to compete for its CPU.
   kAuto,
   kOn,
   kOff,
@@ -43,20 +43,6 @@ class Scheduler {
     std::function<void()> run_slice;
     // Optional. While it is true the task gets a slice in every turn, idle or not.
     std::function<bool()> is_urgent;
-    // Its slices count towards Usage::bulk.
-    bool moves_bulk_data = false;
-  };
-
-  // Where the thread's time has gone. The durations are totals since it started.
-  struct Usage {
-    // In foregrounds.
-    Duration busy{};
-    // In slices that move bulk data.
-    Duration bulk{};
-    // Ready to run but waiting for a CPU, as of the last NoteCpuWait().
-    Duration cpu_wait{};
-    // It has had no idle turn for many times the length of a turn.
-    bool never_idle = false;
   };
 
   Scheduler(const Clock& clock, BusyPoll busy_poll);
@@ -89,11 +75,10 @@ class Scheduler {
 
   // The share of the last few milliseconds that went on foregrounds, from 0 to 1.
   double load() const { return load_; }
-  Usage usage() const {
-    return {busy_time_, bulk_time_, cpu_wait_, busy_since_idle_ >= kNeverIdleAfter};
-  }
-  // The foreground and the slices of the last turn. Input that came during it has waited for it.
-  Duration last_turn() const { return last_turn_; }
+  // The sum of all foregrounds, whose growth gives the load over any longer period.
+  Duration busy_time() const { return busy_time_; }
+  // It has had no idle turn for many times the length of a turn.
+  bool IsNeverIdle() const { return busy_since_idle_ >= kNeverIdleAfter; }
 
  private:
   struct Entry {
@@ -108,7 +93,6 @@ class Scheduler {
   static constexpr Duration kNeverIdleAfter = 20ms;
 
   Entry* NextTask(bool only_urgent);
-  bool PollsByChoice() const { return busy_poll_ == BusyPoll::kAuto && IsPolling(); }
 
   const Clock& clock_;
   const BusyPoll busy_poll_;
@@ -120,9 +104,6 @@ class Scheduler {
   Instant load_estimated_at_;
   Duration busy_time_{};
   Duration busy_since_idle_{};
-  Duration last_turn_{};
-  Duration bulk_time_{};
-  Instant moved_bulk_data_at_ = Instant::min();
 
   std::vector<Entry> tasks_;
   // That of the task that ran last. A task that had no work for a while starts again from here.

@@ -83,10 +83,10 @@ TEST(Scheduler, AShardThatIsNeverIdleStillGivesTheBackgroundAShare) {
   Thread thread;
   const auto& work = thread.AddTask(1, 20us);
   for (int i = 0; i < 10'000; ++i) thread.BusyTurn(100us);
-  EXPECT_TRUE(thread.scheduler.usage().never_idle);
+  EXPECT_TRUE(thread.scheduler.IsNeverIdle());
   EXPECT_NEAR(Seconds(work.time), 1.0 / 16, 0.005);
   thread.IdleTurn();
-  EXPECT_FALSE(thread.scheduler.usage().never_idle);
+  EXPECT_FALSE(thread.scheduler.IsNeverIdle());
 }
 
 TEST(Scheduler, UrgentWorkRunsInEveryTurnAndBringsNoOtherWorkWithIt) {

@@ -1,1 +1,1 @@
-gimbal_layer(shard gimbal_command gimbal_migration gimbal_persistence gimbal_scheduler)
+gimbal_layer(shard gimbal_command gimbal_disk gimbal_scheduler gimbal_tablet)

@@ -20,13 +20,10 @@ constexpr size_t kFreedBytesStep = 4 * kMiB;
 // A burst may be copied twice, as its buffer grows and as it is encrypted.
 constexpr size_t kBurstRoomShare = 8;
 
-// A connection that is working makes progress in each turn. A stall of more than a second counts as
-// no worse, so that among those which only hold their memory the largest go first.
+// A connection that gets on makes progress in each turn. Beyond a second a longer stall is no
+// worse, so that among those who only keep their memory the largest go first.
 constexpr Duration kStallMin = 1ms;
 constexpr Duration kStallMax = 1s;
-
-constexpr Duration kEstablishedAfter = 1s;
-constexpr size_t kNewcomerFactor = 16;
 
 }  // namespace
 
@@ -103,8 +100,7 @@ void ClientMemory::EvictNewest(size_t fixed_bytes_max) {
 
 // Size alone would pick an ordinary large request over a crowd of smaller hoarders, so a connection
 // is ranked by its bytes times the square of how long it has made no progress. Those that hold far
-// less than the others come last, however slow they are. When a crowd arrives, the shard keeps all
-// its connections waiting alike, so those that were there before it count for less.
+// less than the others come last, however slow they are.
 void ClientMemory::EvictHoarders(size_t total_max, Instant now) {
   const auto is_busy = [](const Account* one) { return one->stalled_since_ != Instant::max(); };
   const auto busy = static_cast<size_t>(std::ranges::count_if(accounts_, is_busy));
@@ -112,10 +108,8 @@ void ClientMemory::EvictHoarders(size_t total_max, Instant now) {
   const auto rank = [&](const Account* one) {
     const Duration stall = is_busy(one) ? now - one->stalled_since_ : Duration{};
     const auto weight = static_cast<size_t>(std::clamp(stall, kStallMin, kStallMax) / 1ms);
-    const bool is_established = one->first_turn_at_ <= now - stall - kEstablishedAfter;
-    return std::pair(
-        2 * one->buffered_bytes_ >= usual_bytes,
-        one->buffered_bytes_ * weight * weight * (is_established ? 1 : kNewcomerFactor));
+    return std::pair(2 * one->buffered_bytes_ >= usual_bytes,
+                     one->buffered_bytes_ * weight * weight);
   };
   std::vector<Account*> ranked(accounts_.begin(), accounts_.end());
   std::ranges::make_heap(ranked, {}, rank);

@@ -23,13 +23,13 @@ class ClientMemory {
  public:
   class Account;
 
-  // The interface of a connection to the budget. Neither call may destroy an account.
+  // A connection, as the budget sees it. Neither call may destroy an account.
   class Holder {
    public:
     virtual ~Holder() = default;
-    // The connection gives back the capacity that it keeps only for reuse, and updates its account.
+    // Gives back the capacity that it keeps only for reuse, and updates its account.
     virtual void ReleaseSpareMemory() = 0;
-    // The connection must close before any more requests run.
+    // It must close before any more requests run.
     virtual void Evict() = 0;
   };
 
@@ -45,8 +45,7 @@ class ClientMemory {
     [[nodiscard]] bool Admit(size_t fixed_bytes);
     bool admitted() const { return fixed_bytes_ > 0; }
 
-    // Sets what the connection holds beyond its fixed bytes. Until it is admitted, that is
-    // everything.
+    // All that it holds beyond the fixed bytes. Until it is admitted, that is everything.
     void SetBuffered(size_t bytes) {
       memory_.buffered_bytes_ += bytes - buffered_bytes_;
       // A buffer that grew has freed about as much on the way.
@@ -55,11 +54,9 @@ class ClientMemory {
     }
     size_t buffered_bytes() const { return buffered_bytes_; }
 
-    // Call this at the end of a turn in which the connection did anything. It is busy while it has
-    // an unfinished request, reply or transaction. `bytes_moved` counts all that it has ever sent
-    // and received.
+    // At the end of a turn in which it did anything. It is busy while it has a request, a reply or
+    // a transaction that is unfinished. `bytes_moved` are all that it has ever sent and received.
     void NoteTurn(bool busy, uint64_t bytes_moved, Instant now) {
-      first_turn_at_ = std::min(first_turn_at_, now);
       const bool progressed = bytes_moved - bytes_moved_ >= kProgressBytesMin;
       if (progressed) bytes_moved_ = bytes_moved;
       stalled_since_ = !busy ? Instant::max() : progressed ? now : std::min(stalled_since_, now);
@@ -68,7 +65,7 @@ class ClientMemory {
    private:
     friend class ClientMemory;
 
-    // A client that moves fewer bytes than this does not count as making progress.
+    // A client that trickles less than this does not count as getting on.
     static constexpr uint64_t kProgressBytesMin = 16 * 1024;
 
     ClientMemory& memory_;
@@ -76,10 +73,9 @@ class ClientMemory {
     std::list<Account*>::iterator place_;
     size_t fixed_bytes_ = 0;
     size_t buffered_bytes_ = 0;
-    // The bytes that the connection had moved when it last made progress.
+    // As of its last progress.
     uint64_t bytes_moved_ = 0;
-    Instant first_turn_at_ = Instant::max();
-    // Instant::max() unless the connection is busy.
+    // Instant::max() unless it is busy.
     Instant stalled_since_ = Instant::max();
   };
 
@@ -90,7 +86,7 @@ class ClientMemory {
     uint64_t refused = 0;
   };
 
-  // Makes the account for one of the server's `shards` shards.
+  // For one of the server's `shards`.
   ClientMemory(MemoryPool& pool, size_t shards);
   ClientMemory(const ClientMemory&) = delete;
   ClientMemory& operator=(const ClientMemory&) = delete;
@@ -98,8 +94,8 @@ class ClientMemory {
 
   bool IsExceeded() const { return Total() > assured_bytes_ && Total() > Limit(); }
 
-  // Call this at the end of each turn, after replies have been sent. If the limit is exceeded, it
-  // releases spare capacity and then evicts connections. Returns how many it evicted.
+  // For the end of each turn, after replies have been sent. If the limit is exceeded, this releases
+  // spare capacity and then evicts connections, and returns how many.
   size_t Reclaim(Instant now);
 
   // The most that one reply may take, and likewise the requests that wait. It shrinks as the store
@@ -119,15 +115,15 @@ class ClientMemory {
 
   MemoryPool& pool_;
   const size_t shards_;
-  // The shard's share when the store is full. Below this, the pool need not be asked.
+  // Its share when the store is full. Below this the pool need not be asked.
   const size_t assured_bytes_;
-  // The accounts, oldest first, without those that have been evicted.
+  // Oldest first, without those that have been evicted.
   std::list<Account*> accounts_;
   size_t fixed_bytes_ = 0;
   size_t buffered_bytes_ = 0;
-  // The total that was last reported to the pool.
+  // The total as the pool last heard it.
   size_t published_bytes_ = 0;
-  // The bytes that were freed since the heap's size was last checked.
+  // Since the heap was last looked at.
   size_t freed_bytes_ = 0;
   uint64_t evicted_ = 0;
   uint64_t refused_ = 0;

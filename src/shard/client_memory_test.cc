@@ -59,14 +59,6 @@ TEST_F(ClientMemoryTest, ThoseWhoTrickleGoBeforeOneWhoGetsOn) {
   EXPECT_FALSE(innocent.evicted);
 }
 
-TEST_F(ClientMemoryTest, ACrowdOfNewcomersGoesBeforeALargerRequestThatHasWaitedAsLong) {
-  Client innocent(memory_, 4 * kMiB, kStart);
-  innocent.account.NoteTurn(true, kMiB, kStart + 5s);
-  CrowdUntilExceeded(memory_, kMiB, kStart + 5s);
-  EXPECT_GT(memory_.Reclaim(kStart + 5s + 50ms), 0);
-  EXPECT_FALSE(innocent.evicted);
-}
-
 TEST_F(ClientMemoryTest, FreshHoardersGoBeforeASlowClientThatHoldsLittle) {
   const Client innocent(memory_, 8 * kKiB, kStart);
   CrowdUntilExceeded(memory_, 100 * kKiB, kStart + 1h);

@@ -66,7 +66,7 @@ bool Departure::IsNeeded() const {
 bool Departure::HoldsACopy() const {
   return std::ranges::any_of(kAllSlots.Each(), [this](Slot slot) {
     const Copy* copy = slots_[slot].copy.get();
-    if (copy == nullptr || copy->IsLoaded()) return false;
+    if (copy == nullptr || copy->loaded) return false;
     const Tablet* tablet = map_.FindTablet(slot);
     return tablet == nullptr || copy->installed >= tablet->settled;
   });

@@ -5,9 +5,9 @@
 #include <string_view>
 
 #include "base/time.h"
-#include "persistence/shard_disk.h"
-#include "protocol/cluster_map.h"
-#include "replication/slots/slot_table.h"
+#include "disk/shard_disk.h"
+#include "tablet/slots/slot_table.h"
+#include "wire/cluster_map.h"
 
 namespace gimbal {
 
@@ -19,16 +19,15 @@ namespace gimbal {
 class Departure {
  public:
   enum class Stage : uint8_t {
-    // The server goes on serving.
+    // It goes on serving.
     kHandingOver,
     kLacksServers,
     kLacksCoordinator,
-    // The server may stop serving.
+    // It may stop serving.
     kHandedOver,
     kSavesForLackOfServers,
     kSavesForLackOfCoordinator,
-    // The server has stopped serving for good, since its disk may already say that it took nothing
-    // more.
+    // It has stopped serving, for good: its disk may already say that it took nothing more.
     kSaving,
     kCannotSave,
     kMayExit,
@@ -41,11 +40,11 @@ class Departure {
 
   // The active coordinator answers each report of a server that is leaving.
   void OnCoordinatorHeard(Instant now);
-  // Call this once the shard has been sealed and its disk is closing.
+  // The shard has been sealed, and its disk is closing.
   void OnStopped() { stage_ = Stage::kSaving; }
   void Advance(Instant now);
 
-  // This can become false again, if the server is given a tablet before it has stopped.
+  // It can change back, if the server is given a tablet again before it has stopped.
   bool MayStop() const { return stage_ >= Stage::kHandedOver; }
   bool MayExit() const { return stage_ == Stage::kMayExit; }
   Stage stage() const { return stage_; }
@@ -68,7 +67,7 @@ class Departure {
   Instant next_review_;
 };
 
-// Describes the stage for the log.
+// For the log.
 std::string_view Describe(Departure::Stage stage);
 
 // Whether one more server may be stopped or killed: every tablet's members are live, and none is

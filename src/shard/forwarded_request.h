@@ -17,10 +17,10 @@ class Multiplexer;
 // What other shards know of a multiplexed connection. It outlives the connection.
 struct ReturnAddress {
   const uint16_t shard;
-  // Only the connection's own shard uses this, and only until `closed` is set.
+  // Only that shard's thread uses this, and only until `closed` is set.
   Multiplexer& multiplexer;
   std::atomic<bool> closed = false;
-  // The bytes of replies that have not reached the multiplexer, and of those that it has not sent.
+  // Of replies that have not reached the multiplexer, and of those that it has not sent.
   std::atomic<size_t> bytes_on_the_way = 0;
   std::atomic<size_t> bytes_unsent = 0;
 };
@@ -34,9 +34,9 @@ struct ForwardedRequest {
   HeldArgs args;
   Instant arrived;
   Instant deadline;
-  // The connection had no other request unanswered.
+  // Its connection had no other request unanswered.
   bool is_alone = false;
-  // What the request counts for in its connection's memory.
+  // What it counts for in its connection's memory.
   size_t bytes = 0;
   // Empty until it is answered.
   std::string reply;

@@ -18,7 +18,7 @@ class HeldArgs {
   HeldArgs(const HeldArgs&) = delete;
   HeldArgs& operator=(const HeldArgs&) = delete;
 
-  // The object must be empty.
+  // It must be empty.
   void Assign(Args args) {
     size_t total = 0;
     for (const std::string_view arg : args) total += arg.size();

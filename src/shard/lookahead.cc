@@ -1,5 +1,7 @@
 #include "shard/lookahead.h"
 
+#include "base/slot.h"
+
 namespace gimbal {
 namespace {
 
@@ -8,25 +10,17 @@ constexpr size_t kBytesMax = size_t{16} * 1024;
 
 }  // namespace
 
-std::span<const Lookahead::Parsed> Lookahead::Note(std::string_view input) {
+size_t Lookahead::Note(std::string_view input) {
   input = input.substr(0, kBytesMax);
+  const size_t offered = input.size();
   parser_.Restart();
-  size_t count = 0;
-  std::span<std::string_view> room = args_;
-  while (count < kRequestsMax && !prefetcher_.IsFull() && input.starts_with('*')) {
-    const size_t before = input.size();
-    if (parser_.Parse(input) != RequestParser::Status::kRequest) break;
-    const Args args = parser_.args();
-    if (args.size() > room.size()) break;
-    for (size_t i = 0; i < args.size(); ++i) room[i] = args[i];
-    Parsed& parsed = parsed_[count++];
-    parsed = {room.first(args.size()), before - input.size()};
-    room = room.subspan(args.size());
-    if (args.size() < 2) continue;
-    parsed.known = {args[1], SlotOfKey(args[1])};
-    prefetcher_.Add(parsed.known.slot, {args[1]});
+  while (!prefetcher_.IsFull() && parser_.Parse(input) == RequestParser::Status::kRequest) {
+    // Nearly every command has its key there.
+    if (const Args args = parser_.args(); args.size() > 1) {
+      prefetcher_.Add(SlotOfKey(args[1]), {args[1]});
+    }
   }
-  return std::span(parsed_).first(count);
+  return offered - input.size();
 }
 
 }  // namespace gimbal

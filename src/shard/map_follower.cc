@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/marks.h"
-#include "protocol/timing.h"
+#include "wire/timing.h"
 
 namespace gimbal {
 namespace {
@@ -43,7 +43,7 @@ void MapFollower::OnWanted(NodeId peer, const MapWanted& wanted) {
 bool MapFollower::IsCurrent(Instant since) {
   const Instant now = clock_.Now();
   checks_end_at_ = now + kHoldMax;
-  const bool current = current_at_ > std::max(since, now - kLease);
+  const bool current = current_at_ > std::max(since, now - kPromise);
   check_failed_ |= !current;
   return current;
 }

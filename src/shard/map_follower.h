@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/time.h"
-#include "protocol/message.h"
+#include "wire/message.h"
 
 namespace gimbal {
 
@@ -23,7 +23,7 @@ class MapFollower {
   void OnWanted(NodeId peer, const MapWanted& wanted);
 
   // Whether the map is known to have been the latest at some moment after `since`, and within the
-  // length of a lease. Each call also has the coordinators asked, for as long as a request may
+  // length of a promise. Each call also has the coordinators asked, for as long as a request may
   // be held.
   bool IsCurrent(Instant since);
   // Returns whether a call of IsCurrent() that failed may succeed now.
@@ -36,7 +36,7 @@ class MapFollower {
   uint16_t coordinators_;
   ClusterMap map_;
   std::optional<Instant> behind_since_;
-  // The peers that were asked for the map and have not answered.
+  // Those that have not answered.
   Nodes asked_;
 
   Instant current_at_ = Instant::min();

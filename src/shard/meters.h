@@ -9,7 +9,6 @@
 #include "base/latency_counts.h"
 #include "base/latency_window.h"
 #include "base/time.h"
-#include "command/request_stats.h"
 
 namespace gimbal {
 
@@ -19,8 +18,7 @@ namespace gimbal {
 struct Meters {
   // Requests wait behind a slice, so none should take longer.
   static constexpr Duration kSliceMax = 100us;
-  // Input that has waited this long counts as a backlog. It is half of the delay at which the
-  // coordinator takes a server to be slow.
+  // Half of the delay for which the coordinator takes a server to be slow.
   static constexpr Duration kBacklogAfter = 4ms;
 
   // The transport calls these around each Session::Receive(). Requests that are answered at once
@@ -48,8 +46,7 @@ struct Meters {
     unsent.clear();
   }
 
-  // Records a request that had to wait. A held one is kept from the flow controller, because bulk
-  // data shortens its wait and should not be slowed on its account.
+  // Bulk data shortens the wait of a held request, so that is no reason to slow it down.
   void NoteWaited(Duration latency, bool was_held) {
     (was_held ? held : replicated).Record(latency);
     if (!was_held) recent.Record(latency);
@@ -69,28 +66,22 @@ struct Meters {
   }
 
   // Each request is in one of these: answered in the turn that read it; after a commit and nothing
-  // else; or held first, for a key, a handover or a lease.
+  // else; or held first, for a key, a handover or a promise.
   LatencyCounts immediate;
   LatencyCounts replicated;
   LatencyCounts held;
-  // The latencies that the flow controller steers by.
+  // What the flow controller steers by.
   LatencyWindow recent;
 
   // The time spent in turns whose input was not dealt with within kBacklogAfter of its arrival.
   Duration backlog_time{};
 
-  // When the oldest input of this turn arrived.
+  // Of this turn.
   Instant oldest_input = Instant::max();
   std::optional<Instant> input_arrived;
   uint32_t answered_this_turn = 0;
-  // The requests whose replies are not yet sent: when they arrived, and how many. One turn reads a
-  // bounded number of inputs.
+  // When they arrived, and how many. One turn reads a bounded number of inputs.
   std::vector<std::pair<Instant, uint32_t>> unsent;
-
-  ErrorCounts errors;
-  // On clients' connections.
-  uint64_t bytes_received = 0;
-  uint64_t bytes_sent = 0;
 
   LatencyCounts slices;
   uint64_t stalls = 0;

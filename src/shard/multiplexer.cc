@@ -39,14 +39,14 @@ Multiplexer::~Multiplexer() {
   if (!IsIdle()) services_.pool.AnnounceClosing();
 }
 
-void Multiplexer::Dispatch(Args args, const KnownSlot& known, ClientState& client) {
+void Multiplexer::Dispatch(Args args, ClientState& client) {
   const uint64_t number = next_number_++;
   std::string& out = owner_.Output();
   const size_t begin = out.size();
   AppendNumber(number, out);
   Reply reply(out, client.protocol);
-  const Call call{services_.commands.Resolve(args, client, reply, known), client.protocol,
-                  client.read_only, client.skips_filling, client.small_only};
+  const Call call{services_.commands.Resolve(args, client, reply), client.protocol,
+                  client.read_only, client.skips_filling};
   if (call.route.command == nullptr) {
     // Resolve() has written the error.
   } else if (!IsAllowed(call.route)) {
@@ -63,11 +63,19 @@ void Multiplexer::Dispatch(Args args, const KnownSlot& known, ClientState& clien
   services_.run_queue.Charge({});
   ++services_.requests;
   ++services_.meters.answered_this_turn;
-  services_.meters.errors.Note(reply.Written());
 }
 
+// This shard's map is only a hint. The shard that gets the request decides by its own state whether
+// to answer it, to hold it or to redirect it.
 uint16_t Multiplexer::ShardFor(const Route& route) const {
-  return route.slot ? services_.pool.ShardOf(*route.slot) : services_.self.shard;
+  if (const Tablet* tablet = route.slot ? services_.map.FindTablet(*route.slot) : nullptr) {
+    for (const NodeId member : tablet->members) {
+      if (member.server == services_.self.server && member.shard < services_.group.size()) {
+        return member.shard;
+      }
+    }
+  }
+  return services_.self.shard;
 }
 
 bool Multiplexer::TryRead(uint16_t shard, uint64_t number, const Call& call, Args args,
@@ -91,7 +99,7 @@ void Multiplexer::Forward(uint16_t shard, uint64_t number, const Call& call, Arg
   request->call = call;
   request->args.Assign(args);
   request->arrived = services_.meters.input_arrived.value_or(now);
-  request->deadline = deadlines_.ForNewRequest(now, services_.peers.OwnLinkDelay(now));
+  request->deadline = deadlines_.ForNewRequest(now);
   request->is_alone = IsIdle();
   request->bytes = kForwardedBytes + request->args.MemoryBytes();
   ++unanswered_;

@@ -41,10 +41,10 @@ class Multiplexer {
   ~Multiplexer();
 
   void BeginInput() { spins_ = true; }
-  void Dispatch(Args args, const KnownSlot& known, ClientState& client);
+  void Dispatch(Args args, ClientState& client);
   void OnAnswered(ForwardedRequest& request);
 
-  // While this is true, no more requests may be dispatched.
+  // While it is, no more requests may be dispatched.
   bool IsFull() const {
     return costly_ || unanswered_ >= kUnansweredMax || bytes_ >= kUnansweredBytesMax;
   }
@@ -67,7 +67,7 @@ class Multiplexer {
   RequestDeadlines& deadlines_;
   const std::shared_ptr<ReturnAddress> address_;
   uint64_t next_number_ = 0;
-  // Whether to spin for a shard's lock. It is false once this input has spun in vain.
+  // False once this input has waited in vain for a shard's lock.
   bool spins_ = true;
   // The requests that were forwarded, and the memory that they take at their shards.
   size_t unanswered_ = 0;

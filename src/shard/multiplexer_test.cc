@@ -18,8 +18,8 @@ TEST_F(ServingTest, AMultiplexedReadNeedsNoTurnOfItsShardUnlessThatIsBusy) {
   EXPECT_EQ(client.output, ":2\r\n$1\r\nv\r\n");
 }
 
-TEST_F(ServingTest, AMultiplexedReadWaitsForLeasesAsAnyOtherDoes) {
-  Wait(2 * kLease);
+TEST_F(ServingTest, AMultiplexedReadWaitsForPromisesAsAnyOtherDoes) {
+  Wait(2 * kPromise);
   const Client& client = Multiplex("GET k\r\n");
   EXPECT_EQ(client.output, "");
   Turns(10, 10ms);

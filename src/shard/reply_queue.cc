@@ -38,7 +38,7 @@ bool ReplyQueue::Flush(std::string& output) {
     } else {
       output += request.reply;
     }
-    if (request.later_bytes > 0) output.append(behind_, front_, request.later_bytes);
+    output.append(behind_, front_, request.later_bytes);
     front_ += request.later_bytes;
     replies_ -= 1 + request.later_count;
     bytes_ -= request.bytes;

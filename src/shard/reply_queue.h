@@ -26,8 +26,7 @@ class ReplyQueue {
     if (!places_.empty()) CountAppended();
   }
 
-  // Reserves a place for a reply, which is complete once its state is kAnswered. Call Recount()
-  // after changing its contents.
+  // The place is complete once its state is kAnswered. Call Recount() after changing its contents.
   Request& Reserve();
   void Recount(Request& request);
 
@@ -41,14 +40,14 @@ class ReplyQueue {
   // These two include the replies that were ready at once.
   size_t replies() const { return replies_; }
   size_t bytes() const { return bytes_; }
-  // All the memory that the queue has allocated.
+  // All that it has allocated.
   size_t MemoryBytes() const {
     return bytes_ + places_.size() * sizeof(Request) + behind_.capacity() -
            (behind_.size() - front_);
   }
 
  private:
-  // The buffer's first size, which holds one server's part of a typical batch.
+  // A server's part of a typical batch.
   static constexpr size_t kFirstBytes = 4000;
 
   void CountAppended();

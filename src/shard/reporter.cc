@@ -3,25 +3,17 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/format.h"
-#include "protocol/timing.h"
+#include "wire/timing.h"
 
 namespace gimbal {
 namespace {
 
-// Each load report covers one stripe of the slots, so that making it does not hold up requests.
 constexpr size_t kStripes = 32;
 constexpr size_t kSlotsPerStripe = kSlotCount / kStripes;
 
 constexpr Duration kLatencyInterval = 250ms;
 // A move's last figure is the latency after it, and its command waits for that.
 constexpr Duration kAfterAMove = 200ms;
-
-// Long enough for a key with some hundreds of requests a second to be sampled a few times.
-constexpr Duration kHotKeysInterval = 1s;
-
-// A shard that is only a backup has no requests, but may be busy all the same.
-constexpr double kLoadWorthAReport = 0.05;
 
 // News often comes in bursts, such as the tablets of one failover starting.
 constexpr Duration kNewsSpacing = 2ms;
@@ -39,13 +31,12 @@ constexpr Duration kScanPauseMax = 10s;
 
 }  // namespace
 
-Reporter::Reporter(Context& context, Tablets& tablets, const Meters& meters, HotKeys& hot_keys,
+Reporter::Reporter(Context& context, Tablets& tablets, const Meters& meters,
                    const Scheduler& scheduler, ShardDisk* disk, const ServerInfo& server,
                    uint16_t coordinators, KernelCounts* kernel)
     : context_(context),
       tablets_(tablets),
       meters_(meters),
-      hot_keys_(hot_keys),
       scheduler_(scheduler),
       disk_(disk),
       server_(server),
@@ -80,10 +71,9 @@ Instant Reporter::NextReportAt() const {
   return reported_at_ + std::clamp(spacing, kNewsSpacing, kReportInterval);
 }
 
-// The load is not worth waking the shard for. Its stripes go out in the turns that happen anyway.
 Instant Reporter::NextDeadline() const {
-  return std::min(
-      {NextReportAt(), NextLatencyAt(), said_freeing_ ? next_freeing_check_ : Instant::max()});
+  return std::min({NextReportAt(), next_load_at_, NextLatencyAt(),
+                   said_freeing_ ? next_freeing_check_ : Instant::max()});
 }
 
 void Reporter::Advance(Instant now) {
@@ -93,7 +83,7 @@ void Reporter::Advance(Instant now) {
   }
   if (now >= NextReportAt()) SendReport(now);
   if (now >= links_reported_at_ + kLinkReportInterval) SendLinks(now);
-  while (now >= next_load_at_) SendLoad(now);
+  if (now >= next_load_at_) SendLoad(now);
   if (now >= NextLatencyAt()) SendLatency(now);
 }
 
@@ -118,9 +108,7 @@ void Reporter::SendReport(Instant now) {
                 .interval = now - std::exchange(reported_at_, now),
                 .scanned = now < scanned_until_,
                 .memory_committed = context_.pool.Committed(),
-                .copy_sizes = tablets_.CopySizes(),
-                .format = OwnFormat(),
-                .record_format_wanted = context_.record_format_wanted};
+                .copy_sizes = tablets_.CopySizes()};
   if (disk_ != nullptr) {
     report.disk = disk_->Status();
     for (ReplicaStatus& replica : report.replicas) {
@@ -134,7 +122,7 @@ void Reporter::SendLoad(Instant now) {
   const size_t stripe = std::exchange(next_stripe_, (next_stripe_ + 1) % kStripes);
   const SlotRange slots{static_cast<Slot>(stripe * kSlotsPerStripe),
                         static_cast<Slot>((stripe + 1) * kSlotsPerStripe - 1)};
-  next_load_at_ = std::max(next_load_at_, now - kPingInterval) + kLoadInterval / kStripes;
+  next_load_at_ = now + kLoadInterval / kStripes;
 
   LoadReport load{.period = now - std::exchange(stripe_counted_since_[stripe], now)};
   for (const Replica& replica : tablets_.replicas().All()) {
@@ -143,17 +131,13 @@ void Reporter::SendLoad(Instant now) {
       SlotState& state = tablets_.slots()[slot];
       const uint32_t reads = std::exchange(state.reads, 0);
       const uint32_t writes = std::exchange(state.writes, 0);
-      const uint32_t multiplexed = std::exchange(state.multiplexed_reads, 0);
-      if (multiplexed > 0 || (reads > 0 && !replica.IsOwner())) {
-        load.reads.push_back({slot, replica.IsOwner(), reads, multiplexed});
-      }
       if (!replica.IsOwner()) continue;
       const SlotStore& records = *state.copy->records;
       load.slots.push_back({slot, reads, writes, static_cast<uint32_t>(records.RecordCount()),
                             records.KeyValueBytes(), records.MemoryBytes()});
     }
   }
-  if (!load.slots.empty() || !load.reads.empty()) Broadcast(std::move(load));
+  if (!load.slots.empty()) Broadcast(std::move(load));
 }
 
 void Reporter::SendLatency(Instant now) {
@@ -161,23 +145,15 @@ void Reporter::SendLatency(Instant now) {
     return total.Since(std::exchange(latency_reported_.*field, total));
   };
   const Duration period = now - std::exchange(latency_reported_at_, now);
-  const Duration busy = scheduler_.usage().busy - busy_time_reported_;
+  const Duration busy = scheduler_.busy_time() - busy_time_reported_;
   busy_time_reported_ += busy;
-  load_ = std::clamp(Seconds(busy) / Seconds(period), 0.0, 1.0);
   LatencyReport report{
       .requests = since_last(&LatencyReport::requests, meters_.AllRequests()),
       .period = period,
-      .load = load_,
+      .load = std::clamp(Seconds(busy) / Seconds(period), 0.0, 1.0),
       .replicated = since_last(&LatencyReport::replicated, meters_.replicated),
       .held = since_last(&LatencyReport::held, meters_.held),
       .round_trips = since_last(&LatencyReport::round_trips, tablets_.peers().round_trips())};
-  const ErrorCounts before = std::exchange(errors_reported_, meters_.errors);
-  report.redirects = meters_.errors.Redirects() - before.Redirects();
-  report.errors = meters_.errors.Total() - before.Total() - report.redirects;
-  if (now >= next_hot_keys_at_) {
-    next_hot_keys_at_ = now + kHotKeysInterval;
-    report.hot_keys = hot_keys_.Take();
-  }
   for (const Replica& replica : tablets_.replicas().All()) {
     TabletTraffic traffic = std::exchange(tablets_.replicas().Find(replica.ref())->traffic(), {});
     if (traffic.reads == 0 && traffic.writes == 0 && traffic.misses == 0) continue;
@@ -187,10 +163,7 @@ void Reporter::SendLatency(Instant now) {
     if (tablet != nullptr && tablet->move != MoveId{}) moving_until_ = now + kAfterAMove;
   }
   // Reads that other shards ran here are timed there, and counted here.
-  if (report.requests.Count() > 0 || !report.tablets.empty() || !report.hot_keys.empty() ||
-      load_ >= kLoadWorthAReport) {
-    Broadcast(std::move(report));
-  }
+  if (report.requests.Count() > 0 || !report.tablets.empty()) Broadcast(std::move(report));
 }
 
 void Reporter::SendLinks(Instant now) {

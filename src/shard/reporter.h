@@ -5,33 +5,20 @@
 #include <span>
 #include <vector>
 
-#include "base/time.h"
-#include "migration/tablets.h"
-#include "persistence/shard_disk.h"
-#include "protocol/report_messages.h"
+#include "disk/shard_disk.h"
 #include "scheduler/scheduler.h"
-#include "shard/hot_keys.h"
+#include "shard/kernel_counts.h"
 #include "shard/meters.h"
+#include "tablet/tablets.h"
+#include "wire/report_messages.h"
 
 namespace gimbal {
-
-// What only the kernel knows about a shard. Call it on the shard's thread.
-class KernelCounts {
- public:
-  virtual ~KernelCounts() = default;
-
-  // How long the thread has been on a CPU, in all.
-  virtual Duration CpuTime() = 0;
-  // Adds what the shard's connections to other servers have carried and lost since the last call.
-  virtual void TakeLinkCounts(LinkCountsByServer& counts) = 0;
-};
 
 // Tells the coordinators how the shard is, and how busy its slots are.
 class Reporter {
  public:
-  Reporter(Context& context, Tablets& tablets, const Meters& meters, HotKeys& hot_keys,
-           const Scheduler& scheduler, ShardDisk* disk, const ServerInfo& server,
-           uint16_t coordinators, KernelCounts* kernel);
+  Reporter(Context& context, Tablets& tablets, const Meters& meters, const Scheduler& scheduler,
+           ShardDisk* disk, const ServerInfo& server, uint16_t coordinators, KernelCounts* kernel);
 
   void OnNews() { has_news_ = true; }
   void OnScan();
@@ -39,9 +26,6 @@ class Reporter {
   void SayLeaving() { leaving_ = has_news_ = true; }
   void Advance(Instant now);
   Instant NextDeadline() const;
-
-  // The share of the time between the last two latency reports that the shard spent on requests.
-  double load() const { return load_; }
 
  private:
   Instant NextReportAt() const;
@@ -56,9 +40,8 @@ class Reporter {
   Context& context_;
   Tablets& tablets_;
   const Meters& meters_;
-  HotKeys& hot_keys_;
   const Scheduler& scheduler_;
-  // Null if the server has no disk.
+  // Null without one.
   ShardDisk* disk_;
   const ServerInfo& server_;
   uint16_t coordinators_;
@@ -80,15 +63,12 @@ class Reporter {
 
   // The shard's totals as of the last latency report.
   LatencyReport latency_reported_;
-  ErrorCounts errors_reported_;
-  Instant next_hot_keys_at_;
   Duration busy_time_reported_{};
-  double load_ = 0;
   Instant latency_reported_at_;
-  // Until this time, latency is reported as often as during a move.
+  // Until then the latency is reported as in a move.
   Instant moving_until_ = Instant::min();
 
-  // The remaining fields are as of the last link report.
+  // As of the last link report.
   Instant links_reported_at_;
   Duration backlog_time_reported_{};
   Duration cpu_time_reported_{};

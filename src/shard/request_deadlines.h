@@ -4,12 +4,11 @@
 #include <utility>
 
 #include "base/time.h"
-#include "protocol/timing.h"
+#include "wire/timing.h"
 
 namespace gimbal {
 
-// The deadline rule of one connection: a request may wait until kHoldMax after it may have been
-// sent.
+// The deadline rule of one connection: a request may wait until kHoldMax after it may have arrived.
 //
 // A connection is blocked while it has input that must wait for its earlier requests. Whatever is
 // read just afterwards may have been waiting for as long, unseen, and that lag counts against it.
@@ -35,25 +34,22 @@ class RequestDeadlines {
   // A block that ends in a time-out was no progress, however short it was.
   void NoteTimeOut() { timed_out_ = blocked_; }
 
-  // The deadline of a request that is read now, from a link that delays each packet by
-  // `link_delay`. The request is always left the time for an ordinary wait.
-  Instant ForNewRequest(Instant now, Duration link_delay) const {
-    return now + std::max(kHoldMax - kCrossingsMax * link_delay - LagAt(now), kOrdinaryWaitMax);
+  // For a request that is read now. It is always left the time for an ordinary wait.
+  Instant ForNewRequest(Instant now) const {
+    return now + std::max(kHoldMax - LagAt(now), kOrdinaryWaitMax);
   }
 
-  // Whether even the time for an ordinary wait is used up, so that new requests must be refused at
-  // once. Every request asks, so this reads the clock only after a long block.
+  // That extra time has been used up too, so new requests must be refused at once. Every request
+  // asks, so this reads the clock only after a long block.
   bool HavePassed(const Clock& clock) {
     if (lag_ != Duration{} && !blocked_) lag_ = LagAt(clock.Now());
     return lag_ >= kHoldMax + kOrdinaryWaitMax;
   }
 
  private:
-  // A request may have waited for the link to connect, to be sent, and to be sent again.
-  static constexpr int kCrossingsMax = 3;
-  // The time that is allowed for a commit or a priority pull.
+  // For a commit or a priority pull.
   static constexpr Duration kOrdinaryWaitMax = 100ms;
-  // The time that is allowed for reading the input that piled up during a block.
+  // To read what piled up during a block.
   static constexpr Duration kBacklogTime = 200ms;
 
   Duration LagAt(Instant now) const { return now < lag_ends_at_ ? lag_ : Duration{}; }

@@ -23,15 +23,11 @@ void RunQueue::BeginTurn() {
   }
   Serve(Lane::kPipelines);
   Restart();
-  // The turn in which a costly request arrives or is woken has often been long itself, so the shard
-  // first looks for new input once more.
-  const bool costly_has_waited = std::exchange(had_costly_, Has(Lane::kCostly));
-  if (had_costly_ && costly_has_waited && !memory_.IsExceeded() && CostlyIsDue()) {
+  if (Has(Lane::kCostly) && !memory_.IsExceeded() && CostlyIsDue()) {
     turns_given_to_ready_ = 0;
     serving_costly_ = true;
     Serve(Lane::kCostly);
     serving_costly_ = false;
-    had_costly_ = Has(Lane::kCostly);
     const Instant now = clock_.Now();
     last_costly_time_ = now - began_;
     costly_due_at_ = now + last_costly_time_;

@@ -6,9 +6,9 @@
 #include <deque>
 
 #include "base/time.h"
-#include "command/work_meter.h"
 #include "scheduler/scheduler.h"
 #include "shard/client_memory.h"
+#include "tablet/work_meter.h"
 
 namespace gimbal {
 
@@ -31,8 +31,7 @@ class RunQueue {
     kCostly,
   };
 
-  // Something that has requests to run. It is in at most one lane, and must be removed before it is
-  // destroyed.
+  // It is in at most one lane, and must be removed before it is destroyed.
   class Task {
    public:
     virtual ~Task() = default;
@@ -49,7 +48,7 @@ class RunQueue {
     std::deque<Task*>* lane_ = nullptr;
   };
 
-  // The queue serves no lane while `memory` is exceeded.
+  // It serves no lane while `memory` is exceeded.
   RunQueue(const Clock& clock, const ClientMemory& memory) : clock_(clock), memory_(memory) {}
 
   // Does nothing if the task is in a lane already.
@@ -73,11 +72,9 @@ class RunQueue {
     Restart();
   }
 
-  // Begins a slice for new input, unless that is offered inside RunSlice(). Returns false if the
-  // turn's budget is spent.
+  // For new input, unless it is offered inside RunSlice(). False if the turn's budget is spent.
   bool BeginSlice();
-  // Like BeginSlice(), for input that comes from no connection of this shard, and so has not been
-  // checked against the memory limit.
+  // The same, for input that comes from no connection of this shard, and so passes no other check.
   bool MayBeginSlice() { return !memory_.IsExceeded() && BeginSlice(); }
   bool SliceIsSpent() const { return used_ - slice_began_ >= Scheduler::kTurnBudget; }
   // What a request that is run now may use.
@@ -88,16 +85,16 @@ class RunQueue {
   bool IsServing() const { return serving_; }
   bool IsServingCostly() const { return serving_costly_; }
 
-  // Call this for each request that was run, whatever its outcome.
+  // For each request that was run, whatever became of it.
   void Charge(Duration estimate) {
     used_ += kWorkPerRequest + estimate;
     if (++requests_ % kRequestsPerLook == 0) NoteTime(clock_.Now());
   }
-  // Tells the queue the time. It is for a caller that has read the clock anyway.
+  // For a caller that has read the clock anyway.
   void NoteTime(Instant now);
 
  private:
-  // The estimated time to parse and route a request.
+  // To parse and route it.
   static constexpr Duration kWorkPerRequest = 100ns;
   static constexpr uint64_t kRequestsPerLook = 8;
   // A ready lane that never empties must not starve the costly one.
@@ -109,25 +106,23 @@ class RunQueue {
 
   const Clock& clock_;
   const ClientMemory& memory_;
-  // Each lane has at most one entry for each connection, and for each request that was forwarded.
+  // Each has at most one entry for each connection, and for each request that was forwarded.
   std::array<std::deque<Task*>, 3> lanes_;
-  // When the present budget began. The clock is not read until its first slice begins.
+  // Of the present budget; the clock is not read until its first slice begins.
   Instant began_ = Instant::max();
   Duration used_{};
   Duration slice_began_{};
   bool serving_ = false;
   bool serving_costly_ = false;
-  // At the end of the last BeginTurn().
-  bool had_costly_ = false;
   uint64_t requests_ = 0;
-  // The count of requests when costly ones last had their chance to run.
+  // The count when costly requests last had their chance.
   uint64_t requests_before_ = 0;
-  // Until this time, the next costly request waits for a turn in which nothing else ran.
+  // Until then the next costly request waits for a turn in which nothing else ran.
   Instant costly_due_at_;
   Duration last_costly_time_{};
   // The last BeginTurn() ended with the clients' memory exceeded, so that turn read no input.
   bool input_was_shut_out_ = false;
-  // The turns that have gone to the ready lane since the last costly request.
+  // Since the last costly request.
   uint64_t turns_given_to_ready_ = 0;
 };
 

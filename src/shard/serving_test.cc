@@ -85,29 +85,6 @@ TEST_F(ServingTest, AShortWriteGetsRoomInTheLogBeforeCostlyOnes) {
   EXPECT_EQ(last.output, ":1\r\n");
 }
 
-TEST_F(ServingTest, AShortWriteCommitsTogetherWithALongOneThatFillsTheLog) {
-  const std::string value(kValueBytesMax, 'v');
-  backups_acknowledge_ = false;
-  const Client& large = Connect(Encode({"MSET", "{h}1", value, "{h}2", value, "{h}3", value}));
-  Turns(50);
-  const uint64_t before = WritesRun();
-  const Client& small = Connect("SET {h}k v\r\n");
-  Turns(5);
-  EXPECT_EQ(WritesRun(), before + 1);
-  backups_acknowledge_ = true;
-  Turn();
-  EXPECT_EQ(large.output + small.output, "+OK\r\n+OK\r\n");
-}
-
-TEST_F(ServingTest, TheShardLooksForInputBetweenReadingACostlyRequestAndRunningIt) {
-  Turns(2);
-  const Client& costly = Connect("HLEN h\r\n");
-  Turn();
-  EXPECT_EQ(costly.output, "");
-  Turns(2);
-  EXPECT_EQ(costly.output, ":20000\r\n");
-}
-
 TEST_F(ServingTest, ATurnReadsMoreOfOnlyAFewLargeRequests) {
   std::vector<const Client*> senders;
   const std::string request = Encode({"SET", "k", std::string(kValueBytesMax, 'v')});
@@ -167,14 +144,6 @@ TEST_F(ServingTest, ADigestYields) {
   EXPECT_EQ(client.output, "");
   Turns(100);
   EXPECT_THAT(client.output, StartsWith("*1\r\n$16\r\n"));
-}
-
-TEST_F(ServingTest, AFewExpiredKeysThatNobodyReadsAreGoneWithinASecond) {
-  for (const char* key : {"a", "b", "c"}) Ask(Encode({"SET", key, "v", "PX", "1"}));
-  EXPECT_EQ(Ask("DBSIZE\r\n"), ":4\r\n");
-  is_idle_ = true;
-  Turns(5000, 200us);
-  EXPECT_EQ(Ask("DBSIZE\r\n"), ":1\r\n");
 }
 
 }  // namespace

@@ -97,7 +97,7 @@ class ServingTest : public testing::Test, Clock, Outbox {
 
   void CloseAll() { clients_.clear(); }
   void Wait(Duration time) { now_ += time; }
-  size_t RequestsWaiting() const { return shard_.TakeStats().requests_waiting; }
+  size_t RequestsWaiting() const { return shard_.TakeVitals().requests_waiting; }
   void SendWhileTheOwnerIsBusy(Client& client, std::string_view requests) {
     const std::lock_guard lock(group_->lock(0));
     std::jthread([&] { client.Send(requests); }).join();
@@ -116,7 +116,7 @@ class ServingTest : public testing::Test, Clock, Outbox {
     if (backups_acknowledge_) {
       for (const auto& [peer, ack] : std::exchange(acks_, {})) shard_.OnMessage(peer, ack);
     }
-    shard_.FinishTurn(is_idle_ ? std::nullopt : std::optional(Now()), [] {});
+    shard_.FinishTurn(Now(), [] {});
     shard_.RunQueuedRequests();
     neighbour_.FinishTurn(Now(), [] {});
     neighbour_.RunQueuedRequests();
@@ -137,18 +137,16 @@ class ServingTest : public testing::Test, Clock, Outbox {
   uint64_t WritesRun() const { return shard_.tablets().slots()[SlotOfKey("h")].writes; }
 
   bool backups_acknowledge_ = true;
-  // Its turns find no input, and so run background work.
-  bool is_idle_ = false;
 
  private:
   Instant Now() const override { return now_; }
-  WallMs WallNow() const override { return now_.time_since_epoch() / 1ms; }
+  WallMs WallNow() const override { return 1; }
 
   void Send(NodeId to, const Message& message) override {
     constexpr Room kRoomy{1024 * kMiB, 64 * kMiB};
     if (const auto* ping = std::get_if<Ping>(&message)) {
       answers_.emplace_back(
-          to, Pong{.ping_sent_at = ping->sent_at, .room = kRoomy, .leased = ping->tablets});
+          to, Pong{.ping_sent_at = ping->sent_at, .room = kRoomy, .promised = ping->tablets});
     } else if (const auto* install = std::get_if<Install>(&message)) {
       acks_.emplace_back(
           to, Ack{.tablet = install->tablet, .through = StartOf(Epoch{1}), .room = kRoomy});

@@ -3,9 +3,7 @@
 #include <fmt/format.h>
 
 #include <mutex>
-#include <span>
 #include <utility>
-#include <vector>
 
 #include "base/marks.h"
 #include "shard/session_pool.h"
@@ -28,7 +26,7 @@ constexpr size_t kLargeRequestBytes = size_t{256} * 1024;
 // Most replies fit, and would otherwise grow to their size in two steps.
 constexpr size_t kUsualReplyBytes = 319;
 
-// The time that is left for a procedure's last round to commit.
+// For a procedure's last round to commit.
 constexpr Duration kLastRoundTime = 100ms;
 
 constexpr Duration kCommitTimeUnderLoad = kHoldMax / 3;
@@ -72,24 +70,17 @@ size_t Session::Receive(std::string_view input) {
   std::unique_lock lock(services_.group.lock(services_.self.shard), std::defer_lock);
   multiplexer_ ? multiplexer_->BeginInput() : lock.lock();
   const size_t offered = input.size();
-  std::span<const Lookahead::Parsed> parsed;
+  size_t unforeseen = offered;
   if (Ready() && !services_.run_queue.BeginSlice()) Yield(Lane::kReady);
   while (!input.empty() && Ready()) {
     if (services_.run_queue.SliceIsSpent()) {
       Yield(Lane::kPipelines);
       break;
     }
-    if (parsed.empty()) {
-      parsed = services_.lookahead.Note(input);
+    if (input.size() <= unforeseen) {
+      unforeseen = input.size() - services_.lookahead.Note(input);
       if (multiplexer_) services_.group.Prefetch(services_.self.shard, services_.lookahead.noted());
       services_.lookahead.Fetch();
-    }
-    if (!parsed.empty()) {
-      parser_.Restart();
-      input.remove_prefix(parsed.front().bytes);
-      Dispatch(parsed.front().args, parsed.front().known);
-      parsed = parsed.subspan(1);
-      continue;
     }
     const auto status = parser_.Parse(input);
     if (status == RequestParser::Status::kNeedMore) {
@@ -97,13 +88,12 @@ size_t Session::Receive(std::string_view input) {
       break;
     }
     if (status == RequestParser::Status::kError) {
-      Reply reply(replies_.Tail(link_.Output()), client_.protocol);
-      reply.Error(parser_.error());
-      NoteAnsweredAtOnce(reply);
+      Reply(replies_.Tail(link_.Output()), client_.protocol).Error(parser_.error());
+      NoteAnsweredAtOnce();
       client_.quit = true;
       input = {};
     } else {
-      Dispatch(parser_.args(), {});
+      Dispatch(parser_.args());
     }
   }
   input_waits_ = !input.empty() && !Ready();
@@ -132,21 +122,21 @@ void Session::Settle() {
   services_.waitlist.AddBytes(static_cast<ptrdiff_t>(counted_bytes_ - before));
 }
 
-void Session::Dispatch(Args args, const KnownSlot& known) {
+void Session::Dispatch(Args args) {
   if (args.empty()) return services_.run_queue.Charge({});
-  if (multiplexer_) return multiplexer_->Dispatch(args, known, client_);
+  if (multiplexer_) return multiplexer_->Dispatch(args, client_);
   ++services_.requests;
   std::string& out = replies_.Tail(link_.Output());
   Reply reply(out, client_.protocol);
-  const Call call{services_.commands.Resolve(args, client_, reply, known), client_.protocol,
+  const Call call{services_.commands.Resolve(args, client_, reply), client_.protocol,
                   client_.read_only, client_.skips_filling};
   if (call.route.command == nullptr) {
     services_.run_queue.Charge({});
   } else if (!Start(call, args, out)) {
     return;
   }
-  if (!client_.procedure) return NoteAnsweredAtOnce(reply);
-  procedure_deadline_ = DeadlineFrom(services_.clock.Now());
+  if (!client_.procedure) return NoteAnsweredAtOnce();
+  procedure_deadline_ = deadlines_.ForNewRequest(services_.clock.Now());
   AdvanceProcedure();
 }
 
@@ -155,9 +145,7 @@ void Session::RunForwarded(const ForwardedRequest& forwarded) {
   client_.protocol = forwarded.call.protocol;
   forwarded_ = &forwarded;
   ShareTurnsWith(forwarded.from.get());
-  std::string& out = link_.Output();
-  const Reply reply(out, forwarded.call.protocol);
-  if (Start(forwarded.call, forwarded.args.args(), out)) NoteAnsweredAtOnce(reply);
+  if (Start(forwarded.call, forwarded.args.args(), link_.Output())) NoteAnsweredAtOnce();
   Settle();
 }
 
@@ -204,13 +192,9 @@ void Session::Queue(const Call& call, Args args, const Executor::Result& result,
   ++held_;
   const Instant now = services_.clock.Now();
   request.arrived = services_.meters.input_arrived.value_or(now);
-  const Instant deadline = is_step ? procedure_deadline_ : DeadlineFrom(now);
+  const Instant deadline = is_step ? procedure_deadline_ : deadlines_.ForNewRequest(now);
   services_.waitlist.Enter(request, forwarded_ != nullptr ? forwarded_->deadline : deadline);
   Advance(request, result);
-}
-
-Instant Session::DeadlineFrom(Instant now) const {
-  return deadlines_.ForNewRequest(now, services_.peers.OwnLinkDelay(now));
 }
 
 WorkBudget Session::Budget() const {
@@ -228,14 +212,8 @@ Executor::Result Session::RunOnSlot(const Call& call, Args args, bool may_wait, 
 
 Executor::Result Session::RunOnNode(const Call& call, Args args, bool may_wait, std::string& out) {
   Reply reply(out, call.protocol);
-  CommandCounts::Entry& counted = services_.executor.commands().Of(*call.route.command);
-  const Instant began = counted.IsSampleDue() ? services_.clock.Now() : Instant{};
   const MeteredRun run =
       services_.commands.RunOnNode(*call.route.command, args, client_, out, Budget());
-  if (!run.stopped) {
-    if (counted.IsSampleDue()) counted.NoteSample(services_.clock.Now() - began);
-    counted.NoteCall();
-  }
   services_.run_queue.Charge(run.work);
   if (client_.multiplexed && !multiplexer_) {
     multiplexer_ = std::make_unique<Multiplexer>(services_, static_cast<Multiplexer::Owner&>(*this),
@@ -318,11 +296,8 @@ void Session::AdvanceProcedure() {
     if (services_.run_queue.SliceIsSpent()) return Yield(Lane::kPipelines);
     services_.run_queue.Charge({});
     round_.late = now >= procedure_deadline_ - kLastRoundTime;
-    const Reply reply(link_.Output(), client_.protocol);
-    const std::vector<Slot> slots =
-        Commands::NextRound(client_, std::exchange(round_, {}), link_.Output());
-    services_.meters.errors.Note(reply.Written());
-    for (const Slot slot : slots) {
+    for (const Slot slot :
+         Commands::NextRound(client_, std::exchange(round_, {}), link_.Output())) {
       const Call step{{.slot = slot, .writes = true, .procedure = client_.procedure.get()}};
       std::string error;
       round_.waited |= !Start(step, {}, error);
@@ -331,8 +306,7 @@ void Session::AdvanceProcedure() {
   }
 }
 
-void Session::NoteAnsweredAtOnce(const Reply& reply) {
-  services_.meters.errors.Note(reply.Written());
+void Session::NoteAnsweredAtOnce() {
   ++services_.meters.answered_this_turn;
   replies_.NoteAppended();
 }
@@ -363,7 +337,6 @@ void Session::Complete(Request& request) {
     if (!request.reply.empty()) round_.error = std::exchange(request.reply, {});
   } else {
     const Duration waited = services_.clock.Now() - request.arrived;
-    services_.meters.errors.Note(request.reply);
     services_.meters.NoteWaited(waited, request.was_held);
     if (waited >= SlowLog::kThreshold && route.slot) {
       services_.commands.slow_log().Add(

@@ -42,7 +42,7 @@ class SessionPool;
 struct SessionServices {
   NodeId self;
   const Clock& clock;
-  const Peers& peers;
+  const ClusterMap& map;
   Commands& commands;
   Executor& executor;
   Waitlist& waitlist;
@@ -65,7 +65,7 @@ struct SessionServices {
 class Session final : private Waiter, private RunQueue::Task, private Multiplexer::Owner {
  public:
   Session(SessionServices& services, ClientLink& link, Role role);
-  // Makes a session for the SessionPool, which is not counted as a connection.
+  // One for the SessionPool, which is not counted as a connection.
   Session(SessionServices& services, ClientLink& link) : services_(services), link_(link) {}
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
@@ -80,11 +80,11 @@ class Session final : private Waiter, private RunQueue::Task, private Multiplexe
 
   size_t BytesAwaitingCommit() const { return awaiting_commit_ > 0 ? replies_.bytes() : 0; }
 
-  // A hint that `input` will soon be given to Receive(), so that its keys can be prefetched.
+  // A hint that this will soon be given to Receive().
   void Expect(std::string_view input) { services_.lookahead.Note(input); }
 
-  // False while too many replies are unanswered or unsent, or while the session waits for its next
-  // slice. Once it has left some input for that reason, stop reading the socket.
+  // False while too many replies are unanswered or unsent, or while it waits for its next slice.
+  // Once it has left some input for that reason, stop reading the socket.
   bool Ready() const;
 
   bool Authenticated() const { return client_.rights != Rights::kNone; }
@@ -103,7 +103,7 @@ class Session final : private Waiter, private RunQueue::Task, private Multiplexe
   // Close the connection once the output is sent.
   bool Finished() const { return client_.quit && Idle(); }
 
-  // All that the session has allocated, except for the link's output.
+  // All that it has allocated, but for the link's output.
   size_t MemoryBytes() const {
     return parser_.MemoryBytes() + client_.MemoryBytes() + replies_.MemoryBytes() +
            (multiplexer_ ? multiplexer_->MemoryBytes() : 0);
@@ -124,7 +124,7 @@ class Session final : private Waiter, private RunQueue::Task, private Multiplexe
   // Brings the deadline rule and the waitlist's count up to date.
   void Settle();
 
-  void Dispatch(Args args, const KnownSlot& known);
+  void Dispatch(Args args);
   // Runs a new request. If it must wait, it is given a place in the queue and false is returned.
   bool Start(const Call& call, Args args, std::string& out);
   // Takes whatever `reply` has written out of the output, until the request is complete.
@@ -135,7 +135,6 @@ class Session final : private Waiter, private RunQueue::Task, private Multiplexe
   }
   Executor::Result RunOnSlot(const Call& call, Args args, bool may_wait, std::string& out);
   Executor::Result RunOnNode(const Call& call, Args args, bool may_wait, std::string& out);
-  Instant DeadlineFrom(Instant now) const;
   WorkBudget Budget() const;
   bool MayWait(Args args) const;
   bool MustFollowHeld(const Call& call, Args args, const Request* self) const;
@@ -143,12 +142,12 @@ class Session final : private Waiter, private RunQueue::Task, private Multiplexe
   void RunAgain(Request& request);
   // Runs the rounds of the client's procedure, if it has one, for as long as nothing is waiting.
   void AdvanceProcedure();
-  void NoteAnsweredAtOnce(const Reply& reply);
+  void NoteAnsweredAtOnce();
 
   void Advance(Request& request, const Executor::Result& result);
   void SetState(Request& request, Request::State state);
   void Complete(Request& request);
-  // Answers the request with UNCERTAIN if it may have been applied, and otherwise with TRYAGAIN.
+  // With UNCERTAIN if it may have been applied, and otherwise with TRYAGAIN.
   void GiveUp(Request& request, std::string_view why);
 
   SessionServices& services_;
@@ -158,7 +157,7 @@ class Session final : private Waiter, private RunQueue::Task, private Multiplexe
   ReplyQueue replies_;
   RequestDeadlines deadlines_;
   std::unique_ptr<Multiplexer> multiplexer_;
-  // The request that a session of the pool is running. It is invalid while the session is idle.
+  // In a session of the pool, the request that it is running. Not to be used while it is idle.
   const ForwardedRequest* forwarded_ = nullptr;
   // A procedure's steps share one deadline, so that it is answered as soon as any request is.
   Instant procedure_deadline_;
@@ -166,9 +165,9 @@ class Session final : private Waiter, private RunQueue::Task, private Multiplexe
   // How many of the queue's places are in each state.
   size_t held_ = 0;
   size_t awaiting_commit_ = 0;
-  // The queue's bytes, as last reported to the waitlist.
+  // The queue's bytes, as the waitlist has them.
   size_t counted_bytes_ = 0;
-  // The session has yielded, and is in the run queue.
+  // If set, it is in the run queue.
   bool yielded_ = false;
   // The last Receive() left input that it was not ready for.
   bool input_waits_ = false;

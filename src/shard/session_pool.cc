@@ -1,6 +1,5 @@
 #include "shard/session_pool.h"
 
-#include <algorithm>
 #include <deque>
 #include <string>
 #include <string_view>
@@ -12,7 +11,7 @@
 namespace gimbal {
 namespace {
 
-// More idle workers than a busy shard has requests waiting for its backups.
+// More than a busy shard has waiting for its backups.
 constexpr size_t kIdleWorkersMax = 128;
 
 // Well above what makes a connection stop reading requests.
@@ -32,11 +31,11 @@ class SessionPool::Worker final : private ClientLink {
   explicit Worker(SessionPool& pool) : session(pool.services_, *this), pool_(pool) {}
 
   Session session;
-  // Null while the worker is idle.
+  // Null while it is idle.
   std::unique_ptr<ForwardedRequest> request;
-  // The worker's place in `busy_`.
+  // Its place in `busy_`.
   size_t index = 0;
-  // The worker is in `answered_`.
+  // It is in `answered_`.
   bool is_answered = false;
 
   void CountUncommitted(size_t bytes) {
@@ -87,11 +86,7 @@ class SessionPool::Backlog final : public RunQueue::Task {
 };
 
 SessionPool::SessionPool(SessionServices& services, ShardGroup& group, uint16_t shard)
-    : services_(services),
-      group_(group),
-      shard_(shard),
-      shard_of_slot_(kSlotCount, shard),
-      outgoing_(group.size()) {}
+    : services_(services), group_(group), shard_(shard), outgoing_(group.size()) {}
 
 SessionPool::~SessionPool() = default;
 
@@ -102,15 +97,6 @@ void SessionPool::Send(uint16_t shard, std::unique_ptr<ForwardedRequest> request
 
 void SessionPool::AnnounceClosing() {
   for (size_t shard = 0; shard < group_.size(); ++shard) group_.inbox(shard).PostClosing();
-}
-
-void SessionPool::OnMapChanged(std::span<const Tablet> changed) {
-  for (const Tablet& tablet : changed) {
-    const auto own = std::ranges::find(tablet.members, services_.self.server, &NodeId::server);
-    const bool is_held = own != tablet.members.end() && own->shard < group_.size();
-    std::fill_n(shard_of_slot_.begin() + tablet.slots.first, tablet.slots.Size(),
-                is_held ? own->shard : shard_);
-  }
 }
 
 void SessionPool::LimitReply(const ForwardedRequest& request, WorkBudget& budget) const {
@@ -186,7 +172,6 @@ void SessionPool::Refuse(std::unique_ptr<ForwardedRequest> request, std::string_
   std::string().swap(request->reply);
   Reply reply(request->reply, request->call.protocol);
   ReplyTryAgain(reply, why);
-  services_.meters.errors.Note(request->reply);
   Return(std::move(request));
 }
 

@@ -5,11 +5,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <span>
 #include <string_view>
 #include <vector>
 
-#include "protocol/cluster_map.h"
 #include "shard/forwarded_request.h"
 #include "shard/shard_group.h"
 
@@ -33,18 +31,12 @@ class SessionPool {
   SessionPool& operator=(const SessionPool&) = delete;
   ~SessionPool();
 
-  // Queues a request for another shard. It is sent at the next Flush() or Receive().
+  // It leaves at the next Flush() or Receive().
   void Send(uint16_t shard, std::unique_ptr<ForwardedRequest> request);
   // Has every shard drop the requests of the connections that are closed.
   void AnnounceClosing();
 
-  // The shard of this server that holds the slot, or else this one. It is only a hint from this
-  // shard's map. The shard that gets a request decides by its own state whether to answer it, to
-  // hold it or to redirect it.
-  uint16_t ShardOf(Slot slot) const { return shard_of_slot_[slot]; }
-  void OnMapChanged(std::span<const Tablet> changed);
-
-  // Limits the size of the request's reply in `budget`. Call it for each run of a request.
+  // For each run of a request.
   void LimitReply(const ForwardedRequest& request, WorkBudget& budget) const;
 
   // Runs the requests that have arrived, and delivers the replies.
@@ -67,20 +59,18 @@ class SessionPool {
   SessionServices& services_;
   ShardGroup& group_;
   const uint16_t shard_;
-  // Searching the map would take several cache misses for each request.
-  std::vector<uint16_t> shard_of_slot_;
-  // The requests and replies to send, by the shard that they go to.
+  // By the shard that they go to.
   std::vector<Inbox::Batch> outgoing_;
   bool has_outgoing_ = false;
   Inbox::Batch incoming_;
-  // The requests that did not fit in the turn that received them, by their connection.
+  // Of the connections with requests that did not fit in the turn that received them.
   absl::flat_hash_map<const ReturnAddress*, std::unique_ptr<Backlog>> backlogs_;
   std::vector<const ReturnAddress*> emptied_backlogs_;
   std::vector<std::unique_ptr<Worker>> idle_;
   std::vector<std::unique_ptr<Worker>> busy_;
-  // The workers among `busy_` that have their reply.
+  // Those among `busy_` that have their reply.
   std::vector<Worker*> answered_;
-  // The bytes of the long replies that wait for a commit, which no connection's account shows.
+  // Of the long replies that wait for a commit, which no connection's account shows.
   size_t uncommitted_bytes_ = 0;
 };
 

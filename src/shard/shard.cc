@@ -4,7 +4,6 @@
 #include <utility>
 #include <variant>
 
-#include "base/check.h"
 #include "base/marks.h"
 
 namespace gimbal {
@@ -33,14 +32,14 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
                 ? nullptr
                 : std::make_unique<ShardDisk>(context_, tablets_, options.server.name, *disk)),
       scheduler_(clock, options.busy_poll),
+      reporter_(context_, tablets_, meters_, scheduler_, disk_.get(), options_.server,
+                options.coordinators, options.kernel),
       expirer_(context_, tablets_),
-      executor_(context_, tablets_, map_follower_, expirer_),
-      reporter_(context_, tablets_, meters_, executor_.hot_keys(), scheduler_, disk_.get(),
-                options_.server, options.coordinators, options.kernel),
       commands_(*this, options.users),
+      executor_(context_, tablets_, map_follower_),
       services_{context_.self,
                 clock,
-                tablets_.peers(),
+                map(),
                 commands_,
                 executor_,
                 waitlist_,
@@ -69,8 +68,7 @@ void Shard::AddBackgroundTasks() {
                   .is_urgent = [this] { return store_.HasUrgentWork(); }});
   scheduler_.Add({.shares = 4,
                   .has_work = [this] { return !stopped_ && tablets_.donor().HasWork(); },
-                  .run_slice = [this] { tablets_.donor().Work(); },
-                  .moves_bulk_data = true});
+                  .run_slice = [this] { tablets_.donor().Work(); }});
   scheduler_.Add({.shares = 2,
                   .has_work = [this] { return expirer_.HasWork(); },
                   .run_slice = [this] { expirer_.Work(); }});
@@ -95,7 +93,7 @@ void Shard::OnMessage(NodeId from, const Message& message) {
   served_a_peer_ |= IsOnBehalfOfAClient(message);
   std::visit(
       [this, from](const auto& body) {
-        // A message that neither the shard nor its tablets take is meant for coordinators.
+        // What neither takes is meant for coordinators.
         if constexpr (requires { this->On(from, body); }) {
           On(from, body);
         } else if constexpr (requires { tablets_.On(from, body); }) {
@@ -107,9 +105,7 @@ void Shard::OnMessage(NodeId from, const Message& message) {
 
 void Shard::On(NodeId from, const MapUpdate& update) {
   if (departure_ && from.IsCoordinator()) departure_->OnCoordinatorHeard(context_.clock.Now());
-  if (!map_follower_.Apply(update)) return;
-  pool_.OnMapChanged(update.tablets);
-  if (stopped_) return;
+  if (!map_follower_.Apply(update) || stopped_) return;
   if (!has_seen_full_replication_ && map().IsLive(options_.server.id)) {
     has_seen_full_replication_ = IsFullyReplicated(map()) || Planted("ready.ignores_repairs");
   }
@@ -131,14 +127,6 @@ void Shard::On(NodeId from, const MapChecked& checked) {
 void Shard::On(NodeId from, const Ping& ping) {
   map_follower_.OnPeerVersion(from, ping.map_version);
   tablets_.On(from, ping);
-}
-
-void Shard::On(NodeId from, const Probe& probe) {
-  context_.outbox.Send(from, Echo{probe.sent_at, scheduler_.last_turn()});
-}
-
-void Shard::On(NodeId /*from*/, const Echo& echo) {
-  tablets_.bulk_puller().OnEcho(echo.probe_sent_at, echo.last_turn + scheduler_.last_turn());
 }
 
 void Shard::On(NodeId /*from*/, const Outcome& outcome) {
@@ -207,17 +195,16 @@ void Shard::Advance() {
   const auto lock = Lock();
   pool_.Receive();
   const Instant now = context_.clock.Now();
-  tablets_.flow().Advance(now, meters_.recent, scheduler_.usage());
+  tablets_.flow().Advance(now, meters_.recent, scheduler_.IsNeverIdle());
   if (!stopped_) tablets_.Advance(now);
   waitlist_.Expire(now);
   run_queue_.EndTurn([this] {
     if (!stopped_) tablets_.Flush();
   });
-  tablets_.key_puller().DropTransientRecords(/*requests_are_queued=*/run_queue_.HasAny());
+  tablets_.key_puller().EndGlimpses(/*requests_are_queued=*/run_queue_.HasAny());
   if (disk_ != nullptr) disk_->Advance(now);
   map_follower_.Advance(now);
   reporter_.Advance(now);
-  store_.SetLoad(reporter_.load());
   expirer_.Advance(now);
   if (departure_) departure_->Advance(now);
   pool_.Flush();
@@ -230,17 +217,7 @@ Instant Shard::NextDeadline() const {
                    disk_ == nullptr ? Instant::max() : disk_->NextDeadline()});
 }
 
-RequestStats Shard::CountRequests() const {
-  const auto lock = Lock();
-  RequestStats stats = executor_.Stats();
-  stats.errors = meters_.errors;
-  stats.expired_keys += expirer_.expired_keys();
-  stats.bytes_received = meters_.bytes_received;
-  stats.bytes_sent = meters_.bytes_sent;
-  return stats;
-}
-
-ShardStats Shard::TakeStats() const {
+Vitals Shard::TakeVitals() const {
   return {.meters = meters_,
           .map_version = map().version(),
           .admitted = !stopped_ && map().IsLive(context_.self.server),
@@ -249,12 +226,11 @@ ShardStats Shard::TakeStats() const {
           .clients = services_.sessions,
           .client_memory = client_memory_.usage(),
           .requests = services_.requests,
-          .request_stats = CountRequests(),
           .requests_waiting = waitlist_.size(),
           .records = store_.RecordCount(),
           .filled = tablets_.fills().Totals(),
           .slots_incomplete = tablets_.fills().SlotsIncomplete(),
-          .busy_time = scheduler_.usage().busy,
+          .busy_time = scheduler_.busy_time(),
           .polling = scheduler_.IsPolling(),
           .bulk_rate = tablets_.flow().rate(),
           .bulk_window_bytes = tablets_.flow().window_bytes(),
@@ -269,32 +245,22 @@ NodeFacts Shard::Facts() const {
                   .commands = services_.requests,
                   .stalls = meters_.stalls,
                   .longest_slice = meters_.longest_slice,
-                  .uptime = context_.clock.Now() - started_at_,
-                  .requests = CountRequests()};
+                  .uptime = context_.clock.Now() - started_at_};
   for (const Replica& replica : tablets_.replicas().All()) {
     if (!replica.IsOwner()) continue;
     for (const Slot slot : replica.ref().slots.Each()) {
-      const SlotStore& records = *tablets_.slots()[slot].copy->records;
-      facts.keys += records.RecordCount();
-      facts.expiring_keys += records.ExpiringRecordCount();
+      facts.keys += tablets_.slots()[slot].copy->records->RecordCount();
     }
   }
   return facts;
 }
 
 std::optional<DigestPart> Shard::DigestOf(Slot slot, uint32_t hash_from) const {
-  // A part has only a few records, since each may be a megabyte.
+  // Each may be a megabyte.
   constexpr size_t kRecordsPerPart = 8;
   const SlotState& state = tablets_.slots()[slot];
   if (state.replica == nullptr || !state.copy->IsComplete()) return std::nullopt;
   return state.copy->records->DigestOfPart(hash_from, kRecordsPerPart);
-}
-
-void Shard::CheckInvariants(SlotRange slots) const {
-  CHECK(!stopped_ || tablets_.replicas().All().empty());
-  tablets_.CheckInvariants(slots);
-  waitlist_.CheckInvariants();
-  if (disk_ != nullptr) disk_->CheckInvariants();
 }
 
 }  // namespace gimbal

@@ -11,10 +11,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
-#include "migration/tablets.h"
-#include "persistence/shard_disk.h"
-#include "protocol/cluster_map.h"
-#include "protocol/message.h"
+#include "disk/shard_disk.h"
 #include "scheduler/scheduler.h"
 #include "shard/client_memory.h"
 #include "shard/departure.h"
@@ -26,9 +23,12 @@
 #include "shard/session.h"
 #include "shard/session_pool.h"
 #include "shard/shard_group.h"
-#include "shard/shard_stats.h"
+#include "shard/vitals.h"
 #include "shard/waitlist.h"
 #include "store/memory/memory_pool.h"
+#include "tablet/tablets.h"
+#include "wire/cluster_map.h"
+#include "wire/message.h"
 
 namespace gimbal {
 
@@ -37,11 +37,9 @@ struct ShardOptions {
   uint16_t index = 0;
   // Reports go to NodeId::Coordinator(0) and up.
   uint16_t coordinators = 1;
-  // The bytes of records in a bulk chunk. A chunk must be small enough to make or merge in one
-  // slice.
+  // Of records in a bulk chunk: small enough to make or merge in one slice.
   size_t chunk_bytes = 32 * 1024;
   Users users;
-  ReplicaListing replica_listing = ReplicaListing::kBackups;
   BusyPoll busy_poll = BusyPoll::kOff;
   // The same for all the shards of a server. If null, the shard can reach no other.
   std::shared_ptr<ShardGroup> group;
@@ -53,11 +51,9 @@ struct ShardOptions {
 // RunQueuedRequests(), any number of OnMessage() and Session::Receive() calls, and FinishTurn().
 // Unless the scheduler stays awake, the thread may then sleep until there is input, or until
 // NextDeadline(). Between those calls, other threads may read its records: see ShardLock.
-//
-// Invariant, besides those of its parts: a shard that has stopped is a member of no tablet.
 class Shard : private TabletEvents, private NodeView {
  public:
-  // If `disk` is given, the constructor loads it.
+  // With a disk, this loads it.
   Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPool& pool,
         const ShardDisk::Setup* disk = nullptr);
   Shard(const Shard&) = delete;
@@ -76,8 +72,7 @@ class Shard : private TabletEvents, private NodeView {
   // replies. `input_found_at` is as for Scheduler::BeginTurn().
   void FinishTurn(std::optional<Instant> input_found_at, absl::FunctionRef<void()> send);
   Instant NextDeadline() const;
-  // The requests that other shards have forwarded. The driver opens the inbox, and must not sleep
-  // while it has mail.
+  // What other shards have forwarded. The driver opens it, and must not sleep while it has mail.
   Inbox& inbox() { return group_->inbox(options_.index); }
   Scheduler& scheduler() { return scheduler_; }
 
@@ -86,20 +81,20 @@ class Shard : private TabletEvents, private NodeView {
   // Asks the coordinator to take the server out of its tablets. The shard goes on serving, and its
   // departure() tells when it may stop.
   void AskToLeave();
-  // Stops the shard. Call it once the departures of all the server's shards allow that. They then
-  // tell when the process may exit.
+  // Stops, once the departures of all the server's shards allow that. They then tell when the
+  // process may exit.
   void StopToLeave();
   const std::optional<Departure>& departure() const { return departure_; }
-  // Seals every replica and stops talking to peers, for good. The shard also does this when the map
-  // tells it to. Turns should go on until the disk, if there is one, is closed.
+  // Seals everything and falls silent to its peers, for good; it also does so when the map says.
+  // Turns should go on until the disk, if there is one, is closed.
   void Stop();
   bool stopped() const { return stopped_; }
   // The map says that the whole cluster is being stopped.
   bool IsShuttingDown() const;
-  // Null if the server has no disk.
+  // Null without one.
   ShardDisk* disk() { return disk_.get(); }
 
-  // The bulk relay borrows blocks from the store, for data on its way in.
+  // To borrow blocks from, for bulk data on its way in.
   Store& store() { return store_; }
 
   // The transport opens an account there for each connection, and reclaims memory in each turn.
@@ -107,11 +102,7 @@ class Shard : private TabletEvents, private NodeView {
 
   // The transport tells these how long input has waited for the shard.
   Meters& meters() { return meters_; }
-  ShardStats TakeStats() const;
-
-  // Crashes if an invariant of the shard or of one of its parts is broken. What is kept for each
-  // slot is checked only for `slots`. The simulator calls this after every turn.
-  void CheckInvariants(SlotRange slots) const;
+  Vitals TakeVitals() const;
 
   NodeId id() const { return context_.self; }
   const ClusterMap& map() const { return map_follower_.map(); }
@@ -125,15 +116,12 @@ class Shard : private TabletEvents, private NodeView {
   }
   void AddBackgroundTasks();
   void Advance();
-  RequestStats CountRequests() const;
 
   void On(NodeId from, const MapUpdate& update);
   void On(NodeId from, const MapWanted& wanted) { map_follower_.OnWanted(from, wanted); }
   void On(NodeId from, const MapChecked& checked);
   void On(NodeId from, const Outcome& outcome);
   void On(NodeId from, const Ping& ping);
-  void On(NodeId from, const Probe& probe);
-  void On(NodeId from, const Echo& echo);
 
   void OnCommitted(Slot slot, Version version) override { waitlist_.OnCommitted(slot, version); }
   void OnKeyPulled(Slot slot, uint64_t hash) override { waitlist_.OnKeyPulled(slot, hash); }
@@ -144,8 +132,6 @@ class Shard : private TabletEvents, private NodeView {
   const ServerInfo& Server() const override { return options_.server; }
   const ClusterMap& Map() const override { return map(); }
   NodeFacts Facts() const override;
-  const Clock& clock() const override { return context_.clock; }
-  ReplicaListing Listing() const override { return options_.replica_listing; }
   std::optional<DigestPart> DigestOf(Slot slot, uint32_t hash_from) const override;
   void OnScan() override { reporter_.OnScan(); }
 
@@ -162,15 +148,15 @@ class Shard : private TabletEvents, private NodeView {
   std::unique_ptr<ShardDisk> disk_;
   Meters meters_;
   Scheduler scheduler_;
-  Expirer expirer_;
-  Executor executor_;
   Reporter reporter_;
+  Expirer expirer_;
   Commands commands_;
+  Executor executor_;
   SessionServices services_;
   SessionPool pool_;
   uint64_t requests_noted_ = 0;
   std::optional<Departure> departure_;
-  // See ShardStats::ready.
+  // See Vitals::ready.
   bool has_seen_full_replication_ = false;
   // In this turn a peer has sent something that a client is waiting for.
   bool served_a_peer_ = false;

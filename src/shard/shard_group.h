@@ -10,10 +10,10 @@
 #include <string>
 #include <vector>
 
-#include "replication/slots/prefetcher.h"
 #include "shard/executor.h"
 #include "shard/forwarded_request.h"
 #include "shard/shard_lock.h"
+#include "tablet/slots/prefetcher.h"
 
 namespace gimbal {
 
@@ -23,8 +23,7 @@ class alignas(64) Inbox {
  public:
   using Batch = std::vector<std::unique_ptr<ForwardedRequest>>;
 
-  // Any thread may call this. It takes the whole batch, or returns false if the shard is not
-  // running.
+  // For any thread. Takes the whole batch, or returns false if the shard is not running.
   bool Post(Batch& batch);
   // Tells the shard that a connection has closed with requests unanswered.
   void PostClosing();
@@ -61,8 +60,7 @@ class ShardGroup {
   Inbox& inbox(uint16_t shard) { return members_[shard].inbox; }
   ShardLock& lock(uint16_t shard) { return members_[shard].lock; }
 
-  // Only the shard's own thread calls this. It must set null again before the executor is
-  // destroyed.
+  // For the shard's own thread. It must be set to null again before the executor is destroyed.
   void SetExecutor(uint16_t shard, Executor* executor);
 
   enum class Visit : uint8_t { kAnswered, kMustWait, kCostly, kBusy };
@@ -83,7 +81,7 @@ class ShardGroup {
  private:
   struct Member {
     ShardLock lock;
-    // Guarded by the lock.
+    // Under the lock.
     Executor* executor = nullptr;
     Inbox inbox;
   };

@@ -17,7 +17,7 @@ namespace gimbal {
 //   way as soon as the shard's own thread wants the lock.
 class alignas(64) ShardLock {
  public:
-  // The shard's own thread calls these. They have the names that std::lock_guard needs.
+  // For the shard's own thread, with the names that std::lock_guard needs.
   void lock() {
     if (depth_++ > 0 || mutex_.try_lock()) return;
     owner_waits_.store(true, std::memory_order_relaxed);
@@ -29,12 +29,12 @@ class alignas(64) ShardLock {
     if (--depth_ == 0) mutex_.unlock();
   }
 
-  // Other threads call this. If it returns true, EndVisit() must follow.
+  // For other threads. If it returns true, EndVisit() must follow.
   bool TryVisit(bool spins) { return spins ? Spin(/*gives_way=*/true) : Try(/*gives_way=*/true); }
   void EndVisit() { mutex_.unlock(); }
 
  private:
-  // Spinning for this long takes less time than forwarding a request to a thread that sleeps.
+  // Together they take less than forwarding a request to a thread that then sleeps.
   static constexpr int kSpins = 24;
   static constexpr int kPausesPerSpin = 4;
 

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "command/collection/encoding.h"
+#include "command/data/hash_value.h"
 
 namespace gimbal {
 namespace {
@@ -38,8 +38,7 @@ class FillingShardTest : public testing::Test, Clock, Outbox, ClientLink {
     session_->Receive("READONLY\r\n");
     output_.clear();
     session_->Receive(requests);
-    // A costly request waits for one look at new input.
-    for (int turn = 0; turn < 2; ++turn) shard_.RunQueuedRequests();
+    shard_.RunQueuedRequests();
     shard_.FinishTurn(Now(), [] {});
   }
 
@@ -81,7 +80,7 @@ class FillingShardTest : public testing::Test, Clock, Outbox, ClientLink {
     } else if (std::holds_alternative<SlotChunk>(message)) {
       EncodeMessage(message, chunks_sent_.emplace_back());
     } else if (const auto* ping = std::get_if<Ping>(&message)) {
-      answers_.emplace_back(to, Pong{.ping_sent_at = ping->sent_at, .leased = ping->tablets});
+      answers_.emplace_back(to, Pong{.ping_sent_at = ping->sent_at, .promised = ping->tablets});
     }
   }
 
@@ -153,7 +152,7 @@ TEST_F(FillingShardTest, CostlyRequestsThatWereHeldRunAFewInEachTurn) {
   constexpr size_t kRequests = 50;
   constexpr std::string_view kReply = ":90000\r\n";
   std::string hash;
-  for (int i = 0; i < 90'000; ++i) collection::AppendPair({std::to_string(i), "v"}, hash);
+  for (int i = 0; i < 90'000; ++i) HashValue::AppendField({std::to_string(i), "v"}, hash);
   AppendRecord({{"k"}, hash, Next(StartOf(Epoch{1})), ValueType::kHash}, donors_record_);
   std::string requests;
   std::string replies;

@@ -1,4 +1,4 @@
-gimbal_layer(store gimbal_record xxhash)
+gimbal_layer(store gimbal_base xxhash)
 
 find_package(benchmark REQUIRED)
 add_executable(store_benchmark EXCLUDE_FROM_ALL store_benchmark.cc)

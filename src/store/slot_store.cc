@@ -1,10 +1,7 @@
 #include "store/slot_store.h"
 
-#include <absl/container/fixed_array.h>
-
 #include <limits>
 
-#include "base/check.h"
 #include "store/store.h"
 
 namespace gimbal {
@@ -25,7 +22,6 @@ constexpr size_t kBytesPerRecordCost = 512;
 bool CanOverwrite(const Record& old, const Record& record) {
   return old.version < record.version && !old.IsTombstone() && !record.IsTombstone() &&
          old.value.size() == record.value.size() &&
-         (old.expires_at == 0) == (record.expires_at == 0) &&
          EncodedRecord::SizeOf(old) == EncodedRecord::SizeOf(record);
 }
 
@@ -62,36 +58,24 @@ void SlotStore::Prefetch(std::span<const Probe> probes, Purpose purpose) {
       PrefetchLines(&store->secret_, kLinesToFind);
     }
   }
-  struct Step {
-    const SlotLog* log;
-    const IndexTable* table;
-    uint32_t hash;
-  };
-  absl::FixedArray<Step, 2 * kPrefetchBatch> room(probes.size());
-  size_t count = 0;
   for (const auto [store, hash] : probes) {
+    store->index_.PrefetchTable(hash);
     if (merging) store->log_.PrefetchHead();
-    const IndexTable* table = store->index_.TableFor(hash);
-    if (table == nullptr) continue;
-    PrefetchObject(*table);
-    room[count++] = {&store->log_, table, hash};
   }
-  const std::span<const Step> steps(room.data(), count);
-  for (const Step& step : steps) {
-    step.table->Prefetch(step.hash);
-    if (merging) step.log->PrefetchEnd();
+  for (const auto [store, hash] : probes) {
+    store->index_.Prefetch(hash);
+    if (merging) store->log_.PrefetchEnd();
   }
-  absl::FixedArray<std::pair<const SlotLog*, const IndexEntry*>, 2 * kPrefetchBatch> found(count);
-  count = 0;
-  for (const auto [log, table, hash] : steps) {
-    const IndexTable::Entries from = table->From(hash);
-    if (from.empty() || from.front().Hash() != hash || from.front().IsEmpty()) continue;
-    found[count++] = {log, from.data()};
-    log->PrefetchSegment(from.front().Where().segment);
+  absl::InlinedVector<std::pair<const SlotLog*, Location>, 2 * kPrefetchBatch> found;
+  for (const auto [store, hash] : probes) {
+    const IndexEntry* entry = store->index_.Find(hash, [](Location) { return true; });
+    if (entry == nullptr) continue;
+    found.emplace_back(&store->log_, entry->Where());
+    store->log_.PrefetchSegment(entry->Where().segment);
   }
   // Records start anywhere in a line.
-  for (const auto& [log, entry] : std::span(found.data(), count)) {
-    PrefetchLines(log->BytesAt(entry->Where()), 1 + kLinesPerRecord);
+  for (const auto& [log, at] : found) {
+    PrefetchLines(log->BytesAt(at), 1 + kLinesPerRecord);
   }
 }
 
@@ -106,7 +90,6 @@ bool SlotStore::Apply(std::string_view run) {
     IndexEntry* entry = Lookup(record->key, hash);
     if (entry != nullptr && CanOverwrite(log_.Read(entry->Where()), *record) &&
         !account_.IsPinned()) {
-      review_list_.OnReplaced(log_.Read(entry->Where()), *record);
       log_.Overwrite(entry->Where(), *record);
     } else {
       Merge(*record, hash, {.bytes = EncodedSize(*record) + run.size()}, entry);
@@ -155,7 +138,7 @@ DigestPart SlotStore::DigestOfPart(uint32_t hash_from, size_t count) const {
   const std::optional<uint32_t> next = index_.Scan(hash_from, count, [&](const IndexEntry& entry) {
     const Location at = entry.Where();
     const Record record = log_.Read(at);
-    if (HoldsUsersData(record)) digest += DigestOf({log_.BytesAt(at), EncodedSize(record)});
+    if (IsUsers(record)) digest += DigestOf({log_.BytesAt(at), EncodedSize(record)});
   });
   return {digest, next};
 }
@@ -171,14 +154,12 @@ void SlotStore::Merge(const Record& record, uint32_t hash, SlotLog::Outlook outl
   const bool stays = !record.IsTombstone() || log_.KeepsTombstones();
   if (entry == nullptr) {
     if (!stays) return;
-    review_list_.OnStored(record);
     Count(record, +1);
     index_.Insert(hash, log_.Append(record, outlook));
     return;
   }
   const Location old_at = entry->Where();
   if (!Replaces(record, old_at)) return;
-  review_list_.OnReplaced(log_.Read(old_at), record);
   if (stays) {
     Count(record, +1);
     entry->MoveTo(log_.Append(record, outlook));
@@ -194,12 +175,9 @@ void SlotStore::Retire(Location location) {
 }
 
 void SlotStore::Count(const Record& record, int sign) {
-  if (!HoldsUsersData(record)) return;
+  if (!IsUsers(record)) return;
   const auto times = static_cast<size_t>(sign);
-  if (IsUsers(record)) {
-    account_.Add(&Footprint::records, times);
-    if (record.expires_at != 0) expiring_records_ += times;
-  }
+  account_.Add(&Footprint::records, times);
   key_value_bytes_ += times * (record.key.bytes.size() + record.value.size());
 }
 
@@ -230,12 +208,6 @@ size_t SlotStore::Clean(WasteBar bar) {
   }
   if (bar.counts_loose_bytes && !log_.InCleaningPass()) log_.SealHead();
   return survivors.size() + victims.live_bytes / kBytesPerRecordCost;
-}
-
-void SlotStore::CheckInvariants() const {
-  const Footprint& own = account_.Own();
-  CHECK(own.records <= index_.Size());
-  CHECK(own.dead_bytes <= own.log_bytes && own.log_bytes <= own.held_bytes);
 }
 
 }  // namespace gimbal

@@ -9,12 +9,11 @@
 #include <string>
 #include <string_view>
 
-#include "record/record.h"
 #include "store/index/slot_index.h"
 #include "store/log/gather_list.h"
 #include "store/log/slot_log.h"
 #include "store/memory/account.h"
-#include "store/review_list.h"
+#include "store/record/record.h"
 
 namespace gimbal {
 
@@ -26,23 +25,22 @@ struct DigestPart {
 
 class Store;
 
-// The records of one slot: a log of segments, and an index over them. A Store makes it, and only
-// one thread at a time uses it. The views that it returns are valid until it or its Store next
-// changes. Storing never fails, so callers must admit new data against MemoryPool::Room().
-//
-// Invariants:
-// - Every record of a user's key has an entry in the index.
-// - The dead bytes are part of the log, and the log is part of the memory that the slot holds.
+// A place in a sweep of one SlotStore. Zero is the beginning of its log.
+enum class LogCursor : uint64_t {};
+
+// The records of one slot: a log of segments, and an index over them. Made by Store, and touched
+// only by its shard's thread. Views that it returns last until it or its Store next changes.
+// Storing never fails; callers admit new data against MemoryPool::Room().
 class SlotStore {
  public:
   // Frees everything at once; Store::Discard() does it in slices.
   ~SlotStore();
 
-  // Hashes a key with the secret that the Store had when it made this slot.
+  // With the secret that its Store had when it was made.
   uint32_t IndexHashOf(const Key& key) const { return gimbal::IndexHashOf(secret_, key); }
   bool HashesLike(const SlotStore& other) const { return secret_ == other.secret_; }
 
-  // Returns the key's record, which may be a tombstone if those are kept.
+  // Finds kept tombstones too.
   std::optional<Record> Find(const Key& key) const;
 
   // Starts fetching what a Find(), or a Merge() or an Apply(), of each key will touch.
@@ -57,29 +55,29 @@ class SlotStore {
   // tombstone removes the key, and itself stays only while tombstones are kept. Copies the bytes.
   void Merge(const Record& record);
 
-  // Merges each record of a log entry, and stops and returns false if the run is malformed. An
-  // older record of the same size is overwritten in place, which leaves nothing to clean. A sweep
-  // that has passed that place misses the write, so the sweep's reader must also follow the log.
+  // Merge() for each record of a log entry; stops and returns false if the run is malformed.
+  // It writes over an older record of the same size, which leaves nothing to clean; a sweep that
+  // has passed there misses the write, so its reader must follow the log too.
   bool Apply(std::string_view run);
 
-  // Merges a long run of records that are mostly new. The others are stored too, as garbage. It
-  // takes over the blocks that the run has been lent, which must have been filled.
+  // Merge() for a long run of records that are mostly new. The others are stored too, as garbage.
+  // It takes the blocks that the run has been lent, which must have been filled.
   void MergeBulk(BulkRun& run);
   // Does nothing, and returns false, if the run is malformed.
   bool MergeBulk(std::string_view run);
 
-  // Like Apply(), for a valid run and a store that is being loaded. The index grows in large steps
-  // until EndRestoring() trims it.
+  // Apply() for a store that is being loaded, of a valid run. The index grows in large steps, until
+  // EndRestoring() trims it.
   void Restore(std::string_view run);
   void EndRestoring() { index_.Trim(); }
 
   // Forgets the key whatever its version, leaving no tombstone.
   void Erase(const Key& key);
 
-  // A new slot keeps no tombstones. When keeping is switched off, they are no longer found or
-  // exported, and their memory is freed in the background.
+  // Off at first. Once switched off, tombstones are no longer found or exported, and their memory
+  // goes back in the background.
   void KeepTombstones(bool keep);
-  // Whether the tombstones are a large part of the slot, or the pool is full.
+  // They are a good part of the slot, or the pool is full.
   bool AreTombstonesABurden() const;
 
   // A hint that about this many records are coming, so that the index need not grow in steps.
@@ -92,8 +90,8 @@ class SlotStore {
   // ever go to the end, so a sweep that ends has seen every record that is current at that moment.
   // Any cursor value is safe to pass.
   bool Export(LogCursor& cursor, size_t bytes_max, VersionRange versions, std::string& out) const;
-  // Like the other Export(), but it also accepts the cursor of a sweep by hash, whose records it
-  // lists without reading them. `list` must be empty.
+  // The same, and it also takes the cursor of a sweep by hash, whose records it lists without
+  // reading them. `list` must be empty.
   bool Export(LogCursor& cursor, size_t bytes_max, VersionRange versions, GatherList& list);
 
   // A cursor for a sweep in the order of the index, which is far cheaper to merge. It sees every
@@ -114,27 +112,20 @@ class SlotStore {
   // change the store.
   void VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> visit);
 
-  ReviewList& review_list() { return review_list_; }
-
-  // These count users' keys, without tombstones.
+  // Of users' keys, without tombstones.
   size_t RecordCount() const { return account_.Own().records; }
-  size_t ExpiringRecordCount() const { return expiring_records_; }
-  // This includes the pages of their collections.
   size_t KeyValueBytes() const { return key_value_bytes_; }
-  // Counts tombstones and ONCE records too. This is what a copy of the slot should Expect().
+  // With tombstones and ONCE records: what a copy of this slot should Expect().
   size_t IndexSize() const { return index_.Size(); }
-  // The memory of the segments and the index.
+  // Segments and index.
   size_t MemoryBytes() const { return account_.Own().held_bytes; }
-  // MemoryBytes() without the garbage, which is about what another copy would need.
+  // The same without the garbage, and so about what another copy would need.
   size_t NeededBytes() const { return MemoryBytes() - account_.Own().GarbageBytes(); }
 
-  // A checksum of users' live records, their pages and their versions, which does not depend on
-  // their order. It reads them all.
+  // Of users' live records, versions included, whatever their order. Reads them all.
   uint64_t Digest() const { return DigestOfPart(0, SIZE_MAX).sum; }
-  // The checksum of the part that Scan() would visit. The parts add up to Digest().
+  // Of the records that Scan() would visit. The parts add up to the whole.
   DigestPart DigestOfPart(uint32_t hash_from, size_t count) const;
-
-  void CheckInvariants() const;
 
  private:
   friend class Store;
@@ -145,7 +136,7 @@ class SlotStore {
   bool ListByHash(uint64_t& position, size_t bytes_max, GatherList& list) const;
   void TakeAsSegment(BulkRun::Piece& piece, std::span<const BulkRun::Entry> entries);
   bool Replaces(const Record& record, Location old_at) const;
-  // `entry` is the key's entry in the index, or null.
+  // `entry` is the key's, if it has one.
   void Merge(const Record& record, uint32_t hash, SlotLog::Outlook outlook, IndexEntry* entry);
   void Retire(Location location);
   void Count(const Record& record, int sign);
@@ -164,8 +155,6 @@ class SlotStore {
   SlotLog log_;
 
   size_t key_value_bytes_ = 0;
-  size_t expiring_records_ = 0;
-  ReviewList review_list_;
   Store* store_;      // Null once discarded.
   size_t place_ = 0;  // In the store's list.
 };

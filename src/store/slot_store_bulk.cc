@@ -107,10 +107,8 @@ void SlotStore::TakeAsSegment(BulkRun::Piece& piece, std::span<const BulkRun::En
   }
   const uint32_t segment = log_.AppendSegment(piece);
   account_.Add(&Footprint::records, piece.user_records);
-  expiring_records_ += piece.expiring_records;
   key_value_bytes_ += piece.key_value_bytes;
   store_->writes_ += entries.size();
-  for (const CollectionId& id : piece.anchors) review_list_.Add(id);
   for (; !entries.empty(); entries = entries.subspan(1)) {
     if (piece.sorted) entries = index_.Append(entries, segment);
     if (entries.empty()) break;
@@ -120,7 +118,6 @@ void SlotStore::TakeAsSegment(BulkRun::Piece& piece, std::span<const BulkRun::En
         hash, at, [&](Location other) { return log_.Read(other).key == log_.Read(at).key; });
     if (entry == nullptr) continue;
     if (Replaces(log_.Read(at), entry->Where())) {
-      review_list_.OnReplaced(log_.Read(entry->Where()), log_.Read(at));
       Retire(entry->Where());
       entry->MoveTo(at);
     } else {

@@ -6,18 +6,9 @@
 namespace gimbal {
 namespace {
 
-// Dead records are cleaned in spare time once they pass some share of the arena. Winning back one
-// byte costs about the inverse of that share in copying. See journal/the-cleaner.md.
-constexpr double kDeadShareMax = 1.0 / 32;
-constexpr double kDeadShareMin = 1.0 / 64;
-// The share is at its most with this much of the pool free and this much of the shard's time taken,
-// and falls in proportion with less of either.
-constexpr double kAmpleRoomShare = 0.5;
-constexpr double kHighLoad = 0.5;
-// Holes are compacted down to this part of that share, but only when there is nothing to clean:
-// small holes are dear to win back, and a shard that is short of time would do nothing else.
-constexpr double kHolesPerDeadByte = 1.0 / 3;
-// Beyond this share, holes come first.
+// Waste that is left alone while memory is plentiful. Winning back one byte costs about the inverse
+// of this in copying. See journal/the-cleaner.md.
+constexpr double kDeadShareMax = 1.0 / 8;
 constexpr double kHoleShareMax = 1.0 / 48;
 
 // As the pool fills, a shard tolerates waste only in proportion to the room that is left. So
@@ -167,15 +158,7 @@ Store::Chore Store::NextChore() const {
     if (holes > in_logs / 2) return Chore::kCompact;
     return in_logs > 0 ? Chore::kClean : Chore::kNone;
   }
-  const double dead_share = DeadShareTolerated();
-  if (Excess(usage_.dead_bytes, dead_share) > 0) return Chore::kClean;
-  return Excess(holes, kHolesPerDeadByte * dead_share) > 0 ? Chore::kCompact : Chore::kNone;
-}
-
-double Store::DeadShareTolerated() const {
-  const double room = static_cast<double>(pool_.Room()) / static_cast<double>(pool_.Budget());
-  return std::max(kDeadShareMin, kDeadShareMax * std::min(1.0, room / kAmpleRoomShare) *
-                                     std::min(1.0, load_ / kHighLoad));
+  return Excess(usage_.dead_bytes, kDeadShareMax) > 0 ? Chore::kClean : Chore::kNone;
 }
 
 bool Store::IsCrowded(double waste_per_room) const {

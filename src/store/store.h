@@ -30,12 +30,12 @@ class Store {
   }
   const HashSecret& secret() const { return secret_; }
 
-  // Makes an empty slot, which takes nothing from the pool.
+  // Cheap: an empty slot takes nothing from the pool.
   std::unique_ptr<SlotStore> Create();
 
   // Frees the slot a little at a time, in Work().
   void Discard(std::unique_ptr<SlotStore> slot);
-  // The bytes of discarded slots that still count in MemoryPool::Used().
+  // Until they have left MemoryPool::Used().
   size_t DiscardedBytesLeft() const;
 
   // Whether `bytes` of bulk data can be stored without a page fault. Asking has the pager fault
@@ -44,33 +44,28 @@ class Store {
   // too busy for the pager to run at all.
   bool Warm(size_t bytes, size_t bytes_to_come = 0);
 
-  // Whether another thread may work on the store's memory, through PinRecords() or Lend(). Nothing
-  // is compacted meanwhile, so this is false while the pool needs the memory that this shard
-  // wastes.
+  // Another thread may work on the store's memory in two ways. Nothing is compacted meanwhile, so
+  // neither is allowed while the pool needs the memory that this shard wastes.
   bool CanShare() const;
-  // Keeps the listed records in place, so that another thread can gather them. The store must not
-  // have changed since the lists were made.
+  // Keeps the lists good, for another thread to gather. The store must not have changed since they
+  // were made.
   Pin PinRecords(std::span<const GatherList> lists);
-  // Gives the run a block for each segment, for another thread to fill. Returns false if it cannot.
+  // Gives the run a block for each segment, for another thread to fill. It may refuse.
   bool Lend(BulkRun& run);
   // Frees the blocks that no slot has taken.
   void EndLoan(BulkRun& run);
 
-  // Both of these are cheap. Urgent work must run even if the shard is never idle, or writes will
-  // soon be refused although there is dead space.
+  // Both cheap. Urgent work should run even when the shard is never idle, or writes will soon be
+  // refused although there is dead space.
   bool HasWork() const;
   bool HasUrgentWork() const;
-
-  // The share of the shard's time that requests have taken lately. The less that is, the more time
-  // the store spends on keeping its waste low. It is 1 until this is called.
-  void SetLoad(double load) { load_ = load; }
 
   // One slice of upkeep: about 20 microseconds, bounded by bytes rather than by a clock.
   void Work();
 
-  // Call this in every turn. It does one slice if work is urgent. In a nearly full pool a slice
-  // makes room for only a few writes, so it then does more, in proportion to the writes since the
-  // last call.
+  // For every turn of a shard: a slice if work is urgent. In a nearly full pool one slice makes
+  // room for only a few writes, so there it takes more, in proportion to the writes since the last
+  // call.
   void WorkUrgently();
 
   // Brings this shard's part of MemoryPool::Committed() up to date. Call it now and then.
@@ -80,7 +75,7 @@ class Store {
 
   // Sum of RecordCount() over the slots that are not discarded; cheap.
   size_t RecordCount() const { return usage_.records; }
-  // The encoded size of the current records in those slots.
+  // Of their current records, as encoded.
   size_t LiveBytes() const { return usage_.log_bytes - usage_.dead_bytes; }
 
  private:
@@ -92,8 +87,6 @@ class Store {
 
   Chore NextChore() const;
   bool CanCompact() const { return loans_ == 0 && arena_.CanCompact(); }
-  // The share of the arena that may be dead records before they are cleaned in spare time.
-  double DeadShareTolerated() const;
   // Whether this shard wastes more than the pool can afford.
   bool IsCrowded(double waste_per_room) const;
   // How far `bytes` exceed the given share of the arena.
@@ -111,7 +104,6 @@ class Store {
   Footprint usage_;
   std::vector<SlotStore*> slots_;
   size_t cleaning_hand_ = 0;
-  double load_ = 1;
   size_t loans_ = 0;
   size_t garbage_published_ = 0;
   size_t writes_ = 0;  // Since WorkUrgently().

@@ -1,8 +1,6 @@
 #include "store/store.h"
-#include "store/memory/peer_buffer_charge.h"
 
 #include <gtest/gtest.h>
-#include <malloc.h>
 
 #include <chrono>
 #include <thread>
@@ -83,25 +81,6 @@ TEST(StoreTest, OverwritesOfAllSizesGoOnInANearlyFullPool) {
   EXPECT_GT(live_bytes, pool.Budget() * 84 / 100);
 }
 
-TEST(StoreTest, LessIsWastedWhenMemoryIsScarceOrTheShardIsIdle) {
-  constexpr uint64_t kCount = 180'000;
-  const auto overhead_after_overwrites = [](size_t budget, double load) {
-    MemoryPool pool(budget, Backing::kHeap);
-    NumberedRecords data(pool, 1);
-    data.store.SetLoad(load);
-    data.Load(kCount);
-    std::mt19937_64 random(1);
-    for (uint64_t i = 0; i < kCount / 4; ++i) {
-      data.WriteUnevenly(random() % kCount, random);
-      Settle(data.store);
-    }
-    return pool.Used() / kCount - NumberedRecords::kKeyValueBytes;
-  };
-  EXPECT_LE(overhead_after_overwrites(256 * kMiB, 1), 39U);
-  EXPECT_LE(overhead_after_overwrites(56 * kMiB, 1), 34U);
-  EXPECT_LE(overhead_after_overwrites(256 * kMiB, 0), 34U);
-}
-
 TEST(StoreTest, AShardCleansWhenAnotherNeedsTheRoom) {
   MemoryPool pool(8 * kMiB, Backing::kHeap);
   NumberedRecords idle(pool, 10);
@@ -142,8 +121,6 @@ TEST(StoreTest, ResidentMemoryFollowsTheData) {
 
 TEST(StoreTest, FreedPagesAreKeptUntilAnotherShardNeedsTheBudget) {
   if (!kResidentSizeIsOurs) GTEST_SKIP();
-  // The heap that earlier tests have freed must not count, since it may be given back at any time.
-  malloc_trim(0);
   const size_t before = ResidentBytes();
   MemoryPool pool(128 * kMiB, Backing::kMapped, {.keeps_freed_for = 1h});
   NumberedRecords giver(pool, 1);
@@ -175,18 +152,6 @@ TEST(StoreTest, TheRestOfTheProcessCountsAgainstTheBudget) {
   EXPECT_TRUE(Eventually([&] { return ResidentBytes() + pool.Room() < pool.Budget(); }));
   EXPECT_LT(pool.Overhead(), ResidentBytes() - pool.Used() / 2);
   EXPECT_EQ(buffer.find('a'), std::string::npos);
-}
-
-TEST(StoreTest, BuffersForPeersTakeRoomFromWritesAndClients) {
-  MemoryPool pool(256 * kMiB, Backing::kHeap);
-  const size_t room = pool.Room();
-  const size_t client_limit = pool.ClientLimit();
-  PeerBufferCharge charge(pool);
-  charge.Resize(30 * kMiB);
-  EXPECT_EQ(pool.Unreserved(), room - 30 * kMiB);
-  EXPECT_LT(pool.ClientLimit(), client_limit);
-  charge.Resize(0);
-  EXPECT_EQ(pool.Room(), room);
 }
 
 TEST(StoreTest, TheReserveIsLargeOnlyWhileBulkWorkAsksForIt) {

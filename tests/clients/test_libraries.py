@@ -31,8 +31,8 @@ def node_modules():
 
 
 class NodeLibrary:
-    def __init__(self, name, port, reads, driver="driver.mjs"):
-        self._process = subprocess.Popen(["node", HERE / driver, name, str(port), reads], text=True,
+    def __init__(self, name, port, reads):
+        self._process = subprocess.Popen(["node", HERE / "driver.mjs", name, str(port), reads], text=True,
                                          stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
     def run(self, calls):
@@ -174,11 +174,3 @@ def test_the_node_example(cluster, node_modules, tmp_path):
     (tmp_path / "node_modules").symlink_to(node_modules)
     example = shutil.copy(EXAMPLES / "node/budget.mjs", tmp_path)
     assert output_of("node", example, "127.0.0.1", cluster["s1"].port) == EXAMPLE_OUTPUT
-
-
-def test_a_client_that_would_cache_fails_at_once_and_says_why(cluster, node_modules):
-    script = """
-        const options = { socket: { host: "127.0.0.1", port: process.argv[1] }, RESP: 3, clientSideCache: {} };
-        const report = (error) => { console.log(error.message); process.exit(); };
-        require("redis").createClient(options).on("error", report).connect().catch(report);"""
-    assert "turn client-side caching off" in output_of("node", "-e", script, cluster["s1"].port, cwd=HERE)

@@ -4,7 +4,6 @@ import pytest
 
 from harness import Error, slot_of
 
-from .random_collections import RandomCollections, comparable
 from .random_commands import CLOCK_READERS, KEYS, RandomCommands
 
 REQUESTS = 20_000
@@ -44,24 +43,6 @@ def test_replies_are_those_of_redis(new_cluster, redis, protocol, depth):
         for i, replies in enumerate(zip(gimbal.pipeline(batch), redis.pipeline(batch)), start):
             lately = "\n".join(map(str, requests[max(0, i - 12):i + 1]))
             assert agree(requests[i], *replies), f"(ours, theirs) = {replies} after\n{lately}"
-
-
-@pytest.mark.sanitized
-@pytest.mark.parametrize("protocol, names", [(2, 8), (3, 8), (2, 1000), (3, 1000)])
-def test_collections_are_those_of_redis(new_cluster, redis, protocol, names):
-    cluster = new_cluster(servers=3)
-    gimbal = cluster.connect(cluster.tablet(slot_of("t"))["owner"])
-    for connection in (gimbal, redis):
-        connection.call("HELLO", protocol)
-
-    generator = RandomCollections(seed=protocol * names, names=names)
-    for _ in range(REQUESTS // 50 // (1 if names < 100 else 2)):
-        batch = generator.requests(50)
-        for request, ours, theirs in zip(batch, gimbal.pipeline(batch), redis.pipeline(batch)):
-            assert typed(comparable(request, ours)) == typed(comparable(request, theirs)), request[:20]
-        # A key that has come to hold another type would refuse its commands for ever.
-        for connection in (gimbal, redis):
-            connection.pipeline([("DEL", key) for key in generator.keys_of_the_wrong_type(connection)])
 
 
 def test_scan_finds_what_redis_does(new_cluster, redis):

@@ -41,16 +41,6 @@ def test_flushall_does_not_claim_keys_that_have_not_arrived(cluster, filling):
     assert connection.call("DBSIZE") == 0
 
 
-def flush_to_the_end(connection):
-    def flush():
-        began, reply = time.monotonic(), connection.call("FLUSHALL")
-        assert time.monotonic() - began < 2
-        assert reply == "OK" or reply.code == "UNCERTAIN"
-        return reply == "OK"
-
-    wait_until(flush, "the flush to end")
-
-
 @pytest.mark.sanitized
 def test_flushall_deletes_every_copy_and_versions_go_on_rising(cluster):
     client = cluster.client()
@@ -59,8 +49,7 @@ def test_flushall_deletes_every_copy_and_versions_go_on_rising(cluster):
     nodes = [cluster.connect(server.name) for server in cluster.servers]
     assert sum(node.call("DBSIZE") for node in nodes) == len(records) + 1
 
-    for node in nodes:
-        flush_to_the_end(node)
+    assert [node.call("FLUSHALL") for node in nodes] == ["OK"] * len(nodes)
     cluster.wait_for(lambda status: not any(s["records"] for s in status["servers"]), "no records")
     assert client.call("SETV", key_in(7), "v", "ONCE", 1, 1) == version
     assert client.call("SETV", key_in(7), "v", "NX") > version
@@ -71,7 +60,14 @@ def test_a_large_flush_is_answered_in_time_and_repeating_it_ends_it(new_cluster)
     cluster.admin("move", "0-16383", "--to", "s1")
     cluster.load_small_records(1_500_000)
     connection = cluster.connect("s1")
-    flush_to_the_end(connection)
+
+    def flush():
+        began, reply = time.monotonic(), connection.call("FLUSHALL")
+        assert time.monotonic() - began < 2
+        assert reply == "OK" or reply.code == "UNCERTAIN"
+        return reply == "OK"
+
+    wait_until(flush, "the flush to end")
     assert connection.call("DBSIZE") == 0
 
 

@@ -21,10 +21,6 @@ class Faults:
         self._open = {}
         self._powered_off = set()
 
-    def excuse(self, name):
-        """The host's answers may be late, throughout the run."""
-        self.outages.append((name, None, {"from_ns": 0}))
-
     def kill(self, *names):
         """The processes die, and their kernels close their connections."""
         for name in names:

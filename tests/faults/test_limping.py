@@ -48,9 +48,9 @@ def lossy_link(cluster, name):
     return contextlib.nullcontext()
 
 
-def capped_link(cluster, name, mbit=7):
-    """The writes keep the link full. At 7 Mbit/s they are too few at a time to silence it."""
-    cluster.network.throttle(name, mbit)
+def capped_link(cluster, name):
+    """The writes keep the link full, but are too few at a time to silence it."""
+    cluster.network.throttle(name, 7)
     writes = [("SET", f"large:{n}", "." * 10_000) for n in range(24)]
     return repeating(lambda: cluster.call_all(writes))
 
@@ -79,24 +79,6 @@ def test_a_limping_server_is_replaced(network, harm):
         cluster.wait_healthy()
     load.assert_promises_kept(*WITHIN_2_S)
     ballast.assert_intact()
-
-
-def test_a_server_whose_link_is_all_but_silent_is_replaced_too(network):
-    """It may be found limping, or its links may be found broken first."""
-    cluster = Cluster(network, servers=5, coordinators=1, etcds=1)
-    ballast, load = Ballast(cluster, (0, 16383), value_bytes=100), cluster.load()
-    with capped_link(cluster, "s2", mbit=1):
-        cluster.wait_status(
-            lambda status: all(t["started"] and "s2" not in members(t) for t in status["tablets"]),
-            "it to lose its tablets")
-        cluster.wait_healthy()
-    verdict = load.verdict(*WITHIN_2_S)
-    ballast.assert_intact()
-    if not verdict["passed"]:
-        # Every other promise must hold, and so must the 2 s at every other server.
-        cluster.faults.excuse("s2")
-        load.assert_promises_kept(*WITHIN_2_S)
-        pytest.xfail("the link itself delays or drops requests for over 2 s: see journal/long-messages.md")
 
 
 @pytest.mark.parametrize("fault", ["pause", "cut"])

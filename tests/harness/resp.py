@@ -75,8 +75,8 @@ class Connection:
         if not line.endswith(b"\r\n"):
             raise ConnectionError("the server closed the connection")
         kind, text = chr(line[0]), line[1:-2].decode("latin-1")
-        if kind in "+-:,":
-            return {"+": str, "-": Error, ":": int, ",": float}[kind](text)
+        if kind in "+-:":
+            return {"+": str, "-": Error, ":": int}[kind](text)
         if kind == "_" or int(text) < 0:
             return None
         if kind == "%":

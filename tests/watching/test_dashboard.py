@@ -1,10 +1,8 @@
 """The dashboard, used as an operator would, on a real cluster."""
 
-import re
-
 import pytest
 
-from harness import SecureCluster, load, slot_of, wait_until
+from harness import SecureCluster, load, wait_until
 
 from .browser import Browser
 
@@ -42,23 +40,6 @@ def test_moving_and_draining_wait_for_a_confirmation(cluster, browser):
         wait_until(lambda: not browser.find("#drain-dialog").is_displayed())
         assert cluster.server_status("s2")["state"] == state
     browser.await_text("#events", "s2 is draining")
-
-
-def test_it_shows_errors_latency_and_the_hottest_key(cluster, browser):
-    client = cluster.client()
-    client.call("SET", "<b>hot", "word")
-    owner = cluster.tablet(slot_of("<b>hot"))["owner"]
-    browser.open(cluster["c1"])
-
-    def shown(selector, pattern):
-        client.pipeline([("GET", "<b>hot" if i % 3 == 0 else f"cold{i}") for i in range(3000)] + [("INCR", "<b>hot")])
-        return re.search(pattern, browser.find(selector).text)
-
-    wait_until(lambda: shown("#keys", rf"^<b>hot\s+[\d.]+k?/s\s+slot \d+, owned by {owner}"), "the hot key")
-    wait_until(lambda: shown("#figures", r"Errors a second\n(?!0\n)"), "the errors")
-    wait_until(lambda: shown("#servers", rf"{owner}\n(.*\n){{1,8}}p99\n\d.*\nerrors\n(?!0/s)"), "its latency")
-    overflows = "return [...document.querySelectorAll('#events li > *')].filter(e => e.scrollWidth > e.clientWidth).length"
-    assert browser.driver.execute_script(overflows) == 0
 
 
 def test_it_shows_a_move_and_then_trouble(new_cluster, browser):

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, Connection, SecureCluster, key_in, load, members, wait_until
+from harness import Cluster, SecureCluster, load, wait_until
 from harness.http import get
 
 ROOT = Path(__file__).parents[2]
@@ -120,50 +120,7 @@ def test_the_redis_exporter_reads_a_shard(new_cluster):
     wait_until(lambda: total(exporter.port, "redis_up") == 1, "the exporter")
     assert total(exporter.port, 'redis_db_keys{db="db0"}') == 7
     assert total(exporter.port, "redis_memory_used_bytes") > 0
-
-    shard = cluster.connect(owner.name)
-    lasting, brief, absent = (key_in(0, name) for name in ("lasting", "brief", "absent"))
-    shard.pipeline([("SET", lasting, 1, "EX", 3600), ("SET", brief, 1, "PX", 1)])
-    shard.pipeline([("GET", lasting)] * 300 + [("GET", absent)] * 2 + [("HGET", lasting, "field")])
-    wait_until(lambda: total(exporter.port, "redis_expired_keys_total") == 1, "the expiry")
-    for series, expected in (('redis_db_keys_expiring{db="db0"}', 1), ('redis_commands_total{cmd="get"}', 302),
-                             ("redis_keyspace_hits_total", 301), ("redis_keyspace_misses_total", 2),
-                             ('redis_errors_total{err="WRONGTYPE"}', 1)):
-        assert total(exporter.port, series) == expected, series
-    for series in ('redis_commands_duration_seconds_total{cmd="get"}', "redis_net_input_bytes_total",
-                   "redis_net_output_bytes_total", "redis_connected_clients", "redis_memory_max_bytes"):
-        assert total(exporter.port, series) > 0, series
     assert "level=error" not in exporter.log()
-
-
-@pytest.mark.sanitized
-@pytest.mark.parametrize("multiplexed", [False, True])
-def test_each_request_and_error_is_counted_once(new_cluster, multiplexed):
-    cluster = new_cluster(servers=4, threads=2)
-    owner = cluster.tablet(0)["owner"]
-    elsewhere = next(tablet["slots"][0] for tablet in cluster.status()["tablets"] if owner not in members(tablet))
-    key, at_owner = key_in(0), cluster.http_port(owner)
-    cluster.client().call("SET", key, "word")
-    shard = Connection(cluster.connect(owner).call("CLUSTER", "SLOTS")[0][2][1])
-    if multiplexed:
-        shard.call("GIMBAL", "MULTIPLEX")
-    for words in (*[("GET", key)] * 3, ("GET", key + "absent"), ("INCR", key), ("NONSENSE",), ("SETV", key, 1, "NX"),
-                  ("GET", key_in(elsewhere)), ("SET", key, 1, "EX", 3600)):
-        shard.call(*words)
-        if multiplexed:
-            shard.read()
-    for series, expected in (('commands_total{command="get"}', 4), ('commands_total{command="set"}', 2),
-                             ("keyspace_hits_total", 3), ("keyspace_misses_total", 1), ("redirects_total", 1),
-                             ('errors_total{kind="ERR"}', 2), ('errors_total{kind="CONFLICT"}', 1), ("errors_total", 3)):
-        assert total(at_owner, "gimbal_" + series) == expected, series
-
-
-def test_keys_that_expire_are_counted_after_a_move(cluster):
-    cluster.client().pipeline([("SET", key_in(0, i), "v" * 100, *(("EX", 3600) if i % 4 == 0 else ())) for i in range(2000)])
-    target = cluster.outsiders(cluster.tablet(0))[0]
-    cluster.admin("move", "0-0", "--to", target)
-    shard = Connection(cluster.connect(target).call("CLUSTER", "SLOTS")[0][2][1])
-    assert "db0:keys=2000,expires=500," in shard.call("INFO", "keyspace")
 
 
 def test_the_logs_tell_the_story_of_a_failover(new_cluster):
@@ -176,9 +133,9 @@ def test_the_logs_tell_the_story_of_a_failover(new_cluster):
     def tells(name, *steps):
         wait_until(lambda: re.search("(?s:.*)".join(steps), cluster[name].log()), f"{name} to log {steps}")
 
-    tells("c1", f"warning: server: {lost} is down: .+", "three complete copies again")
+    tells("c1", f"{lost} is down: .+", "three complete copies again")
     tells("c1", f"{slots} go from {lost}.* to .*: .+")
-    tells(cluster.tablet(0)["owner"], f"warning: .*{lost} at .* is down")
+    tells(cluster.tablet(0)["owner"], f"{lost} at .* is down")
     tells(cluster.tablet(0)["owner"], rf"{slots} epoch \d+ proposed: .* donors {lost}", f"{slots} .* settled")
 
     for server in cluster.servers:

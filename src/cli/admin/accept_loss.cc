@@ -18,16 +18,13 @@ std::string Describe(const Json& result) {
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
-  AddSlotsArgument(app, flags->slots,
-                   "The range of slots. Only the unavailable tablets in it are affected.")
+  AddSlotsArgument(app, flags->slots, "Only unavailable tablets among them are touched")
       ->required();
   flags->AddTo(app);
   app.footer(
-      "Slots that have lost all three copies answer CLUSTERDOWN, and wait for a copy to return.\n"
-      "This command gives those copies up for good, so keys may vanish or go back to older\n"
-      "values. If the servers have disks, try `gimbal recover` first.\n\n"
-      "Example:\n"
-      "  gimbal accept-loss 0-16383");
+      "Slots that have lost all three copies answer CLUSTERDOWN, and wait for one to return.\n"
+      "This gives up on those copies for good: keys may vanish, or go back to older values.\n\n"
+      "Example:\n  gimbal accept-loss 0-16383");
   return [flags] {
     const Json request = Json::object({{"slots", flags->slots}});
     return flags->Print(flags->Client().Post("/v1/accept-loss", request), Describe);

@@ -7,7 +7,7 @@
 
 #include "io/net/http_client.h"
 #include "io/system_clock.h"
-#include "server/http/http_status.h"
+#include "node/http/http_status.h"
 
 namespace gimbal {
 namespace {
@@ -25,21 +25,21 @@ std::string TextOf(const Json& body) {
 
 }  // namespace
 
-absl::StatusOr<Json> AdminClient::Get(const std::string& path, Duration timeout) {
-  return Call(path, nullptr, timeout);
+absl::StatusOr<Json> AdminClient::Get(const std::string& path, Duration patience) {
+  return Call(path, nullptr, patience);
 }
 
 absl::StatusOr<Json> AdminClient::Post(const std::string& path, const Json& body,
-                                       Duration timeout) {
-  return Call(path, &body, timeout);
+                                       Duration patience) {
+  return Call(path, &body, patience);
 }
 
 absl::StatusOr<Json> AdminClient::Call(const std::string& path, const Json* body,
-                                       Duration timeout) {
+                                       Duration patience) {
   const SystemClock clock;
-  const Instant deadline = clock.Now() + timeout;
+  const Instant deadline = clock.Now() + patience;
   last_refusal_.clear();
-  for (Duration left = timeout; left > 0s; left = deadline - clock.Now()) {
+  for (Duration left = patience; left > 0s; left = deadline - clock.Now()) {
     // A change is sent only where it will be read now, not by a paused process an hour later.
     if (body != nullptr && !found_active_) {
       Attempt("/v1/active", nullptr, std::min(left, kQueryTimeout)).IgnoreError();

@@ -30,7 +30,7 @@ void OnInterrupt(int /*signal*/) {
 void AdminFlags::AddTo(CLI::App& app) {
   AddAtFlag(app, at);
   AddAdminLoginFlags(app, login);
-  app.add_flag("--json", json, "Print the result as JSON, and progress on standard error.");
+  app.add_flag("--json", json, "Print the result as JSON; progress goes to standard error");
 }
 
 absl::Status AdminFlags::Print(const absl::StatusOr<Json>& result,

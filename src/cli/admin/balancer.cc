@@ -16,15 +16,11 @@ absl::Status Run(const Flags& flags) {
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
-  app.add_option("setting", flags->setting, "Whether the balancer is to run.")
-      ->required()
-      ->check(CLI::IsMember({"on", "off"}));
+  app.add_option("setting", flags->setting)->required()->check(CLI::IsMember({"on", "off"}));
   flags->AddTo(app);
   app.footer(
-      "The balancer moves slots in the background to even out the servers' load and memory. It\n"
-      "is on after `gimbal init`. Repairs and drains continue while it is off.\n\n"
-      "Example:\n"
-      "  gimbal balancer off");
+      "It is on after `gimbal init`. Repairs and drains go on while it is off.\n\n"
+      "Example:\n  gimbal balancer off");
   return [flags] { return Run(*flags); };
 }
 

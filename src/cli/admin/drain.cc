@@ -52,16 +52,11 @@ absl::Status Run(const Flags& flags) {
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
-  app.add_option("server", flags->server, "The name of the server, as `gimbal status` shows it.")
-      ->required();
-  app.add_flag("--cancel", flags->cancel, "Stop the drain, and let the server take data again.");
-  app.add_flag("--no-wait", flags->no_wait, "Return without waiting for the server to be empty.");
+  app.add_option("server", flags->server, "Its name")->required();
+  app.add_flag("--cancel", flags->cancel, "Stop draining, and let it take data again");
+  app.add_flag("--no-wait", flags->no_wait, "Return without waiting for it to be empty");
   flags->AddTo(app);
-  app.footer(
-      "The cluster keeps serving while the server's copies move to the other servers. The\n"
-      "command returns when the server holds nothing. It does not stop the server.\n\n"
-      "Example:\n"
-      "  gimbal drain s3");
+  app.footer("Example:\n  gimbal drain s3");
   return [flags] { return Run(*flags); };
 }
 

@@ -21,33 +21,29 @@ std::string Describe(const Json& status) {
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
-  app.add_option("--servers", flags->servers, "Wait until this many servers have joined.")
+  app.add_option("--servers", flags->servers, "How many servers to wait for")
       ->required()
       ->check(CLI::Range(kCopies, kSlotCount));
-  app.add_option("--timeout", flags->timeout_seconds, "Give up after this many seconds.")
+  app.add_option("--timeout", flags->timeout_seconds, "Seconds to wait")
       ->capture_default_str()
       ->check(CLI::PositiveNumber);
   flags->AddTo(app);
   app.footer(
-      "Run this once, after starting the coordinators and the servers. It divides the 16,384\n"
-      "slots into ranges called tablets, gives each tablet an owner and two backups, and\n"
-      "returns when all of them serve. On a cluster that already has tablets it only waits, and\n"
-      "changes nothing.\n\n"
-      "Example:\n"
-      "  gimbal init --servers 5");
+      "On a cluster that already has tablets it only waits, and changes nothing.\n\n"
+      "Example:\n  gimbal init --servers 5");
   return [flags] {
     AdminClient client = flags->Client();
     return flags->Print(InitCluster(client, flags->servers, flags->timeout_seconds * 1s), Describe);
   };
 }
 
-const Subcommand kInit("init", "Divide the slots among a new cluster's servers", Define);
+const Subcommand kInit("init", "Lay the tablets out over a new cluster's servers", Define);
 
 }  // namespace
 
-absl::StatusOr<Json> InitCluster(AdminClient& client, size_t servers, Duration timeout) {
-  const Instant deadline = SystemClock().Now() + timeout;
-  auto laid_out = client.Post("/v1/init", Json::object({{"servers", servers}}), timeout);
+absl::StatusOr<Json> InitCluster(AdminClient& client, size_t servers, Duration patience) {
+  const Instant deadline = SystemClock().Now() + patience;
+  auto laid_out = client.Post("/v1/init", Json::object({{"servers", servers}}), patience);
   if (!laid_out.ok()) return laid_out;
   auto status = Follow(client, "/v1/status", [&](const Json& now) {
     return now["healthy"] || SystemClock().Now() >= deadline;

@@ -105,11 +105,9 @@ absl::Status Run(const Flags& flags) {
 void AddWayFlags(CLI::App& app, Way& way) {
   std::vector<CLI::Option*> flags;
   for (const auto& [forced, help] :
-       {std::pair(Way::kOwnershipFirst,
-                  "Make the target the owner at once, and copy the data afterwards."),
-        {Way::kThroughBackups,
-         "Let the source's backups own the slots until the target has all the data."},
-        {Way::kCopyFirst, "Let the source own the slots until the target has all the data."}}) {
+       {std::pair(Way::kOwnershipFirst, "Make the target the owner at once, while it fills"),
+        {Way::kThroughBackups, "Let the source's backups own the range until the target is full"},
+        {Way::kCopyFirst, "Let the source own the range until the target is full"}}) {
     CLI::Option* flag = app.add_flag_callback(
         fmt::format("--{}", NameOf(forced)), [&way, forced = forced] { way = forced; }, help);
     for (CLI::Option* other : flags) flag->excludes(other);
@@ -120,27 +118,18 @@ void AddWayFlags(CLI::App& app, Way& way) {
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   MoveRequest& request = flags->request;
-  AddSlotsArgument(app, request.slots,
-                   "The range of slots to move, within 0-16383. Tablets are split as needed.")
-      ->required();
-  app.add_option("--to", request.to, "The name of the server that is to own the slots.")
-      ->required();
-  app.add_flag("--new-backups", request.new_backups,
-               "Replace the two backups as well. This needs at least six servers.");
+  AddSlotsArgument(app, request.slots, "Any range; tablets are split as needed")->required();
+  app.add_option("--to", request.to, "The server that is to own them")->required();
+  app.add_flag("--new-backups", request.new_backups, "Replace the backups too (needs six servers)");
   AddWayFlags(app, request.way);
   AddSizeFlag(app, "--max-rate", request.rate_max,
-              "Copy at most this many bytes a second in all, such as 50M. The limit is lifted if a "
-              "server that holds a copy fails.");
-  app.add_flag("--no-wait", flags->no_wait,
-               "Start the move, print its id, and return without waiting.");
+              "The most to copy in a second, in all, unless a copy is lost");
+  app.add_flag("--no-wait", flags->no_wait, "Return without waiting for the data");
   flags->AddTo(app);
   app.footer(
-      "Ownership passes to the target at once and the data follows, unless that would raise the\n"
-      "p99 latency of the slots above 1.5 times its steady value. In that case a complete copy\n"
-      "serves until the target has the data, and the command says why. The three flags that\n"
-      "name a way override this choice.\n\n"
-      "The command returns when all three copies are complete. Interrupting it does not stop\n"
-      "the move; use `gimbal cancel` for that.\n\n"
+      "Ownership passes at once and the data follows, unless that would take p99 past 1.5 times\n"
+      "its steady value. The move then takes another way, and says why. The command returns when\n"
+      "all three copies are complete. Interrupting it does not stop the move.\n\n"
       "Examples:\n"
       "  gimbal move 0-4095 --to s5\n"
       "  gimbal move 866 --to s2 --max-rate 50M --no-wait");
@@ -156,7 +145,7 @@ std::string DescribeCancelled(const Json& move) {
 }
 
 void AddIdArgument(CLI::App& app, uint64_t& id) {
-  app.add_option("id", id, "The id of the move, which `gimbal move` prints.")->required();
+  app.add_option("id", id, "The move's id, as `gimbal move` prints it")->required();
 }
 
 absl::Status Cancel(const Flags& flags) {
@@ -176,13 +165,11 @@ absl::Status Cancel(const Flags& flags) {
 Action DefineCancel(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   AddIdArgument(app, flags->id);
-  app.add_flag("--no-wait", flags->no_wait,
-               "Return without waiting for the slots to have three complete copies.");
+  app.add_flag("--no-wait", flags->no_wait, "Return without waiting for three complete copies");
   flags->AddTo(app);
   app.footer(
-      "The slots go back to the servers that they came from, with every write made meanwhile.\n"
-      "Tablets that have already arrived stay at the target. The command returns when all the\n"
-      "slots have three complete copies.\n\n"
+      "The slots go back to the servers that they came from, except for tablets that have already\n"
+      "arrived. The command returns when all have three complete copies.\n\n"
       "Example:\n"
       "  gimbal cancel 7");
   return [flags] { return Cancel(*flags); };
@@ -194,13 +181,10 @@ Action DefineSteer(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   auto way = std::make_shared<std::string>();
   AddIdArgument(app, flags->id);
-  app.add_option("way", *way, "One of ownership-first, through-backups and copy-first.")
-      ->required();
+  app.add_option("way", *way, "ownership-first, through-backups or copy-first")->required();
   flags->AddTo(app);
   app.footer(
-      "A move's way says which server owns the slots while the data is copied; `gimbal move\n"
-      "--help` describes the three ways. After this command the move keeps what it has copied,\n"
-      "and no longer changes its way by itself.\n\n"
+      "The move keeps what it has copied, and no longer chooses for itself.\n\n"
       "Example:\n"
       "  gimbal steer 7 through-backups");
   return [flags, way] {
@@ -211,8 +195,7 @@ Action DefineSteer(CLI::App& app) {
   };
 }
 
-const Subcommand kSteer("steer", "Change which server owns the slots during a running move",
-                        DefineSteer);
+const Subcommand kSteer("steer", "Make a running move take another way", DefineSteer);
 
 }  // namespace
 }  // namespace gimbal

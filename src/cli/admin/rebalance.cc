@@ -58,14 +58,11 @@ absl::StatusOr<Json> Rebalance(const Flags& flags) {
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
-  app.add_flag("--dry-run", flags->dry_run, "Show the first round of moves, and change nothing.");
+  app.add_flag("--dry-run", flags->dry_run, "Only show the first round of moves");
   flags->AddTo(app);
   app.footer(
-      "This command makes the moves that the balancer would make, even if the balancer is off,\n"
-      "and returns when they are done.\n\n"
-      "Examples:\n"
-      "  gimbal rebalance --dry-run\n"
-      "  gimbal rebalance");
+      "Makes the balancer's moves now, even if it is off, and returns when they are done.\n\n"
+      "Examples:\n  gimbal rebalance --dry-run\n  gimbal rebalance");
   return [flags] { return flags->Print(Rebalance(*flags), Describe); };
 }
 

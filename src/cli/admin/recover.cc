@@ -43,12 +43,10 @@ Action Define(CLI::App& app) {
   auto flags = std::make_shared<AdminFlags>();
   flags->AddTo(app);
   app.footer(
-      "Use this command when all three servers of some slots have crashed, as in a power cut.\n"
-      "Start every server and read `gimbal status` first. The writes of about the last second\n"
-      "before the crash may be lost, which is why recovery is never automatic. If etcd has lost\n"
-      "its data, the command also rebuilds the cluster's map from the disks.\n\n"
-      "Example:\n"
-      "  gimbal recover --at 127.0.0.1:7400");
+      "After a power cut, start every server and look at `gimbal status` first. The writes of\n"
+      "about the last second before the cut may be gone, which is why this is never automatic.\n"
+      "It also makes a new map from the disks if etcd has lost its own.\n\n"
+      "Example:\n  gimbal recover --at 127.0.0.1:7400");
   return [flags] {
     AdminClient client = flags->Client();
     return flags->Print(Recover(client), Describe);

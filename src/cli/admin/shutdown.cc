@@ -20,18 +20,15 @@ std::string Describe(const Json& result) {
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
-  app.add_flag("--force", flags->force,
-               "Stop even if some server cannot save its data, which may lose that data.");
+  app.add_flag("--force", flags->force, "Even if some server cannot save its data");
   flags->AddTo(app);
   app.footer(
-      "Every server writes its exact state to its --data-dir, and exits. The coordinators keep\n"
-      "running. Start the servers again with the same command lines, and the cluster resumes by\n"
-      "itself with nothing lost.\n\n"
-      "Example:\n"
-      "  gimbal shutdown --at 127.0.0.1:7400");
+      "Every server writes its exact state to its --data-dir, and exits. Start them again with\n"
+      "the same command lines, and the cluster goes on by itself with nothing lost.\n\n"
+      "Example:\n  gimbal shutdown --at 127.0.0.1:7400");
   return [flags] {
     AdminClient client = flags->Client();
-    return flags->Print(ShutDownServers(client, flags->force, kAdminTimeout), Describe);
+    return flags->Print(ShutDownServers(client, flags->force, kAdminPatience), Describe);
   };
 }
 
@@ -39,8 +36,8 @@ const Subcommand kShutdown("shutdown", "Save everything to disk, and stop every 
 
 }  // namespace
 
-absl::StatusOr<Json> ShutDownServers(AdminClient& client, bool force, Duration timeout) {
-  auto told = client.Post("/v1/shutdown", Json::object({{"force", force}}), timeout);
+absl::StatusOr<Json> ShutDownServers(AdminClient& client, bool force, Duration patience) {
+  auto told = client.Post("/v1/shutdown", Json::object({{"force", force}}), patience);
   if (!told.ok()) return told;
   Json saved;
   Json unsaved;

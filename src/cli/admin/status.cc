@@ -9,7 +9,7 @@ namespace gimbal {
 namespace {
 
 // It promises an answer or a failure within 3 s.
-constexpr Duration kTimeout = 2400ms;
+constexpr Duration kPatience = 2400ms;
 
 std::string ShowServers(const Json& servers) {
   std::vector<std::vector<std::string>> rows = {
@@ -113,21 +113,12 @@ Action Define(CLI::App& app) {
   auto flags = std::make_shared<AdminFlags>();
   flags->AddTo(app);
   app.footer(
-      "A tablet is a range of slots with one owner and two backups. The cluster is healthy when\n"
-      "every tablet has three complete copies on live servers.\n\n"
-      "A server's SLOTS are those that it owns, and its RECORDS include those that it holds as\n"
-      "a backup. A tablet's EPOCH rises whenever its members change. FILLING lists the members\n"
-      "that are still fetching its records. DONORS lists its former members, even those that\n"
-      "are down; the live ones keep their copies until the move or repair ends.\n\n"
-      "Examples:\n"
-      "  gimbal status --at 127.0.0.1:7400\n"
-      "  gimbal status --json | jq .healthy");
-  return [flags] { return flags->Print(flags->Client().Get("/v1/status", kTimeout), Describe); };
+      "Healthy means that every tablet has three complete copies on live servers.\n\n"
+      "Examples:\n  gimbal status --at 127.0.0.1:7400\n  gimbal status --json | jq .healthy");
+  return [flags] { return flags->Print(flags->Client().Get("/v1/status", kPatience), Describe); };
 }
 
-const Subcommand kStatus("status",
-                         "Show the cluster's health, its servers and who holds which slots",
-                         Define);
+const Subcommand kStatus("status", "Show the servers and the tablets", Define);
 
 }  // namespace
 }  // namespace gimbal

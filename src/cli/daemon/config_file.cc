@@ -23,8 +23,7 @@ void ReadConfig(CLI::App& app, const std::string& path) {
 void AddConfigFlag(CLI::App& app) {
   app.add_option_function<std::string>(
          "--config", [&app](const std::string& path) { ReadConfig(app, path); },
-         "Read settings from this file. Each line is \"name = value\", where the name is a flag "
-         "without its dashes. The command line overrides the file.")
+         "Settings, as \"name = value\" lines with the names of these flags, which win")
       ->type_name("FILE")
       ->configurable(false);
 }

@@ -8,7 +8,6 @@
 #include <climits>
 #include <csignal>
 #include <locale>
-#include <map>
 #include <utility>
 
 #include "cli/credential_flags.h"
@@ -51,29 +50,17 @@ std::string CheckName(const std::string& name) {
 
 void AddIdentityFlags(CLI::App& app, Identity& identity) {
   AddConfigFlag(app);
-  app.add_option("--name", identity.name,
-                 "The name of this process. It must be unique in the cluster, and stay the same "
-                 "across restarts.")
+  app.add_option("--name", identity.name, "Unique in the cluster, and kept across restarts")
       ->required()
       ->check(CheckName);
-  app.add_option("--host", identity.host,
-                 "The address or host name at which others reach this process.")
+  app.add_option("--host", identity.host, "The address or name that others are told")
       ->capture_default_str();
-  app.add_option("--bind", identity.bind, "The address to listen on. The default is --host.");
-  app.add_option("--port", identity.port, "The first of the ports that this process listens on.")
+  app.add_option("--bind", identity.bind, "The address to listen on [the host]");
+  app.add_option("--port", identity.port, "The first of its ports")
       ->capture_default_str()
       ->check(CLI::Range(1, UINT16_MAX).description(""));
   AddCredentialFlags(app, identity.credentials);
-  app.add_flag("--insecure", identity.insecure,
-               "Allow listening on an address other than loopback without credentials.");
-}
-
-void AddBusyPollFlag(CLI::App& app, BusyPoll& busy_poll, const std::string& help) {
-  const std::map<std::string, BusyPoll> names{
-      {"auto", BusyPoll::kAuto}, {"on", BusyPoll::kOn}, {"off", BusyPoll::kOff}};
-  app.add_option("--busy-poll", busy_poll, help)
-      ->transform(CLI::CheckedTransformer(names).description(""))
-      ->type_name("auto|on|off");
+  app.add_flag("--insecure", identity.insecure, "Listen beyond loopback without credentials");
 }
 
 void BeginDaemon(const std::string& name) {

@@ -8,15 +8,12 @@
 #include <functional>
 #include <string>
 
-#include "scheduler/scheduler.h"
-#include "server/identity.h"
+#include "node/identity.h"
 
 namespace gimbal {
 
-// Adds these flags and --config, so call it before adding any other flag.
+// With --config, and so before any other flag.
 void AddIdentityFlags(CLI::App& app, Identity& identity);
-
-void AddBusyPollFlag(CLI::App& app, BusyPoll& busy_poll, const std::string& help);
 
 // Sets up logging and signals. Call it before any thread starts.
 void BeginDaemon(const std::string& name);

@@ -36,37 +36,27 @@ Action Define(CLI::App& app) {
   auto options = std::make_shared<proxy::ProxyOptions>();
   options->identity.port = 6379;
   AddIdentityFlags(app, options->identity);
-  app.get_option("--name")->required(false)->description(
-      "The name in the proxy's log and metrics. The default is \"proxy\".");
+  app.get_option("--name")->required(false)->description("For its log and metrics [proxy]");
   AddUsersFlag(app, options->identity.credentials);
-  AddEndpointsFlag(app, "--servers", options->servers,
-                   "The addresses of one or more servers of the cluster.")
-      ->required();
+  AddEndpointsFlag(app, "--servers", options->servers, "Any servers of the cluster")->required();
   AddLoginFlags(app, options->login, "cluster");
-  app.add_option("--socket", options->socket_path,
-                 "Also listen on this Unix socket, which does not use TLS.")
+  app.add_option("--socket", options->socket_path, "Also listen on this Unix socket, without TLS")
       ->type_name("PATH");
-  app.add_option(
-         "--threads", options->threads,
-         "The number of threads. Each has its own connections to the servers. The default is 1.")
+  app.add_option("--threads", options->threads, "Each has one connection to each server [1]")
       ->check(CLI::Range(1, kThreadsMax));
-  AddBusyPollFlag(
-      app, options->busy_poll,
-      "Whether a thread polls instead of sleeping, which lowers latency. With on, each thread uses "
-      "a whole core. With auto, the default, it polls for up to 200 us while it awaits replies.");
   AddSizeFlag(app, "--memory", options->memory_bytes,
-              "The approximate limit on memory for requests and replies. The default is 512M.");
+              "About the most that it may take for requests and replies [512M]");
   AddMillisecondsFlag(app, "--timeout-ms", options->timeouts.request,
-                      "Give up on a request this long after it arrived. The default is 3000.");
+                      "How long it tries a request before it gives up [3000]");
   AddMillisecondsFlag(app, "--read-deadline-ms", options->timeouts.read,
-                      "Give up on a read this long after it arrived. In an MGET, each late key "
-                      "gets a TRYAGAIN element. The default is --timeout-ms.");
+                      "Give up on a read this long after it arrived. In an MGET each late key gets "
+                      "a TRYAGAIN element [the timeout]");
   app.footer(
-      "Clients connect to --port as they would to a single Redis server. /metrics, /healthz and\n"
-      "/readyz are at --port + 1. --users-file and the --tls flags apply to the proxy's own\n"
-      "clients. The --cluster flags say how the proxy logs in to the servers.\n\n"
-      "On SIGTERM the proxy answers the requests that it has read, and exits. SIGHUP makes it\n"
-      "reload its users, token and certificates.\n\n"
+      "Clients connect to --port as to a single Redis server. /metrics, /healthz and /readyz are\n"
+      "at --port + 1. --users-file and --tls-cert are for its own clients; the --cluster flags\n"
+      "say how it logs in to the servers.\n\n"
+      "On SIGTERM it answers what it has read, and exits. SIGHUP reloads its users, token and\n"
+      "certificates.\n\n"
       "Example:\n"
       "  gimbal proxy --servers 127.0.0.1:7000 --port 6379 --read-deadline-ms 8");
   return [options] { return Run(*options); };

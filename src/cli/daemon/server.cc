@@ -1,12 +1,13 @@
-#include "server/server.h"
+#include "node/server/server.h"
 
+#include <map>
 #include <string>
 
 #include "cli/credential_flags.h"
 #include "cli/daemon/daemon.h"
 #include "cli/flags.h"
 #include "cli/subcommand.h"
-#include "server/cpus.h"
+#include "node/server/cpus.h"
 
 namespace gimbal {
 namespace {
@@ -31,38 +32,31 @@ Action Define(CLI::App& app) {
   auto options = std::make_shared<ServerOptions>(ServerOptions{.threads = 0});
   AddIdentityFlags(app, options->identity);
   AddUsersFlag(app, options->identity.credentials);
-  AddEndpointsFlag(app, "--coordinators", options->coordinators,
-                   "The addresses of all the coordinators.")
-      ->required();
+  AddEndpointsFlag(app, "--coordinators", options->coordinators, "Every coordinator")->required();
   app.add_option("--threads", options->threads,
-                 "The number of shards. A shard is a thread with its own share of the data. The "
-                 "default is one for each of --cpus, or else half the cores, up to 16.")
+                 "Shards, one thread each [half the cores, up to 16]")
       ->check(CLI::Range(1, kThreadsMax));
-  AddCpusFlag(app, options->cpus, "Pin the shards to these CPUs, one each, as in 2,3,4,5.");
+  AddCpusFlag(app, options->cpus, "Pin the shards to these CPUs, as in 2,3,4,5");
   AddSizeFlag(app, "--memory", options->memory_bytes,
-              "The server's memory limit, which includes its backups of other servers' data. Below "
-              "2G the process can exceed it a little. The default is 4G.");
-  app.add_option("--zone", options->zone,
-                 "The zone or rack that this server is in. The three copies of a key go to "
-                 "different zones where possible.");
+              "The most that it may take; under 2G, allow for a little more [4G]");
+  app.add_option("--zone", options->zone, "A tablet's copies go to different zones if they can");
   app.add_option("--data-dir", options->data_dir,
-                 "Also save the data in this folder, so that it survives a shutdown. Without it, "
-                 "the data is only in memory.")
+                 "Where it keeps its data on disk [only in memory]")
       ->type_name("DIR");
-  AddBusyPollFlag(
-      app, options->busy_poll,
-      "Whether a shard polls for requests instead of sleeping, which lowers latency and uses a "
-      "whole core. With auto, the default, it polls while requests are arriving, if the server has "
-      "a spare core and no other thread needs the shard's core.");
-  app.add_flag("--hide-backups", options->hide_backups,
-               "Do not show backups to Redis Cluster clients, which then read only from owners. "
-               "This is for ruby-redis 4, which otherwise sends requests to the wrong nodes.");
+  app.add_option("--busy-poll", options->busy_poll,
+                 "Whether a shard polls for requests instead of sleeping, which lowers latency and "
+                 "uses a whole core. With auto it does while it has requests, if the server has a "
+                 "core to spare and nothing else needs the shard's [auto]")
+      ->transform(CLI::CheckedTransformer(std::map<std::string, BusyPoll>{{"auto", BusyPoll::kAuto},
+                                                                          {"on", BusyPoll::kOn},
+                                                                          {"off", BusyPoll::kOff}})
+                      .description(""))
+      ->type_name("auto|on|off");
   app.footer(
-      "A server uses the ports from --port to --port + 2 * threads + 1. Give clients --port.\n"
+      "It uses the ports from --port to --port + 2 * threads + 1. Clients start at --port;\n"
       "/metrics, /healthz, /servingz and /readyz are at --port + 2 * threads.\n\n"
-      "On SIGTERM the server keeps serving until other servers have its data, and then exits. A\n"
-      "second signal stops it without a handover. SIGHUP makes it reload its users, token and\n"
-      "certificates.\n\n"
+      "On SIGTERM it serves until other servers have its data, and then exits. A second signal\n"
+      "stops it at once. SIGHUP reloads its users, token and certificates.\n\n"
       "Examples:\n"
       "  gimbal server --name s1 --port 7000 --coordinators 127.0.0.1:7400 --memory 8G\n"
       "  gimbal server --config /etc/gimbal/server.conf");

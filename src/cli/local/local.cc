@@ -12,8 +12,8 @@
 #include "cli/subcommand.h"
 #include "io/net/socket.h"
 #include "io/system_clock.h"
-#include "server/cpus.h"
-#include "server/server.h"
+#include "node/server/cpus.h"
+#include "node/server/server.h"
 
 namespace gimbal {
 
@@ -24,7 +24,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kStartTimeout = 60s;
+constexpr Duration kStartPatience = 60s;
 // Written once a cluster with disks has served; the folder is resumed from then on.
 constexpr const char* kShapeFile = "cluster.json";
 
@@ -137,7 +137,7 @@ absl::Status StartAndInit(const fs::path& dir, const LocalPlan& plan, const Loca
   std::vector<LocalProcess> running;
   if (absl::Status started = Start(dir, plan, false, running); !started.ok()) return started;
   AdminClient client({plan.coordinators.front()}, LoginFor(dir, options));
-  const Instant deadline = SystemClock().Now() + kStartTimeout;
+  const Instant deadline = SystemClock().Now() + kStartPatience;
   while (absl::IsUnavailable(client.Get("/v1/status", 1s).status()) &&
          SystemClock().Now() < deadline) {
     if (absl::Status alive = CheckAlive(running); !alive.ok()) return alive;
@@ -235,33 +235,26 @@ void AddUpFlags(CLI::App& up, LocalOptions& options) {
   const auto add_count = [&up](const char* name, int& count, const char* help, int low, int high) {
     up.add_option(name, count, help)->capture_default_str()->check(CLI::Range(low, high));
   };
-  add_count("--servers", options.servers, "The number of servers.", kCopies, 100);
-  add_count("--threads", options.threads, "The number of shards, or threads, in each server.", 1,
-            64);
-  AddSizeFlag(up, "--memory", options.memory_bytes,
-              "The memory limit of each server. The default is 1G.");
-  add_count("--port", options.port,
-            "The port of the first server. The first coordinator's port is 400 higher.", 1,
+  add_count("--servers", options.servers, "Servers", kCopies, 100);
+  add_count("--threads", options.threads, "Threads of each server", 1, 64);
+  AddSizeFlag(up, "--memory", options.memory_bytes, "Memory of each server [1G]");
+  add_count("--port", options.port, "The first server's; the first coordinator's is 400 more", 1,
             UINT16_MAX);
-  add_count("--coordinators", options.coordinators, "The number of coordinators.", 1,
-            kLocalCoordinatorsMax);
-  add_count("--etcd-members", options.etcd_members, "The number of members of etcd.", 1, 7);
-  up.add_flag("--secure", options.secure,
-              "Use TLS and credentials, which are created in DIR/secrets.");
-  up.add_flag("--no-disk", options.no_disk, "Keep the data only in memory.");
+  add_count("--coordinators", options.coordinators, "Coordinators", 1, kLocalCoordinatorsMax);
+  add_count("--etcd-members", options.etcd_members, "Members of etcd", 1, 7);
+  up.add_flag("--secure", options.secure, "With TLS and credentials, made in DIR/secrets");
+  up.add_flag("--no-disk", options.no_disk, "Keep the data only in memory");
 }
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   app.require_subcommand(1);
   CLI::App* up = app.add_subcommand(
-      "up", "Start a new cluster or resume a saved one, and return when it serves");
-  CLI::App* down = app.add_subcommand("down", "Save the cluster's data in its folder, and stop it");
+      "up", "Start a cluster, or resume the folder's, and return when it serves");
+  CLI::App* down = app.add_subcommand("down", "Stop it, with its data saved in the folder");
   for (CLI::App* verb : {up, down}) {
-    verb->add_option("--dir", flags->dir,
-                     "The folder for the cluster's data, logs and process ids.")
-        ->required();
-    verb->add_flag("--json", flags->json, "Print the result as JSON.");
+    verb->add_option("--dir", flags->dir, "Where its data, logs and pids are kept")->required();
+    verb->add_flag("--json", flags->json, "Print the result as JSON");
   }
   AddUpFlags(*up, flags->options);
   up->footer("Example:\n  gimbal local up --dir /tmp/gimbal --servers 6 --memory 512M");
@@ -271,7 +264,7 @@ Action Define(CLI::App& app) {
   return [flags, up] { return up->parsed() ? Up(*flags, *up) : Down(*flags); };
 }
 
-const Subcommand kLocal("local", "Start or stop a whole cluster on this machine", Define);
+const Subcommand kLocal("local", "Run a whole cluster on this machine: up, down", Define);
 
 }  // namespace
 }  // namespace gimbal

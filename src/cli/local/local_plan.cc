@@ -5,8 +5,8 @@
 #include <filesystem>
 
 #include "cli/local/local_secrets.h"
-#include "server/coordinator/coordinator_service.h"
-#include "server/server.h"
+#include "node/coordinator/coordinator_service.h"
+#include "node/server/server.h"
 
 namespace gimbal {
 namespace {

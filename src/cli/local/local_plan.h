@@ -28,17 +28,16 @@ struct LocalPlan {
     int first_port = 0;
     int port_count = 0;
     std::vector<std::string> command;
-    // A standby starts only once the first coordinator is active, so that the dashboard is found
-    // there.
+    // It starts only once the first coordinator is active, so that the dashboard is found there.
     bool standby = false;
   };
 
   static absl::StatusOr<LocalPlan> For(const LocalOptions& options);
 
-  // The processes, in the order in which to start them.
+  // In the order in which to start them.
   std::vector<Process> processes;
   std::vector<Endpoint> coordinators;
-  // The coordinators' addresses as one string, for --at.
+  // The same, for --at.
   std::string coordinator_list;
 };
 

@@ -20,7 +20,7 @@ namespace fs = std::filesystem;
 
 // Outlasts a server's wait for a stuck disk. Killed before it has closed its disk, it would lose
 // its last writes.
-constexpr Duration kStopTimeout = 60s;
+constexpr Duration kStopPatience = 60s;
 constexpr const char* kScriptMark = "# Written by `gimbal local up`.";
 
 std::string Script(const std::vector<std::string>& command) {
@@ -56,7 +56,7 @@ void SignalAndWait(std::vector<pid_t>& pids, std::initializer_list<int> signals)
     for (const int signal : signals) kill(pid, signal);
     kill(pid, SIGCONT);
   }
-  const Instant deadline = SystemClock().Now() + kStopTimeout;
+  const Instant deadline = SystemClock().Now() + kStopPatience;
   while (!pids.empty() && SystemClock().Now() < deadline) {
     std::this_thread::sleep_for(10ms);
     std::erase_if(pids, HasExited);

@@ -16,13 +16,13 @@ class LocalProcess {
  public:
   explicit LocalProcess(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
-  // Returns the processes that were ever started under a cluster's folder.
+  // Those ever started under a cluster's folder.
   static std::vector<LocalProcess> In(const std::filesystem::path& cluster);
 
-  // Asks them all to stop, and kills those that have not after a while.
+  // Asks them all to stop, and insists after a while.
   static void Stop(const std::vector<LocalProcess>& processes);
 
-  // Starts the process, which outlives this program.
+  // It outlives this program.
   absl::Status Start(const std::vector<std::string>& command) const;
 
   // A recorded pid counts only while it runs in the folder: the number may have been reused.

@@ -18,12 +18,12 @@ class LocalSecrets {
   static constexpr const char* kPeerSecret = "peer-secret";
   static constexpr const char* kToken = "token";
   static constexpr const char* kUsers = "users";
-  // The file with the default user's password.
+  // The default user's.
   static constexpr const char* kPassword = "password";
 
   explicit LocalSecrets(const std::filesystem::path& cluster) : folder_(cluster / "secrets") {}
 
-  // Makes the credentials that are missing, and leaves those that are there.
+  // Leaves those that are there already.
   absl::Status Make() const;
 
   std::string PathOf(const char* file) const { return (folder_ / file).string(); }

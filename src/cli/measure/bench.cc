@@ -2,14 +2,13 @@
 
 #include <fstream>
 
+#include "bench/floor_server.h"
+#include "bench/report/report.h"
+#include "bench/run/run.h"
 #include "cli/flags.h"
 #include "cli/measure/bench_flags.h"
 #include "cli/subcommand.h"
 #include "io/net/socket.h"
-#include "tools/bench/floor_server.h"
-#include "tools/bench/report/report.h"
-#include "tools/bench/run/run.h"
-#include "tools/bench/run/sweep.h"
 
 namespace gimbal {
 namespace {
@@ -17,7 +16,6 @@ namespace {
 struct Flags {
   BenchPlanFlags plan;
   bool load = false;
-  bool verify = false;
 
   bool json = false;
   std::string summary_path;
@@ -54,20 +52,6 @@ absl::Status Report(const Flags& flags, const bench::Recording& recording) {
   return status;
 }
 
-absl::Status Verify(const Flags& flags, const bench::Plan& plan) {
-  const bench::Audit audit = bench::Verify(plan);
-  if (flags.json) {
-    const bench::Summary json = {
-        {"keys", audit.keys}, {"faults", audit.faults}, {"examples", audit.examples}};
-    fmt::print("{}\n", json.dump(-1, ' ', false, bench::Summary::error_handler_t::replace));
-  } else {
-    fmt::print("Read {} keys, of which {} were wrong or got no answer.\n", audit.keys,
-               audit.faults);
-    for (const std::string& example : audit.examples) fmt::print("  {}\n", example);
-  }
-  return audit.faults == 0 ? absl::OkStatus() : absl::DataLossError("some keys are not right");
-}
-
 absl::Status Measure(const Flags& flags) {
   const auto plan = flags.plan.MakePlan();
   if (!plan.ok()) return plan.status();
@@ -76,14 +60,13 @@ absl::Status Measure(const Flags& flags) {
     if (!bytes.ok()) return bytes.status();
     fmt::print(stderr, "Loaded {:.1f} MB of keys and values.\n", static_cast<double>(*bytes) / 1e6);
   }
-  if (flags.verify) return Verify(flags, *plan);
   if (plan->schedule.events.empty() && plan->schedule.duration == 0ns) return absl::OkStatus();
   const auto recording = bench::Run(*plan);
   return recording.ok() ? Report(flags, *recording) : recording.status();
 }
 
-// Recordings that overlap in time are one run from several machines. Other runs are joined
-// end to end.
+// Recordings that overlap in time are one run from several machines. Other runs are joined end to
+// end.
 absl::Status Merge(const Flags& flags) {
   std::vector<bench::Recording> runs;
   for (const std::string& path : flags.merged_paths) {
@@ -116,54 +99,37 @@ absl::Status ServeFloor(Flags& flags) {
 }
 
 void DefineOutput(CLI::App& app, Flags& flags) {
-  app.add_flag("--json", flags.json, "Print the summary as JSON.");
-  app.add_option("--summary", flags.summary_path, "Write the summary to this file, as JSON.");
-  app.add_option("--svg", flags.svg_path, "Draw p99 latency over time in this file.");
-  app.add_option("--save", flags.recording_path,
-                 "Write every histogram to this file, for `gimbal bench merge`.");
+  app.add_flag("--json", flags.json, "Print the summary as JSON");
+  app.add_option("--summary", flags.summary_path, "Write that JSON to this file");
+  app.add_option("--svg", flags.svg_path, "Draw the timeline in this file");
+  app.add_option("--save", flags.recording_path, "Write every histogram to this file, for merge");
 }
 
 void DefineFloor(CLI::App& app, Flags& flags) {
   app.option_defaults()->always_capture_default();
-  app.add_option("--host", flags.floor.first.host, "The address to listen on.");
-  app.add_option(
-         "--hosts", flags.floor.hosts,
-         "All the hosts that run this same command. They divide the slots among themselves.")
-      ->delimiter(',')
-      ->default_str("");
-  app.add_option("--port", flags.floor.first.port, "The port of the first thread.");
-  app.add_option("--threads", flags.floor.threads,
-                 "The number of threads. Clients see each one as a node.")
-      ->check(CLI::Range(1, 1024));
-  AddCpusFlag(app, flags.floor.cpus, "Pin the threads to these CPUs.");
-  app.add_option("--value-size", flags.floor_value_sizes,
-                 "The size in bytes of the values that it answers with.");
+  app.add_option("--host", flags.floor.first.host, "The address to listen on");
+  app.add_option("--port", flags.floor.first.port, "The first thread's port");
+  app.add_option("--threads", flags.floor.threads, "Each is a node")->check(CLI::Range(1, 1024));
+  AddCpusFlag(app, flags.floor.cpus, "Pin the threads to these");
+  app.add_option("--value-size", flags.floor_value_sizes, "Of the values that it makes up");
 }
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
-  CLI::App* merge = app.add_subcommand(
-      "merge", "Report on the runs of several machines, or several runs, together");
-  merge
-      ->add_option("files", flags->merged_paths,
-                   "The files that --save wrote. List those of the runs that had the events first.")
+  CLI::App* merge = app.add_subcommand("merge", "Report on several machines or runs together");
+  merge->add_option("files", flags->merged_paths, "From --save; first those that ran the events")
       ->required()
       ->check(CLI::ExistingFile);
   DefineOutput(*merge, *flags);
-  CLI::App* floor =
-      app.add_subcommand("floor", "Run a server that stores nothing, as a lower bound for latency");
+  CLI::App* floor = app.add_subcommand("floor", "Serve with no store, to measure against");
   DefineFloor(*floor, *flags);
   merge->footer("Example:\n  gimbal bench merge first.run second.run --svg timeline.svg");
   floor->footer("Example:\n  gimbal bench floor --port 7100 --threads 2");
 
-  app.add_flag("--load", flags->load,
-               "Write every key before the run. With --duration 0, do only that.");
-  app.add_flag("--verify", flags->verify, "Read and check every key instead of sending traffic.");
+  app.add_flag("--load", flags->load, "First write every key; with --duration 0, do only that");
   DefineOutput(app, *flags);
   flags->plan.Define(app);
   app.footer(
-      "With --event, the report compares the requests before, during and after a command such\n"
-      "as a move. The exit code is 1 if an answer was wrong or a command failed.\n\n"
       "Examples:\n"
       "  gimbal bench --load --keys 100000 --rate 20000 --auction 40\n"
       "  gimbal bench --keys 100000 --rate 20000 --event 'gimbal move 0-4095 --to s5'");

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "bench/run/plan.h"
 #include "io/net/address.h"
-#include "tools/bench/run/plan.h"
 
 namespace gimbal {
 
@@ -30,7 +30,6 @@ class BenchPlanFlags {
   std::vector<std::string> ranges_;
   std::vector<std::string> moving_;
   std::vector<std::string> hot_;
-  std::vector<std::string> swept_;
   bool other_writers_ = false;
   std::string value_sizes_ = "200";
   double start_at_ = 0;

@@ -5,13 +5,13 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "check/record/recorder.h"
+#include "check/record/recording.h"
+#include "check/record/routes.h"
 #include "cli/credential_flags.h"
 #include "cli/flags.h"
 #include "cli/subcommand.h"
 #include "io/net/socket.h"
-#include "tools/check/record/recorder.h"
-#include "tools/check/record/recording.h"
-#include "tools/check/record/routes.h"
 
 namespace gimbal {
 namespace {
@@ -139,94 +139,70 @@ void DefineRecording(CLI::App& app, Flags& flags) {
   workload.prefix = fmt::format("check-{:x}", workload.seed);
   app.option_defaults()->group("Recording");
   AddEndpointsFlag(app, "--cluster", recorder.cluster,
-                   "Send requests to these servers, or to this proxy, and record the answers.");
+                   "Servers of the cluster to load, or a proxy");
   AddLoginFlags(app, recorder.login);
-  AddTimeFlag(app, "--seconds", 1s, recorder.length,
-              "Record for this long, or until interrupted. The default is 10.");
-  app.add_option("--rate", recorder.rate, "Send this many requests a second.")
-      ->check(CLI::Range(1.0, 1e6));
-  app.add_flag("--plain", workload.plain, "Use only commands that Redis has.");
-  app.add_flag("--compound", workload.compound, "Use hashes, MULTI and WATCH.")
-      ->excludes("--plain");
-  app.add_flag("--collections", workload.collections,
-               "Use sorted sets and hashes that are large enough to be stored in pages.")
-      ->excludes("--compound");
+  AddTimeFlag(app, "--seconds", 1s, recorder.length, "How long; an interrupt ends it early [10]");
+  app.add_option("--rate", recorder.rate, "Requests a second")->check(CLI::Range(1.0, 1e6));
+  app.add_flag("--plain", workload.plain, "Use only commands that Redis has");
+  app.add_flag("--compound", workload.compound, "Use hashes, MULTI and WATCH")->excludes("--plain");
   app.add_flag("--library", recorder.through_library,
-               "Send the requests through Gimbal's client library.")
+               "Send everything through the client library, and GETs through its batch read")
       ->excludes("--compound");
-  app.add_flag("--scripts", workload.scripts, "Use Lua scripts that read and then write.")
-      ->excludes("--compound", "--library");
   app.add_option_function<std::pair<Slot, Slot>>(
          "--slots",
          [&workload](std::pair<Slot, Slot> range) {
            workload.slots = {range.first, range.second};
          },
-         "Use only keys in the slots FIRST-LAST.")
+         "FIRST-LAST: use only keys in these slots")
       ->delimiter('-');
-  app.add_option("--hot-keys", workload.hot_keys,
-                 "The number of keys that get most of the requests.")
+  app.add_option("--hot-keys", workload.hot_keys, "Keys that most requests go to")
       ->check(CLI::Range(1, 1'000'000));
-  app.add_option("--value-bytes", workload.value_bytes_max, "The size of the largest value.")
+  app.add_option("--value-bytes", workload.value_bytes_max, "The largest value")
       ->check(CLI::Range(0, 1'000'000));
-  app.add_option("--stale-percent", recorder.stale_percent,
-                 "The percentage of requests that are routed by an outdated map on purpose.");
-  app.add_option("--seed", workload.seed, "The seed for the random choice of requests.");
-  CLI::Option* file = app.add_option("--record", flags.record_to,
-                                     "Keep the history of requests and answers in this file.");
-  app.add_flag("--no-judge", flags.no_judge, "Only record the history, to judge it later.")
-      ->needs(file);
+  app.add_option("--stale-percent", recorder.stale_percent, "Requests routed by an old map");
+  app.add_option("--seed", workload.seed, "Of the workload");
+  CLI::Option* file = app.add_option("--record", flags.record_to, "Keep the history in this file");
+  app.add_flag("--no-judge", flags.no_judge, "Only record")->needs(file);
   app.add_option("--prefix", workload.prefix,
-                 "The prefix of the keys. It must be unused, and the same for all recorders that "
-                 "will be judged together.");
-  app.add_option("--recorder", workload.recorder,
-                 "The number of this recorder. Recorders that will be judged together need "
-                 "different numbers.");
-  app.add_flag("--wall-clock", recorder.wall_clock,
-               "Record times by the wall clock, as recorders on separate machines must.");
+                 "Of the keys: never used before, and the same for recorders judged together");
+  app.add_option("--recorder", workload.recorder, "A different number for each of those");
+  app.add_flag("--wall-clock", recorder.wall_clock, "For recorders on separate machines");
 }
 
 void DefineJudging(CLI::App& app, Flags& flags) {
   check::JudgeOptions& judge = flags.judge;
   app.option_defaults()->group("Judging");
-  app.add_option("recordings", flags.recordings,
-                 "Judge these files from --record together, instead of recording.")
+  app.add_option("recordings", flags.recordings, "Histories to judge together")
       ->check(CLI::ExistingFile)
       ->excludes("--cluster");
-  app.add_option("--outages", flags.outages,
-                 "Excuse servers for the times when they could not be reached. The file is a JSON "
-                 "list of {host, from_ns, to_ns, first_port, last_port, recorder}, by the "
-                 "recorders' clock. The last four fields are optional.")
+  app.add_option(
+         "--outages", flags.outages,
+         "When servers could not be reached, by the recorders' clock: a JSON file of "
+         "[{host, from_ns, to_ns, first_port, last_port, recorder}], the last four optional")
       ->check(CLI::ExistingFile);
   AddTimeFlag(app, "--clock-uncertainty-ms", 1ms, judge.clock_uncertainty,
-              "The most by which the recorders' clocks may differ.");
+              "The most that the recorders' clocks differ");
   AddTimeFlag(app, "--expiry-slack-ms", 1ms, judge.expiry_slack,
-              "The most by which the servers' wall clocks may differ. The default is 50.");
+              "The most that the servers' wall clocks differ; 50");
   AddTimeFlag(app, "--available-within-ms", 1ms, judge.available_within,
-              "Fail if any range of slots is not served for longer than this.");
+              "Fail if a range goes unserved for longer");
   app.add_option("--stranded", judge.stranded,
-                 "The number of a recorder that was cut off from the cluster. Its failures do not "
-                 "count as the cluster being unavailable.")
+                 "A recorder on the wrong side of a cut, whose failures show no unavailability")
       ->allow_extra_args(false);
   app.add_flag("--allow-clusterdown", judge.cluster_down_allowed,
-               "Accept CLUSTERDOWN answers, because more than two servers were lost.");
-  app.add_flag("--json", flags.json, "Print the verdict as JSON.");
+               "More copies were lost than the promises cover");
+  app.add_flag("--json", flags.json, "Print the verdict as JSON");
 }
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   DefineRecording(app, *flags);
   DefineJudging(app, *flags);
-  app.footer(
-      "The check writes keys under a fresh prefix, and leaves them in the cluster. Cause any\n"
-      "faults that you like while it runs, and end them before it does. The exit code is 0 if\n"
-      "every promise was kept and 1 otherwise.\n\n"
-      "Example:\n"
-      "  gimbal check --cluster 127.0.0.1:7000 --seconds 30");
+  app.footer("Example:\n  gimbal check --cluster 127.0.0.1:7000 --seconds 30");
   return [flags] { return Run(*flags); };
 }
 
-const Subcommand kCheck("check",
-                        "Check a cluster's answers for lost writes, stale reads and delays",
+const Subcommand kCheck("check", "Record what a cluster answers, and judge it against each promise",
                         Define);
 
 }  // namespace

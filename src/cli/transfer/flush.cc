@@ -6,14 +6,12 @@ namespace {
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<TransferFlags>();
-  app.add_flag("--yes")->description("Confirm that you want to delete every key.")->required();
+  app.add_flag("--yes")->description("Confirm that every key is to go")->required();
   flags->AddTo(app);
   app.footer(
-      "Unlike FLUSHALL, this command takes as long as it needs, and does not miss slots that\n"
-      "move while it runs. The cluster keeps serving. A key that is written meanwhile may or\n"
-      "may not be deleted.\n\n"
-      "Example:\n"
-      "  gimbal flush --yes --servers 127.0.0.1:7000");
+      "Unlike FLUSHALL it takes as long as it needs, and misses no slot that moves meanwhile.\n"
+      "The cluster goes on serving; a key that is written meanwhile may stay or go.\n\n"
+      "Example:\n  gimbal flush --yes --servers 127.0.0.1:7000");
   return [flags] { return flags->Run("Deleted", transfer::Flush); };
 }
 

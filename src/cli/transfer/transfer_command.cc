@@ -18,29 +18,19 @@ std::string Show(const transfer::Tally& tally) {
 }  // namespace
 
 void TransferFlags::AddTo(CLI::App& app) {
-  transfer::BatchSenderOptions& cluster = options.cluster;
-  AddEndpointsFlag(
-      app, "--servers", cluster.seeds,
-      "The addresses of one or more servers of the cluster. The default is 127.0.0.1:7000.");
+  transfer::CourierOptions& cluster = options.cluster;
+  AddEndpointsFlag(app, "--servers", cluster.seeds, "Any servers of the cluster [127.0.0.1:7000]");
   AddLoginFlags(app, cluster.login);
-  app.add_flag("--json", json, "Print the result as JSON, and progress on standard error.");
+  app.add_flag("--json", json, "Print the result as JSON; progress goes to standard error");
 }
 
 void TransferFlags::AddMaxRate(CLI::App& app) {
   AddSizeFlag(app, "--max-rate", options.cluster.rate_max,
-              "Copy at most this many bytes a second, such as 50M. Without it, the speed follows "
-              "the cluster's load.");
+              "Bytes a second [as the cluster's load allows]");
 }
 
 void TransferFlags::AddKeepExisting(CLI::App& app) {
-  app.add_flag("--keep-existing", options.keep_existing,
-               "Do not overwrite keys that are already in the cluster.");
-}
-
-transfer::Options TransferFlags::WithDefaults() const {
-  transfer::Options complete = options;
-  if (complete.cluster.seeds.empty()) complete.cluster.seeds = {{"127.0.0.1", 7000}};
-  return complete;
+  app.add_flag("--keep-existing", options.keep_existing, "Leave keys that the cluster has already");
 }
 
 absl::Status TransferFlags::Run(
@@ -49,7 +39,8 @@ absl::Status TransferFlags::Run(
   const Instant began = SystemClock().Now();
   const auto tally = [&] {
     ProgressLine progress;
-    transfer::Options shown = WithDefaults();
+    transfer::Options shown = options;
+    if (shown.cluster.seeds.empty()) shown.cluster.seeds = {{"127.0.0.1", 7000}};
     shown.on_progress = [&](double done, const transfer::Tally& so_far) {
       progress.Show(done, Show(so_far));
     };
@@ -66,7 +57,7 @@ absl::Status TransferFlags::Run(
                           : fmt::format("{} {}, in {}.", verb, Show(*tally), ShowSeconds(seconds)));
   if (tally->unsupported == 0) return absl::OkStatus();
   return absl::UnimplementedError(fmt::format(
-      "{} keys were left out, such as '{}': Gimbal lacks their type, or they are too large",
+      "{} keys were left out, such as '{}': Gimbal holds only strings and hashes of up to 1 MiB",
       tally->unsupported, tally->unsupported_example));
 }
 

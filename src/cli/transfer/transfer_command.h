@@ -6,7 +6,7 @@
 #include <functional>
 #include <string>
 
-#include "tools/transfer/transfer.h"
+#include "transfer/transfer.h"
 
 namespace gimbal {
 
@@ -18,11 +18,7 @@ struct TransferFlags {
   void AddMaxRate(CLI::App& app);
   void AddKeepExisting(CLI::App& app);
 
-  // The options, with the default address if none was given.
-  transfer::Options WithDefaults() const;
-
-  // Runs the transfer, shows its progress on standard error, and then prints the result, as in
-  // "Restored 12 records".
+  // With progress on standard error, and then the result, as in "Restored 12 records".
   absl::Status Run(
       std::string_view verb,
       const std::function<absl::StatusOr<transfer::Tally>(const transfer::Options&)>& work) const;

@@ -17,11 +17,6 @@ namespace {
 
 constexpr std::string_view kPing = "*1\r\n$4\r\nPING\r\n";
 constexpr std::string_view kMultiplex = "*2\r\n$6\r\nGIMBAL\r\n$9\r\nMULTIPLEX\r\n";
-constexpr std::string_view kMultiplexSmall =
-    "*3\r\n$6\r\nGIMBAL\r\n$9\r\nMULTIPLEX\r\n$5\r\nSMALL\r\n";
-
-// A server may send faster than the client reads, and must not keep it from its other connections.
-constexpr size_t kReadBytesPerPollMax = size_t{1} << 20;
 
 // One large request or reply must not leave its size behind at every connection.
 constexpr size_t kKeptBytesMax = size_t{256} * 1024;
@@ -52,13 +47,11 @@ ssize_t Receive(int socket, std::span<char> buffer, Duration& age) {
 
 }  // namespace
 
-Pipeline::Pipeline(Reactor& reactor, Remote& remote, size_t index, Takes takes)
+Pipeline::Pipeline(Reactor& reactor, Remote& remote, size_t index)
     : reactor_(reactor),
       remote_(remote),
       index_(index),
-      takes_(takes),
-      window_opens_(reactor, [this] { FlushSoon(); }),
-      input_left_(reactor, [this] { OnReady(EPOLLIN); }) {}
+      window_opens_(reactor, [this] { FlushSoon(); }) {}
 
 Pipeline::~Pipeline() {
   if (socket_ >= 0) close(socket_);
@@ -68,9 +61,7 @@ void Pipeline::Open() {
   if (std::exchange(opened_, true)) return;
   const Instant now = Reactor::Now();
   for (const std::string& command : remote_.greeting()) SendAside(command, now);
-  if (remote_.IsWholeServer()) {
-    Queue(nullptr, Kind::kMultiplex, takes_ == Takes::kSmall ? kMultiplexSmall : kMultiplex, now);
-  }
+  if (remote_.IsWholeServer()) Queue(nullptr, Kind::kMultiplex, kMultiplex, now);
   FlushSoon();
 }
 
@@ -79,9 +70,7 @@ void Pipeline::CloseIfIdle() {
 }
 
 void Pipeline::Send(Request& request, Instant now) {
-  const bool is_timed = request.IsRead() && takes_ != Takes::kLarge;
-  Queue(&request, is_timed ? Kind::kRead : Kind::kOther, request.encoded, now);
-  if (is_timed) remote_.speed().NoteReadSent(now);
+  Queue(&request, request.IsRead() ? Kind::kRead : Kind::kOther, request.encoded, now);
 }
 
 void Pipeline::SendAside(std::string_view encoded, Instant now) {
@@ -148,18 +137,16 @@ bool Pipeline::Write() {
   if (tls_ != nullptr && !tls_->Encrypt(output_, encrypted_)) return false;
   std::string& bytes = tls_ == nullptr ? output_ : encrypted_;
   if (bytes.empty()) return true;
-  const ssize_t size = send(socket_, &bytes[bytes_sent_], bytes.size() - bytes_sent_, MSG_NOSIGNAL);
+  const ssize_t size = send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (size < 0) return errno == EAGAIN;
-  reactor_.NoteSent();
   wrote_ |= tls_ == nullptr || tls_->Established();
-  bytes_sent_ += static_cast<size_t>(size);
-  if (bytes_sent_ >= bytes.size() / 2) bytes.erase(0, std::exchange(bytes_sent_, 0));
+  bytes.erase(0, static_cast<size_t>(size));
   return true;
 }
 
 bool Pipeline::Read(bool until_closed) {
   const std::span<char> buffer = reactor_.read_buffer();
-  for (size_t total = 0; until_closed || total < kReadBytesPerPollMax; total += buffer.size()) {
+  while (true) {
     Duration age{};
     const ssize_t size = remote_.is_timed() ? Receive(socket_, buffer, age)
                                             : recv(socket_, buffer.data(), buffer.size(), 0);
@@ -168,8 +155,6 @@ bool Pipeline::Read(bool until_closed) {
     // A short read emptied the socket, which saves the call that would only say so.
     if (static_cast<size_t>(size) < buffer.size() && !until_closed) return true;
   }
-  input_left_.SetNoLaterThan(Reactor::Now());
-  return true;
 }
 
 bool Pipeline::Take(std::string_view input, Duration age) {
@@ -184,8 +169,6 @@ bool Pipeline::Take(std::string_view input, Duration age) {
     partial_reply_ += input;
   }
   input = partial_reply_;
-  if (!scanner_.HasWhole(first_number_ ? 2 : 1, input)) return true;
-  scanner_ = {};
   if (!Deliver(input, age)) return false;
   partial_reply_.erase(0, partial_reply_.size() - input.size());
   ReleaseIfLarge(partial_reply_);
@@ -207,7 +190,7 @@ bool Pipeline::Deliver(std::string_view& input, Duration age) {
     OnAnswered(index, now);
   }
   if (timed_sent) remote_.speed().NoteRoundTrip(std::max(now - age - *timed_sent, 0ns), now);
-  if (takes_ != Takes::kLarge) remote_.speed().NoteWaitingSince(WaitingSince());
+  remote_.speed().NoteWaitingSince(WaitingSince());
   return true;
 }
 
@@ -225,7 +208,6 @@ RespRead::Status Pipeline::ReadReply(std::string_view& input, size_t& index) {
   if (index >= awaited_.size() - gathered_count_ || awaited_[index].kind == Kind::kAnswered) {
     return RespRead::Status::kMalformed;
   }
-  raw_reply_ = input.substr(number_bytes, read.size);
   input.remove_prefix(number_bytes + read.size);
   return RespRead::Status::kComplete;
 }
@@ -250,8 +232,7 @@ void Pipeline::OnAnswered(size_t index, Instant now) {
     remote_.NoteMultiplexed(first_number_.has_value());
   }
   if (attempt.request != nullptr) {
-    attempt.request->owner.OnReply(*attempt.request, remote_, reply_, raw_reply_,
-                                   now - attempt.sent);
+    attempt.request->owner.OnReply(*attempt.request, remote_, reply_, now - attempt.sent);
   }
 }
 
@@ -272,10 +253,8 @@ void Pipeline::Reset() {
   output_.clear();
   encrypted_.clear();
   partial_reply_.clear();
-  scanner_ = {};
-  input_left_.Cancel();
   first_number_.reset();
-  gathered_count_ = unanswered_ = overtaken_ = bytes_sent_ = 0;
+  gathered_count_ = unanswered_ = overtaken_ = 0;
   reads_queued_ = reads_released_ = reads_passed_ = 0;
 }
 

@@ -24,10 +24,7 @@ namespace gimbal::client {
 // server's speed.
 class Pipeline final : Reactor::Socket {
  public:
-  // See Options::large_apart. Large requests say nothing of the server's speed either.
-  enum class Takes : uint8_t { kAll, kSmall, kLarge };
-
-  Pipeline(Reactor& reactor, Remote& remote, size_t index, Takes takes);
+  Pipeline(Reactor& reactor, Remote& remote, size_t index);
   Pipeline(const Pipeline&) = delete;
   ~Pipeline();
 
@@ -41,7 +38,7 @@ class Pipeline final : Reactor::Socket {
   void FlushSoon();
 
   size_t depth() const { return unanswered_; }
-  // When the oldest unanswered command was sent, or Instant::max() if there is none.
+  // When the oldest unanswered command was sent; the end of time if there is none.
   Instant busy_since() const { return awaited_.empty() ? Instant::max() : awaited_.front().sent; }
 
  private:
@@ -78,7 +75,6 @@ class Pipeline final : Reactor::Socket {
   Reactor& reactor_;
   Remote& remote_;
   const size_t index_;
-  const Takes takes_;
   int socket_ = -1;
   bool opened_ = false;
   bool wrote_ = false;
@@ -86,19 +82,14 @@ class Pipeline final : Reactor::Socket {
   std::unique_ptr<TlsSession> tls_;
   SendWindow window_;
   Reactor::Alarm window_opens_;
-  Reactor::Alarm input_left_;
   // The last `gathered_count_` of `awaited_`, which are not yet in `output_`.
   std::string gathered_;
   size_t gathered_count_ = 0;
   std::string output_;
   std::string encrypted_;
-  // Of `output_`, or with TLS of `encrypted_`.
-  size_t bytes_sent_ = 0;
   std::string partial_reply_;
-  RespScanner scanner_;
   RespValue reply_;
-  std::string_view raw_reply_;
-  // The attempts in the order sent, starting with the oldest that is unanswered.
+  // From the oldest that is unanswered, in the order sent.
   std::deque<Attempt> awaited_;
   size_t unanswered_ = 0;
   // The number of the first of them, once replies are numbered.

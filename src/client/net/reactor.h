@@ -32,7 +32,7 @@ class Reactor {
     ~Alarm() { Cancel(); }
 
     void Set(Instant when);
-    // Sets the alarm, unless it will ring by then anyway.
+    // Sets it unless it will ring by then anyway.
     void SetNoLaterThan(Instant when);
     void Cancel();
 
@@ -57,17 +57,13 @@ class Reactor {
   // Sends what is queued. Poll() does that too, first and last.
   void Flush();
 
-  // Watches the descriptor for reading and writing, edge-triggered, until it is closed.
+  // Edge-triggered, for reading and writing, until the descriptor is closed.
   bool Watch(int descriptor, Socket& socket);
-  // Has the socket flushed later, so that all that one turn queues for it leaves in one system
-  // call.
+  // So that all that one turn queues for a socket leaves in one system call.
   void FlushSoon(Socket& socket) { unflushed_.push_back(&socket); }
 
   // When the sockets were last looked at. A reply may have been waiting unseen since then.
   Instant polled_at() const { return polled_at_; }
-  // How often the sockets have sent something, which is about how many packets had data.
-  uint64_t messages_sent() const { return messages_sent_; }
-  void NoteSent() { ++messages_sent_; }
   int descriptor() const { return epoll_; }
   // Shared by all sockets, so that thousands of them cost little memory and cache.
   std::span<char> read_buffer() { return read_buffer_; }
@@ -78,7 +74,6 @@ class Reactor {
 
   int epoll_;
   Instant polled_at_;
-  uint64_t messages_sent_ = 0;
   Alarm::Queue alarms_;
   std::vector<Socket*> unflushed_;
   std::vector<char> read_buffer_;

@@ -22,7 +22,7 @@ constexpr Duration kOpeningInterval = 1ms;
 constexpr Duration kReconnectPause = 50ms;
 constexpr Duration kLookUpPoll = 1ms;
 // A host that has restarted may have a new address, but the old one beats waiting for slow DNS.
-constexpr Duration kLookUpTimeout = 50ms;
+constexpr Duration kLookUpPatience = 50ms;
 // A host that vanished sends no reset; the kernel gives its connections up after this long.
 constexpr int kUnacknowledgedMsMax = 10'000;
 constexpr int kKeepAliveSeconds = 10;
@@ -69,7 +69,6 @@ Remote::Remote(Reactor& reactor, const RemoteSettings& settings, Resolver& resol
       look_up_alarm_(reactor,
                      [this] {
                        for (const auto& pipeline : pipelines_) pipeline->FlushSoon();
-                       if (large_ != nullptr) large_->FlushSoon();
                      }),
       opening_(reactor, [this] { OpenNext(); }),
       closing_(reactor, [this] {
@@ -86,9 +85,8 @@ void Remote::SetServer(Remote& server) {
 
 void Remote::Open() {
   if (!pipelines_.empty()) return;
-  const auto takes = keeps_large_apart() ? Pipeline::Takes::kSmall : Pipeline::Takes::kAll;
   for (size_t i = 0; i < std::max<size_t>(settings_.connections, 1); ++i) {
-    pipelines_.push_back(std::make_unique<Pipeline>(reactor_, *this, i, takes));
+    pipelines_.push_back(std::make_unique<Pipeline>(reactor_, *this, i));
   }
   OpenNext();
 }
@@ -101,24 +99,13 @@ void Remote::OpenNext() {
 bool Remote::Send(Request& request, bool asking, Instant now) {
   if (now < down_until_) return false;
   Open();
-  Pipeline& pipeline = PipelineFor(request);
+  const bool same_batch = std::exchange(batch_, request.batch) == request.batch;
+  Pipeline& pipeline = same_batch ? *pipelines_[current_] : PickLeastStuck();
   if (pipeline.depth() >= kPipelineDepthMax) return false;
   if (asking) pipeline.SendAside(kAsking, now);
   pipeline.Send(request, now);
+  if (request.IsRead()) speed_.NoteReadSent(now);
   return true;
-}
-
-Pipeline& Remote::PipelineFor(const Request& request) {
-  if (request.is_large && keeps_large_apart()) {
-    // Its index gives it the next of the server's threads.
-    if (large_ == nullptr) {
-      large_ =
-          std::make_unique<Pipeline>(reactor_, *this, pipelines_.size(), Pipeline::Takes::kLarge);
-    }
-    return *large_;
-  }
-  const bool same_batch = std::exchange(batch_, request.batch) == request.batch;
-  return same_batch ? *pipelines_[current_] : PickLeastStuck();
 }
 
 void Remote::Probe(Instant now) {
@@ -143,15 +130,11 @@ std::optional<int> Remote::Connect(size_t pipeline) {
   Endpoint endpoint = place_.endpoint;
   if (IsWholeServer()) endpoint.port += (place_.first_choice + pipeline) % place_.ports;
   const bool known = resolver_.Find(endpoint).has_value();
-  const Instant now = Reactor::Now();
-  if (const std::optional<Duration> running = resolver_.LookingUpFor(endpoint)) {
-    if (!look_up_began_) look_up_began_ = now - *running;
-    if (!known || now - *look_up_began_ < kLookUpTimeout) {
-      look_up_alarm_.SetNoLaterThan(now + kLookUpPoll);
-      return std::nullopt;
-    }
+  const std::optional<Duration> waited = resolver_.LookingUpFor(endpoint);
+  if (waited && (!known || *waited < kLookUpPatience)) {
+    look_up_alarm_.SetNoLaterThan(Reactor::Now() + kLookUpPoll);
+    return std::nullopt;
   }
-  look_up_began_.reset();
   // Again, since the look-up may have ended in between.
   const std::optional<Address> address = resolver_.Find(endpoint);
   return address ? ConnectTo(*address, settings_.is_timed) : -1;

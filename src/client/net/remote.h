@@ -25,8 +25,6 @@ struct RemoteSettings {
   bool is_timed = false;
   // See SendWindow.
   bool gathers = false;
-  // See Options.
-  bool large_apart = false;
 };
 
 // Somewhere that a client sends requests, with its connections and its speed. It is either one
@@ -45,7 +43,7 @@ class Remote {
   Remote(Reactor& reactor, const RemoteSettings& settings, Resolver& resolver, Place place,
          uint32_t id);
 
-  // A small number that is different for each remote of a client.
+  // Small, and different for each remote of a client.
   uint32_t id() const { return id_; }
   bool IsWholeServer() const { return place_.ports > 0; }
   // Where to send requests for this shard that need no order: to its server, if that is known and
@@ -63,18 +61,15 @@ class Remote {
 
   Speed& speed() { return speed_; }
   // Whether it has just failed, or has left a read unanswered for this long.
-  bool Unresponsive(Instant now, Duration timeout) const {
-    return now < down_until_ || speed_.Silence(now) > timeout;
+  bool Unresponsive(Instant now, Duration patience) const {
+    return now < down_until_ || speed_.Silence(now) > patience;
   }
-
-  bool HasBrokenSince(Instant then) const { return down_until_ > then; }
 
   // For its pipelines. Connect() returns a socket that is connecting, or -1; or nothing while
   // the host's name is being looked up, and then has them flushed again.
   std::optional<int> Connect(size_t pipeline);
   const std::vector<std::string>& greeting() const { return settings_.greeting; }
   bool gathers() const { return settings_.gathers; }
-  bool keeps_large_apart() const { return settings_.large_apart && IsWholeServer(); }
   bool is_timed() const { return settings_.is_timed; }
   void NoteMultiplexed(bool agreed) { multiplexes_ = agreed; }
   void NoteBroken(std::string tls_error);
@@ -82,11 +77,10 @@ class Remote {
   std::string address() const {
     return place_.endpoint.host + ":" + std::to_string(place_.endpoint.port);
   }
-  // The TLS error of the connection that broke last.
+  // Of the connection that broke last.
   const std::string& tls_error() const { return tls_error_; }
 
  private:
-  Pipeline& PipelineFor(const Request& request);
   Pipeline& PickLeastStuck();
   void OpenNext();
 
@@ -103,14 +97,9 @@ class Remote {
   Resolver& resolver_;
   const Place place_;
   std::vector<std::unique_ptr<Pipeline>> pipelines_;
-  // For large requests; it is made for the first of them.
-  std::unique_ptr<Pipeline> large_;
   size_t current_ = 0;
   uint64_t batch_ = 0;
   size_t opened_ = 0;
-  // When the first look-up that a connection is waiting for began. A caller that polls seldom finds
-  // each answer stale and starts another look-up, which must not start the wait again.
-  std::optional<Instant> look_up_began_;
   Reactor::Alarm look_up_alarm_;
   Reactor::Alarm opening_;
   Reactor::Alarm closing_;

@@ -13,7 +13,7 @@ namespace gimbal::client {
 // answer, the fewer and fuller are its packets. See journal/fuller-packets.md.
 class SendWindow {
  public:
-  // Returns when the held requests may go. The answer may change to a time in the past.
+  // Requests that were held go at this time, or when it changes to the past.
   Instant ClosedUntil(size_t unanswered, size_t held_bytes) const {
     if (unanswered < kUnansweredMin || held_bytes >= kFullBytes) return Instant::min();
     return sent_at_ + std::min(std::max(mean_ - least_, 0ns) * kQueuesWaited, kWaitMax);
@@ -26,8 +26,7 @@ class SendWindow {
   }
 
  private:
-  // With fewer unanswered requests than this, nothing is held, since two meet by chance at any
-  // load.
+  // Two requests meet by chance at any load.
   static constexpr size_t kUnansweredMin = 2;
   static constexpr size_t kFullBytes = size_t{32} * 1024;
   // The wait is measured by the time that requests spend in queues, not by the whole round trip: a

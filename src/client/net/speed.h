@@ -47,7 +47,6 @@ class Speed {
     if (probing_) return false;
     return Silence(now) > usual || (round_trip_ > usual / 2 && now - measured_at_ > interval);
   }
-  bool probing() const { return probing_; }
   void NoteProbeSent(Instant now) {
     probing_ = true;
     waiting_since_ = std::min(waiting_since_, now);
@@ -58,8 +57,7 @@ class Speed {
   // One late answer is usually chance, and an answer from a remote that was slow is rare.
   static constexpr int kSamplesToRise = 4;
   static constexpr int kSamplesToFall = 2;
-  // Round trips are capped, so that a remote recovers from a long pause as soon as from a short
-  // one.
+  // So that a long pause is forgiven as soon as a short one.
   static constexpr Duration kRoundTripMax = 200ms;
 
   Duration round_trip_{};

@@ -19,13 +19,12 @@ namespace gimbal::client {
 // cost grows smoothly with delay, so clients that see the same thing do not all do the same.
 class CopyChooser {
  public:
-  // The most reads in a batch, each of which takes one bit of a word. A larger batch is cut up,
-  // which also spreads it over the servers.
+  // One bit of a word for each. A larger batch is cut up, which also spreads it over the servers.
   static constexpr size_t kReadsMax = 64;
   static constexpr uint32_t kNone = UINT32_MAX;
 
   struct Copy {
-    // The server's number, which must be small because it is used as an index.
+    // Small, since it is used as an index.
     uint32_t server = 0;
     // The same for all of a server's copies in one batch.
     float cost = 1;

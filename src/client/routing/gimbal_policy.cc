@@ -14,10 +14,8 @@ namespace gimbal::client {
 namespace {
 
 // A write that takes this long may be at an owner that has been replaced.
-constexpr Duration kWriteTimeout = 20ms;
-constexpr Duration kTimeoutMax = 50ms;
-// Several times the longest request that a ping may wait behind.
-constexpr Duration kSilenceMaxForLargeReads = 200ms;
+constexpr Duration kWritePatience = 20ms;
+constexpr Duration kPatienceMax = 50ms;
 constexpr Duration kBackoffFirst = 1ms;
 constexpr Duration kBackoffMax = 20ms;
 // Reading from a backup a little longer than needed costs less than thousands of clients polling.
@@ -36,7 +34,6 @@ class GimbalPolicy final : public RoutingPolicy {
   GimbalPolicy(const Reactor& reactor, const Options& options)
       : reactor_(reactor),
         gather_(options.gather),
-        large_apart_(options.large_apart),
         hedging_(options.hedge_share),
         chooser_(std::random_device()()) {
     std::random_device entropy;
@@ -51,7 +48,6 @@ class GimbalPolicy final : public RoutingPolicy {
     AppendCommand({"CLIENT", "CAPA", "SKIP-FILLING"}, settings.greeting.emplace_back());
     settings.is_timed = true;
     settings.gathers = gather_;
-    settings.large_apart = large_apart_;
   }
 
   void Prepare(const Operation& operation, const SlotRoutes& routes, Request& request) override {
@@ -60,13 +56,12 @@ class GimbalPolicy final : public RoutingPolicy {
     EncodeOperation(operation, last_write_, request.encoded);
   }
 
-  // A large cluster's map takes milliseconds to read, and in a failover it changes many times a
-  // second, so only the changes are asked for. Only servers that can multiplex understand that. One
-  // whose connection has broken may now belong to a new cluster, whose versions mean other things.
+  // A large cluster's map takes milliseconds to read, and in an outage it is asked for often. Only
+  // servers that can multiplex understand the version.
   void AskForMap(const Remote* source, const SlotRoutes& routes, std::string& out) const override {
-    if (routes.loaded() && source != nullptr && source->IsWholeServer() &&
-        !source->HasBrokenSince(routes.loaded_whole_at())) {
-      AppendCommand({"GIMBAL", "MAP", std::to_string(routes.version())}, out);
+    const std::optional<int64_t> known = routes.exact_version();
+    if (known && source != nullptr && source->IsWholeServer()) {
+      AppendCommand({"GIMBAL", "MAP", std::to_string(*known)}, out);
     } else {
       AppendCommand({"GIMBAL", "MAP"}, out);
     }
@@ -83,7 +78,6 @@ class GimbalPolicy final : public RoutingPolicy {
 
   Remote* Choose(const Request& request, std::span<RouteMember> route, Instant now) override {
     if (!request.IsRead()) return OwnerUnlessAwaited(request, route);
-    if (request.is_large && AwaitsALiveServer(request, now)) return nullptr;
     const RouteMember* reader = BestReader(request, route, now);
     if (reader == nullptr) return nullptr;
     Remote* remote = reader->RemoteFor(request);
@@ -123,10 +117,9 @@ class GimbalPolicy final : public RoutingPolicy {
     return request.in_order ? &owner : &owner.Preferred();
   }
 
-  Duration Timeout(const Request& request) const override {
+  Duration Patience(const Request& request) const override {
     const int doublings = std::max(request.progress.times_late - kPromptLooks, 0);
-    const bool is_quick = request.IsRead() && !request.is_large;
-    return Doubled(is_quick ? hedging_.delay() : kWriteTimeout, doublings, kTimeoutMax);
+    return Doubled(request.IsRead() ? hedging_.delay() : kWritePatience, doublings, kPatienceMax);
   }
 
   Duration Backoff(const Request& request, Duration hint) override {
@@ -143,15 +136,6 @@ class GimbalPolicy final : public RoutingPolicy {
   Duration Usual() const { return std::max(hedging_.delay(), kUsualRoundTripMin); }
   Duration Expected(Remote& remote) const { return remote.speed().Expected(reactor_.polled_at()); }
   bool IsSlow(Remote& remote) const { return CopyChooser::IsSlow(Expected(remote), Usual()); }
-
-  // A large read is expected to be late, and is too costly to repeat for that. So its server is
-  // pinged, and is left only if it does not answer that either.
-  static bool AwaitsALiveServer(const Request& read, Instant now) {
-    return std::ranges::any_of(read.awaited, [&](Remote* asked) {
-      if (!asked->speed().probing()) asked->Probe(now);
-      return !asked->Unresponsive(now, kSilenceMaxForLargeReads);
-    });
-  }
 
   // Gives the chooser the members that the read may go to, and pings those that are in doubt.
   void AddRead(const Request& read, std::span<const RouteMember> route, Instant now) {
@@ -195,7 +179,6 @@ class GimbalPolicy final : public RoutingPolicy {
 
   const Reactor& reactor_;
   bool gather_;
-  bool large_apart_;
   Hedging hedging_;
   CopyChooser chooser_;
   Duration probe_interval_{};

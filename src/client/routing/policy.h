@@ -40,7 +40,7 @@ class RoutingPolicy {
   virtual Remote* Follow(const Request& request, Remote& from, Remote& owner, SlotRoutes& routes,
                          Instant now) = 0;
   // How long to await a reply before choosing again.
-  virtual Duration Timeout(const Request& request) const = 0;
+  virtual Duration Patience(const Request& request) const = 0;
   // How long to wait after a failed attempt; `hint` is the server's, or zero.
   virtual Duration Backoff(const Request& request, Duration hint) = 0;
   virtual void OnReadAnswered(Duration /*round_trip*/) {}

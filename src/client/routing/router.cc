@@ -19,11 +19,10 @@ constexpr int kPromptRedirectsMax = 5;
 // An outage makes every request doubt the map; this keeps them from flooding the survivors.
 constexpr Duration kMapIntervalInTrouble = 20ms;
 // A map that is slower than this shows in the servers' silence, and is asked for elsewhere.
-constexpr Duration kMapSourceTimeout = 5ms;
+constexpr Duration kMapSourcePatience = 5ms;
 constexpr Duration kMapPoll = 1ms;
 // A request's buffer is kept for the next one, unless it is this large.
 constexpr size_t kKeptBytesMax = 16 * 1024;
-constexpr size_t kSmallRequestBytesMax = 64 * 1024;
 
 constexpr std::string_view kTooLarge =
     "ERR request too large: it may have 8 MiB in 65536 arguments";
@@ -101,7 +100,6 @@ Request& Router::Start(const Operation& operation, Instant now) {
   request.progress = {};
   request.encoded.clear();
   if (operation.verb != Verb::kLoadMap) policy_->Prepare(operation, routes_, request);
-  request.is_large = options_.large_apart && request.encoded.size() > kSmallRequestBytesMax;
   return request;
 }
 
@@ -125,7 +123,7 @@ void Router::SendTo(Request& request, Remote* remote, bool asking, Instant now) 
     request.awaited.push_back(remote);
   }
   if (request.awaited.empty()) return Retry(request, remote, 0ns);
-  request.alarm.Set(std::min(now + policy_->Timeout(request), request.deadline));
+  request.alarm.Set(std::min(now + policy_->Patience(request), request.deadline));
 }
 
 void Router::OnAlarm(Request& request) {
@@ -138,23 +136,18 @@ void Router::OnAlarm(Request& request) {
   }
   if (!request.awaited.empty()) {
     ++request.progress.times_late;
-    if (policy_->Timeout(request) >= kMapIntervalInTrouble) LoadMapWithin(kMapIntervalInTrouble);
+    if (policy_->Patience(request) >= kMapIntervalInTrouble) LoadMapWithin(kMapIntervalInTrouble);
   }
   // Late at two members, it may be stuck behind one of its batch that none can answer yet.
   if (request.awaited.size() > 1) request.batch = ++batch_;
   Dispatch(request, now);
 }
 
-void Router::OnReply(Request& request, Remote& from, const RespValue& reply, std::string_view raw,
-                     Duration round_trip) {
-  if (request.IsRead() && !request.is_large) policy_->OnReadAnswered(round_trip);
+void Router::OnReply(Request& request, Remote& from, const RespValue& reply, Duration round_trip) {
+  if (request.IsRead()) policy_->OnReadAnswered(round_trip);
   if (!StillWanted(request, from)) return;
   if (reply.type == RespValue::Type::kError && HandleError(request, from, reply.text)) return;
-  if (request.verb != Verb::kLoadMap) {
-    Result result = request.Interpret(reply);
-    result.raw = raw;
-    return Finish(request, result);
-  }
+  if (request.verb != Verb::kLoadMap) return Finish(request, request.Interpret(reply));
   if (policy_->LoadMap(reply, remotes_, routes_)) {
     return Finish(request, {.outcome = Outcome::kOk});
   }
@@ -176,13 +169,6 @@ bool Router::HandleError(Request& request, Remote& from, std::string_view error)
   const std::string_view code = error.substr(0, error.find(' '));
   if (code == "MOVED" || code == "ASK") {
     Redirect(request, from, error);
-    return true;
-  }
-  // Several servers may have been asked before it was known to be large.
-  if (code == "LARGE" && options_.large_apart &&
-      ++request.progress.redirects <= kPromptRedirectsMax) {
-    request.is_large = true;
-    if (request.awaited.empty()) request.alarm.Set(Reactor::Now());
     return true;
   }
   // Redis says CLUSTERDOWN during a failover, and LOADING while a replica starts.
@@ -270,7 +256,7 @@ Remote* Router::ChooseMapSource(const Request& request, Instant now) {
   for (size_t tried = 0; tried < remotes_.size(); ++tried) {
     Remote* candidate = remotes_.Next();
     if (request.Awaits(candidate)) continue;
-    if (!candidate->Unresponsive(now, kMapSourceTimeout)) return candidate;
+    if (!candidate->Unresponsive(now, kMapSourcePatience)) return candidate;
     fallback = candidate;
   }
   return fallback;

@@ -33,7 +33,7 @@ class Router final : Request::Owner, Reactor::Socket {
 
  private:
   void OnAlarm(Request& request) override;
-  void OnReply(Request& request, Remote& from, const RespValue& reply, std::string_view raw,
+  void OnReply(Request& request, Remote& from, const RespValue& reply,
                Duration round_trip) override;
   void OnBroken(Request& request, Remote& from, bool sent) override;
   // Sends the new reads.

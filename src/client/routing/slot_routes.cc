@@ -1,7 +1,6 @@
 #include "client/routing/slot_routes.h"
 
 #include <algorithm>
-#include <iterator>
 #include <utility>
 
 namespace gimbal::client {
@@ -20,18 +19,19 @@ bool SlotRoutes::LoadClusterSlots(const RespValue& reply, Remotes& remotes) {
     Remote* owner = remotes.Find(nodes.front());
     if (owner == nullptr) return false;
     owner->Open();
-    entries.push_back({slots, {{owner, owner}}});
+    entries.push_back({slots, {{owner, owner, true}}});
   }
-  if (entries.empty() || entries.size() > kSlotCount) return false;
-  Replace(std::move(entries));
-  return true;
+  return Replace(std::move(entries));
 }
 
-// [version, [tablet, ...], [[host, first port, shards], ...]]. Older servers leave out the last
-// list.
+// [version, [[first, last, epoch, [[host, port, filling], ...], reached], ...],
+//  [[host, first port, shards], ...]]. Older servers leave out the last list.
+// A server that was told the version that it has replies only [version].
 bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Remotes& remotes) {
+  if (reply.elements.size() == 1) return reply.elements[0].integer == exact_version();
   if (reply.elements.size() < 2) return false;
   const int64_t version = reply.elements[0].integer;
+  if (version < version_ && ++older_in_a_row_ <= kOlderMapsIgnoredMax) return false;
   if (reply.elements.size() > 2) {
     for (const RespValue& server : reply.elements[2].elements) {
       if (server.elements.size() < 3 ||
@@ -40,96 +40,66 @@ bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Remotes& remotes) {
       }
     }
   }
-  std::vector<Entry> changed;
-  size_t slots = 0;
+  std::vector<Entry> entries;
+  bool filling = false;
+  bool changing = false;
   for (const RespValue& tablet : reply.elements[1].elements) {
-    std::optional<Entry> entry = ReadTablet(tablet, remotes);
-    if (!entry || (!changed.empty() && entry->slots.first <= changed.back().slots.last))
-      return false;
-    slots += entry->slots.Size();
-    changed.push_back(*std::move(entry));
+    const auto& fields = tablet.elements;
+    const std::optional<SlotRange> slots = ReadSlots(tablet);
+    if (!slots || fields.size() < 4) return false;
+    Entry& entry = entries.emplace_back(Entry{*slots});
+    if (fields.size() > 4) {
+      entry.reached = static_cast<uint64_t>(fields[4].integer);
+      changing |= entry.reached == 0;
+    }
+    for (const RespValue& member : fields[3].elements) {
+      Remote* shard = member.elements.size() < 3 ? nullptr : remotes.Find(ReadAddress(member));
+      if (shard == nullptr) return false;
+      shard->Preferred().Open();
+      entry.route.push_back({shard, &shard->Preferred(), member.elements[2].integer == 0});
+      filling |= !entry.route.back().complete;
+    }
   }
-  const bool is_whole = slots == kSlotCount;
-  if (!is_whole && !loaded()) return false;
-  if (version < version_ && (!is_whole || ++older_in_a_row_ <= kOlderMapsIgnoredMax)) return false;
+  if (!Replace(std::move(entries))) return false;
   version_ = version;
+  is_exact_ = true;
   older_in_a_row_ = 0;
-  if (is_whole) loaded_whole_at_ = Reactor::Now();
-  if (changed.empty() && !has_doubts_) return true;
-  Overlay(std::move(changed));
-  Refresh();
+  filling_ = filling;
+  changing_ = changing;
   return true;
 }
 
-// [first, last, epoch, [[host, port, filling], ...], reached]
-std::optional<SlotRoutes::Entry> SlotRoutes::ReadTablet(const RespValue& tablet, Remotes& remotes) {
-  const auto& fields = tablet.elements;
-  const std::optional<SlotRange> slots = ReadSlots(tablet);
-  if (!slots || fields.size() < 4) return std::nullopt;
-  Entry entry{*slots};
-  if (fields.size() > 4) {
-    entry.reached = static_cast<uint64_t>(fields[4].integer);
-    entry.changing = entry.reached == 0;
-  }
-  entry.route.reserve(fields[3].elements.size());
-  for (const RespValue& member : fields[3].elements) {
-    Remote* shard = member.elements.size() < 3 ? nullptr : remotes.Find(ReadAddress(member));
-    if (shard == nullptr) return std::nullopt;
-    entry.route.push_back({.shard = shard, .filling = member.elements[2].integer != 0});
-  }
-  return entry;
-}
-
-void SlotRoutes::Replace(std::vector<Entry> entries) {
-  entries_.resize(1);
-  entry_of_slot_.fill(0);
+bool SlotRoutes::Replace(std::vector<Entry> entries) {
+  if (entries.empty() || entries.size() > kSlotCount) return false;
+  routes_.resize(1);
+  reached_ = {0};
+  route_of_slot_.fill(0);
   for (Entry& entry : entries) {
-    std::fill_n(entry_of_slot_.begin() + entry.slots.first, entry.slots.Size(),
-                static_cast<uint16_t>(entries_.size()));
-    entries_.push_back(std::move(entry));
+    std::fill(route_of_slot_.begin() + entry.slots.first,
+              route_of_slot_.begin() + entry.slots.last + 1, static_cast<uint16_t>(routes_.size()));
+    routes_.push_back(std::move(entry.route));
+    reached_.push_back(entry.reached);
   }
+  return true;
 }
 
-void SlotRoutes::Overlay(std::vector<Entry> changed) {
-  std::vector<Entry> merged;
-  merged.reserve(entries_.size() + changed.size());
-  auto next = changed.begin();
-  for (Entry& old : std::span(entries_).subspan(1)) {
-    while (next != changed.end() && next->slots.last < old.slots.first) {
-      merged.push_back(std::move(*next++));
-    }
-    if (next == changed.end() || !next->slots.Overlaps(old.slots)) merged.push_back(std::move(old));
-  }
-  std::move(next, changed.end(), std::back_inserter(merged));
-  Replace(std::move(merged));
-}
-
-void SlotRoutes::Refresh() {
-  has_doubts_ = filling_ = changing_ = false;
-  for (Entry& entry : entries_) {
-    changing_ |= entry.changing;
-    for (RouteMember& member : entry.route) {
-      Remote& preferred = member.shard->Preferred();
-      if (std::exchange(member.remote, &preferred) != &preferred) preferred.Open();
-      member.complete = !member.filling;
-      filling_ |= member.filling;
-    }
-  }
+uint64_t SlotRoutes::ReachedBy(Slot slot) const {
+  return route_of_slot_[slot] < reached_.size() ? reached_[route_of_slot_[slot]] : 0;
 }
 
 void SlotRoutes::Doubt(const Request& request, const Remote& remote) {
-  has_doubts_ = true;
+  is_exact_ = false;
   for (RouteMember& member : Of(request.slot)) {
     member.complete &= member.RemoteFor(request) != &remote;
   }
 }
 
 void SlotRoutes::SetOwner(Slot slot, Remote& owner) {
-  auto entry = std::ranges::find_if(entries_, [&](const Entry& candidate) {
-    return candidate.route.size() == 1 && candidate.route[0].remote == &owner;
+  auto route = std::ranges::find_if(routes_, [&](const Route& candidate) {
+    return candidate.size() == 1 && candidate[0].remote == &owner;
   });
-  if (entry == entries_.end()) entry = entries_.insert(entry, {.route = {{&owner, &owner}}});
-  entry_of_slot_[slot] = static_cast<uint16_t>(entry - entries_.begin());
+  if (route == routes_.end()) route = routes_.insert(route, {{&owner, &owner, true}});
+  route_of_slot_[slot] = static_cast<uint16_t>(route - routes_.begin());
 }
 
 }  // namespace gimbal::client

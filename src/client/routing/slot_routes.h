@@ -14,11 +14,9 @@ namespace gimbal::client {
 
 struct RouteMember {
   Remote* shard;
-  // The shard's Preferred(), as it was when the map was last loaded.
+  // The shard's Preferred(), as it was when the map was loaded.
   Remote* remote;
-  // It can answer a read without asking another server, and has not redirected one since then.
-  bool complete = true;
-  bool filling = false;
+  bool complete;  // It can answer a read without asking another server.
 
   Remote* RemoteFor(const Request& request) const { return request.in_order ? shard : remote; }
 };
@@ -30,21 +28,21 @@ class SlotRoutes {
 
   // Each returns false, and changes nothing, if the reply is not a map or is an older one.
   bool LoadClusterSlots(const RespValue& reply, Remotes& remotes);
-  // The reply is the whole map, or what has changed since version().
   bool LoadGimbalMap(const RespValue& reply, Remotes& remotes);
 
   // Empty if nobody is known to hold the slot.
-  std::span<RouteMember> Of(Slot slot) { return entries_[entry_of_slot_[slot]].route; }
+  std::span<RouteMember> Of(Slot slot) { return routes_[route_of_slot_[slot]]; }
   // A version that the slot's log is known to have reached, or 0.
-  uint64_t ReachedBy(Slot slot) const { return entries_[entry_of_slot_[slot]].reached; }
+  uint64_t ReachedBy(Slot slot) const;
   // For a remote that has redirected a request. Until the next map, reads prefer the others.
   void Doubt(const Request& request, const Remote& remote);
   void SetOwner(Slot slot, Remote& owner);
 
-  bool loaded() const { return entries_.size() > 1; }
-  // Of Gimbal's map, or 0.
-  int64_t version() const { return version_; }
-  Instant loaded_whole_at() const { return loaded_whole_at_; }
+  bool loaded() const { return routes_.size() > 1; }
+  // The version of Gimbal's map that the routes are an exact copy of, if they are.
+  std::optional<int64_t> exact_version() const {
+    return is_exact_ ? std::optional(version_) : std::nullopt;
+  }
   // Whether some member was filling when the map was loaded.
   bool filling() const { return filling_; }
   // And whether some tablet was changing hands.
@@ -55,22 +53,16 @@ class SlotRoutes {
     SlotRange slots;
     Route route;
     uint64_t reached = 0;
-    bool changing = false;
   };
 
-  static std::optional<Entry> ReadTablet(const RespValue& tablet, Remotes& remotes);
-  void Replace(std::vector<Entry> entries);
-  // Keeps the entries that none of `changed` overlaps.
-  void Overlay(std::vector<Entry> changed);
-  // Forgets the doubts, and sums up the entries.
-  void Refresh();
+  bool Replace(std::vector<Entry> entries);
 
-  std::vector<Entry> entries_{1};  // The first is empty, and is for the slots that have none.
-  std::array<uint16_t, kSlotCount> entry_of_slot_{};
+  std::vector<Route> routes_{1};   // The first is empty.
+  std::vector<uint64_t> reached_;  // By route; the later ones may have none.
+  std::array<uint16_t, kSlotCount> route_of_slot_{};
   int64_t version_ = 0;
-  Instant loaded_whole_at_;
   int older_in_a_row_ = 0;
-  bool has_doubts_ = false;
+  bool is_exact_ = false;
   bool filling_ = false;
   bool changing_ = false;
 };

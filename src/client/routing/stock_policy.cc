@@ -8,7 +8,7 @@ namespace gimbal::client {
 namespace {
 
 // Jedis's timeout, and about go-redis's first backoff and ioredis's constant one.
-constexpr Duration kTimeout = 2s;
+constexpr Duration kPatience = 2s;
 constexpr Duration kBackoffFirst = 10ms;
 constexpr Duration kBackoffMax = 100ms;
 constexpr Duration kMapLifetime = 60s;
@@ -43,8 +43,8 @@ class StockPolicy final : public RoutingPolicy {
     return &owner;
   }
 
-  Duration Timeout(const Request& request) const override {
-    return request.progress.times_late == 0 ? kTimeout : kBackoffMax;
+  Duration Patience(const Request& request) const override {
+    return request.progress.times_late == 0 ? kPatience : kBackoffMax;
   }
 
   Duration Backoff(const Request& request, Duration /*hint*/) override {

@@ -1,5 +1,3 @@
-#include "command/arguments.h"
-#include "command/collection/collection.h"
 #include "command/data/handlers.h"
 #include "command/data/values.h"
 
@@ -13,40 +11,13 @@ std::optional<Record> FindSource(Args args, Transaction& transaction, Reply& rep
   return record;
 }
 
-// Returns the error, if there is one.
-std::string_view CopyValue(const Record& record, const Key& to, Transaction& transaction) {
-  if (!IdInHead(record)) {
-    transaction.Put(to, record.type, record.value, record.expires_at);
-    return {};
-  }
-  const collection::Kind kind = collection::HeadOf(record)->kind;
-  collection::Collection source(record.key, kind, record, transaction);
-  collection::Collection copy(to, kind, std::nullopt, transaction);
-  copy.SetDeadline(DeadlineOf(record));
-  source.VisitAll([&](const collection::Element& element) { copy.Put(element); });
-  const std::string_view error = source.Save();
-  return error.empty() ? copy.Save() : error;
+void MoveTo(std::string_view key, const Record& record, Transaction& transaction) {
+  if (key == record.key.bytes) return;
+  transaction.Put({key}, record.type, record.value, record.expires_at);
+  transaction.Delete(record.key);
 }
 
 }  // namespace
-
-void Copy(Args args, Transaction& transaction, Reply& reply) {
-  bool replaces = false;
-  for (size_t i = 3; i < args.size(); ++i) {
-    if (IsWord(args[i], "replace")) {
-      replaces = true;
-    } else if (!IsWord(args[i], "db") || ++i == args.size()) {
-      return reply.Error(kSyntaxError);
-    } else if (args[i] != "0") {
-      return reply.Error("ERR Copying to another database is not allowed in cluster mode");
-    }
-  }
-  if (args[1] == args[2]) return reply.Error("ERR source and destination objects are the same");
-  const std::optional<Record> record = transaction.Get({args[1]});
-  if (!record || (!replaces && transaction.Peek({args[2]}))) return reply.Integer(0);
-  const std::string_view error = CopyValue(*record, {args[2]}, transaction);
-  error.empty() ? reply.Integer(1) : reply.Error(error);
-}
 
 void Del(Args args, Transaction& transaction, Reply& reply) {
   int64_t deleted = 0;
@@ -66,7 +37,7 @@ void Exists(Args args, Transaction& transaction, Reply& reply) {
 void Rename(Args args, Transaction& transaction, Reply& reply) {
   const std::optional<Record> record = FindSource(args, transaction, reply);
   if (!record) return;
-  collection::RenameRecord(*record, {args[2]}, transaction);
+  MoveTo(args[2], *record, transaction);
   reply.Ok();
 }
 
@@ -74,13 +45,13 @@ void RenameNx(Args args, Transaction& transaction, Reply& reply) {
   const std::optional<Record> record = FindSource(args, transaction, reply);
   if (!record) return;
   if (transaction.Get({args[2]})) return reply.Integer(0);
-  collection::RenameRecord(*record, {args[2]}, transaction);
+  MoveTo(args[2], *record, transaction);
   reply.Integer(1);
 }
 
 void Type(Args args, Transaction& transaction, Reply& reply) {
   const std::optional<Record> record = transaction.Peek({args[1]});
-  reply.Simple(record ? TypeName(*record) : "none");
+  reply.Simple(record ? TypeName(record->type) : "none");
 }
 
 }  // namespace gimbal::handlers

@@ -3,8 +3,6 @@
 
 #include "base/slot.h"
 #include "command/arguments.h"
-#include "command/collection/collection.h"
-#include "command/collection/parts.h"
 #include "command/data/handlers.h"
 #include "command/scan_options.h"
 
@@ -29,27 +27,15 @@ std::optional<uint32_t> ParseCursor(std::string_view text) {
   return static_cast<uint32_t>(*cursor);
 }
 
-// Returns the error, if there is one.
-std::string_view CheckRecords(Slot slot, std::string_view run, Transaction& transaction) {
-  constexpr std::string_view kMalformed = "ERR the records are malformed, or not all of that slot";
-  const size_t run_bytes = run.size();
+bool AreUsersRecordsOf(Slot slot, std::string_view run) {
   while (const std::optional<Record> record = TakeRecord(run)) {
     if (record->key.space != KeySpace::kUser || record->IsTombstone() ||
-        (record->type == ValueType::kHash &&
-         !collection::IsLoadableHash(*record, transaction.meter())) ||
+        (record->type == ValueType::kHash && record->value.empty()) ||
         SlotOfKey(record->key.bytes) != slot) {
-      return kMalformed;
+      return false;
     }
-    if (record->type != ValueType::kCollection) continue;
-    // Loading a part can fail, and must then leave nothing written.
-    const bool is_alone = EncodedSize(*record) == run_bytes;
-    if (!collection::IsLoadable(*record, transaction.meter()) ||
-        (collection::IsPart(*record) && !is_alone)) {
-      return kMalformed;
-    }
-    if (!transaction.MayStoreCollections()) return collection::kNotUpgraded;
   }
-  return run.empty() ? "" : kMalformed;
+  return run.empty();
 }
 
 }  // namespace
@@ -76,17 +62,6 @@ void SlotDump(Args args, Transaction& transaction, Reply& reply) {
   reply.Bulk(run);
 }
 
-void KeyDump(Args args, Transaction& transaction, Reply& reply) {
-  const std::optional<collection::DumpCursor> cursor = collection::DumpCursor::Parse(args[2]);
-  if (!cursor) return reply.Error(kInvalidCursor);
-  const collection::DumpStep step = collection::DumpSome({args[1]}, *cursor, transaction);
-  if (!step.error.empty()) return reply.Error(step.error);
-  reply.Array(3);
-  reply.Bulk(step.next.ToString());
-  reply.Bulk(step.records);
-  reply.Bulk(args[1]);
-}
-
 void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
   const bool keeps_existing = IsWord(args[2], "NX");
   if (!keeps_existing && !IsWord(args[2], "REPLACE")) return reply.Error(kSyntaxError);
@@ -94,22 +69,15 @@ void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
   std::string joined;
   for (const std::string_view piece : args.subspan(3)) joined += piece;
   std::string_view run = joined;
-  std::string_view error = CheckRecords(SlotOfKey(args[1]), run, transaction);
-  if (!error.empty()) return reply.Error(error);
+  if (!AreUsersRecordsOf(SlotOfKey(args[1]), run)) {
+    return reply.Error("ERR the records are malformed, or not all of that slot");
+  }
   int64_t stored = 0;
   while (const std::optional<Record> record = TakeRecord(run)) {
-    if (record->ExpiredAt(transaction.Now())) continue;
-    const bool stays = keeps_existing && transaction.Peek(record->key);
-    if (collection::IsPart(*record)) {
-      error = collection::LoadPart(*record, /*discards=*/stays, transaction);
-      return error.empty() ? reply.Integer(stays ? 0 : 1) : reply.Error(error);
+    if (record->ExpiredAt(transaction.Now()) || (keeps_existing && transaction.Get(record->key))) {
+      continue;
     }
-    if (stays) continue;
-    if (record->type == ValueType::kCollection) {
-      collection::LoadWhole(*record, transaction);
-    } else {
-      transaction.Put(record->key, record->type, record->value, record->expires_at);
-    }
+    transaction.Put(record->key, record->type, record->value, record->expires_at);
     ++stored;
   }
   reply.Integer(stored);

@@ -134,7 +134,7 @@ void ReplyConflict(Version current, Reply& reply) {
 }  // namespace
 
 void GetV(Args args, Transaction& transaction, Reply& reply) {
-  const Found found = FindString(args[1], transaction, reply);
+  const Found found = Find(args[1], ValueType::kString, transaction, reply);
   if (found.refused) return;
   if (!found.record) return reply.Nil();
   reply.Array(2);

@@ -19,7 +19,7 @@ struct MultiState {
   // A WATCH failed, so EXEC behaves as if a key had changed.
   bool watch_failed = false;
 
-  // The slot of the keys that are watched and queued.
+  // Of the keys watched and queued.
   std::optional<Slot> slot;
   bool cross_slot = false;
   bool writes = false;
@@ -29,7 +29,7 @@ struct MultiState {
   size_t queued_count = 0;
   // Each key, then its stamp.
   std::vector<std::string> watched;
-  // The size of all that has been queued or watched.
+  // Of all that has been queued or watched.
   size_t bytes = 0;
 
   // Returns false, and counts nothing, if the transaction would become too large.
@@ -39,7 +39,7 @@ struct MultiState {
            (watched.capacity() - watched.size()) * sizeof(std::string);
   }
   void AddSlot(Slot added) { cross_slot |= slot.emplace(slot.value_or(added)) != added; }
-  // Resets the state and returns the old one. Unlike an assignment, this leaves no buffer behind.
+  // Unlike an assignment, this leaves no buffer behind.
   MultiState End() { return std::exchange(*this, {}); }
 };
 

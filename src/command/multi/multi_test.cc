@@ -39,8 +39,6 @@ TEST(Multi, WritesNothingIfItWouldWriteTooMuch) {
 
 TEST(Multi, DoesNothingIfItWouldTakeTooLong) {
   FakeNode node;
-  // So that the hash stays one record, which is costly to search.
-  node.upgraded = false;
   std::vector<std::string> words{"hset", "{k}hash"};
   for (int i = 0; i < 90'000; ++i) words.insert(words.end(), {std::to_string(i), "v"});
   node.Run(std::vector<std::string_view>(words.begin(), words.end()));

@@ -56,10 +56,15 @@ void ClusterInfo(NodeCall& call) { call.map_replies.Write(Kind::kInfo, call.repl
 
 void GimbalMap(NodeCall& call) {
   if (call.args.size() > 3) return call.reply.Error(kSyntaxError);
-  if (call.args.size() == 2) return call.map_replies.Write(Kind::kGimbal, call.reply);
-  if (const std::optional<int64_t> known = IntegerArgument(call.args[2], call.reply)) {
-    WriteMapChanges(call.node.Map(), static_cast<MapVersion>(*known), call.reply);
+  if (call.args.size() == 3) {
+    const std::optional<int64_t> known = IntegerArgument(call.args[2], call.reply);
+    if (!known) return;
+    if (std::cmp_equal(*known, call.node.Map().version())) {
+      call.reply.Array(1);
+      return call.reply.Integer(*known);
+    }
   }
+  call.map_replies.Write(Kind::kGimbal, call.reply);
 }
 
 void ClusterMyId(NodeCall& call) {

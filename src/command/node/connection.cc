@@ -173,16 +173,8 @@ void ClientCapa(NodeCall& call) {
   call.reply.Ok();
 }
 
-void ClientTracking(NodeCall& call) {
-  if (IsWord(call.args[2], "off")) return call.reply.Ok();
-  call.reply.Error("ERR CLIENT TRACKING is unsupported in Gimbal: turn client-side caching off");
-}
-
 void GimbalMultiplex(NodeCall& call) {
-  const bool small_only = call.args.size() == 3 && IsWord(call.args[2], "small");
-  if (call.args.size() > 2 && !small_only) return call.reply.Error(kSyntaxError);
   call.client.multiplexed = true;
-  call.client.small_only = small_only;
   call.reply.Ok();
 }
 

@@ -13,8 +13,7 @@ namespace handlers {
 
 // connection.cc
 NodeHandler Ok, Ping, Echo, Quit, Select, Hello, Auth, ReadOnly, ReadWrite;
-NodeHandler ClientId, ClientGetName, ClientSetName, ClientSetInfo, ClientCapa, ClientTracking,
-    ClientInfo;
+NodeHandler ClientId, ClientGetName, ClientSetName, ClientSetInfo, ClientCapa, ClientInfo;
 NodeHandler GimbalMultiplex;
 
 // cluster.cc
@@ -22,9 +21,9 @@ NodeHandler ClusterSlots, ClusterShards, ClusterNodes, ClusterInfo, ClusterMyId,
 NodeHandler GimbalMap, GimbalDigest;
 
 // server.cc
-NodeHandler Info, ConfigGet, ShowRole, Time;
+NodeHandler Info, ConfigGet, ShowRole;
 
-// keyspace.cc
+// sweeps.cc
 NodeHandler Scan, GimbalScan, FlushAll, DbSize, Wait;
 
 // slow_log.cc

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <map>
 #include <span>
 #include <vector>
@@ -30,36 +29,14 @@ Endpoints LiveMembers(const Tablet& tablet, const ClusterMap& map) {
   return members;
 }
 
-Endpoint AsReplica(Endpoint member) {
-  member.role = Role::kBackup;
-  return member;
-}
-
 // Some clients refuse a map with a gap, and none does anything useful with a dead address. So the
 // primary is the first live member, which is about to be made owner if it is not yet; with none,
 // it is this shard, which will say what is wrong.
-//
-// A read at a backup that is filling may wait for a pull, so that backup is left out. Some clients
-// fail if the number of replicas drops, so a complete primary's own second address takes its place.
 Endpoints ShownMembers(const Tablet& tablet, const NodeView& node) {
-  const Endpoints live = LiveMembers(tablet, node.Map());
-  if (live.empty()) return {{node.Self(), &node.Server()}};
-  Endpoints shown{live.front()};
-  if (node.Listing() == ReplicaListing::kOwnAddress) return {live.front(), AsReplica(live.front())};
-
-  const auto is_filling = [&](const Endpoint& member) {
-    return Includes(tablet.filling, member.id);
-  };
-  const auto backups = std::span(live).subspan(1);
-  for (const Endpoint& backup : backups) {
-    if (!is_filling(backup)) shown.push_back(AsReplica(backup));
-  }
-  const size_t wanted = std::min<size_t>(live.size(), kCopies);
-  if (shown.size() < wanted && !is_filling(live.front())) shown.push_back(AsReplica(live.front()));
-  for (const Endpoint& backup : backups) {
-    if (shown.size() < wanted && is_filling(backup)) shown.push_back(AsReplica(backup));
-  }
-  return shown;
+  Endpoints members = LiveMembers(tablet, node.Map());
+  if (members.empty()) members.push_back({node.Self(), &node.Server()});
+  for (Endpoint& backup : std::span(members).subspan(1)) backup.role = Role::kBackup;
+  return members;
 }
 
 struct Primary {
@@ -130,7 +107,7 @@ void WriteShardNode(const Endpoint& member, Reply& reply) {
   field("endpoint", member.server->host);
   field("role", member.role == Role::kPrimary ? "master" : "replica");
   reply.Bulk("replication-offset");
-  reply.Integer(kReplicationOffset);
+  reply.Integer(0);
   field("health", "online");
 }
 
@@ -148,9 +125,8 @@ void WriteShards(const NodeView& node, Reply& reply) {
   }
 }
 
-// This format gives a replica one primary for all its slots, so it cannot show whom a shard backs
-// up. Each second address is shown as the replica of its own shard, all of whose slots it can
-// serve.
+// This format gives a replica one primary for all its slots, so it cannot show backups. But it must
+// have a line for the node that is asked.
 template <Role kAsked>
 void WriteNodes(const NodeView& node, Reply& reply) {
   std::string text;
@@ -162,15 +138,17 @@ void WriteNodes(const NodeView& node, Reply& reply) {
                    endpoint.server->PeerPort(endpoint.id.shard), myself ? "myself," : "",
                    flags_and_primary, node.Map().version());
   };
+  if (kAsked == Role::kBackup) {
+    begin_line({node.Self(), &node.Server(), kAsked},
+               "slave " + ClientNodeId(node.Self(), Role::kPrimary));
+    text.push_back('\n');
+  }
   for (const auto& [id, primary] : Primaries(node)) {
     begin_line(primary.endpoint, "master -");
     for (const SlotRange range : primary.ranges) {
       fmt::format_to(out, " {}", range.first);
       if (range.last != range.first) fmt::format_to(out, "-{}", range.last);
     }
-    text.push_back('\n');
-    if (node.Listing() == ReplicaListing::kNone) continue;
-    begin_line(AsReplica(primary.endpoint), "slave " + primary.endpoint.ClientId());
     text.push_back('\n');
   }
   reply.Text(text);
@@ -193,21 +171,24 @@ void WriteInfo(const NodeView& node, Reply& reply) {
                   CountWithSlots(primaries), map.version()));
 }
 
-void WriteGimbalTablet(const Tablet& tablet, const ClusterMap& map, Reply& reply) {
-  const Endpoints members = LiveMembers(tablet, map);
-  reply.Array(5);
-  WriteRange(tablet.slots, reply);
-  reply.Integer(static_cast<int64_t>(tablet.epoch));
-  reply.Array(members.size());
-  for (const Endpoint& member : members) {
-    reply.Array(3);
-    WriteAddress(member, reply);
-    reply.Integer(Includes(tablet.filling, member.id) ? 1 : 0);
+void WriteGimbalMap(const NodeView& node, Reply& reply) {
+  const ClusterMap& map = node.Map();
+  reply.Array(3);
+  reply.Integer(static_cast<int64_t>(map.version()));
+  reply.Array(map.tablets().size());
+  for (const Tablet& tablet : map.tablets()) {
+    const Endpoints members = LiveMembers(tablet, map);
+    reply.Array(5);
+    WriteRange(tablet.slots, reply);
+    reply.Integer(static_cast<int64_t>(tablet.epoch));
+    reply.Array(members.size());
+    for (const Endpoint& member : members) {
+      reply.Array(3);
+      WriteAddress(member, reply);
+      reply.Integer(Includes(tablet.filling, member.id) ? 1 : 0);
+    }
+    reply.Integer(static_cast<int64_t>(tablet.Reached()));
   }
-  reply.Integer(static_cast<int64_t>(tablet.Reached()));
-}
-
-void WriteLiveServers(const ClusterMap& map, Reply& reply) {
   reply.Array(std::ranges::count_if(map.servers(),
                                     [&](const auto& entry) { return map.IsLive(entry.first); }));
   for (const auto& [id, server] : map.servers()) {
@@ -217,8 +198,6 @@ void WriteLiveServers(const ClusterMap& map, Reply& reply) {
     reply.Integer(server.shards);
   }
 }
-
-void WriteGimbalMap(const NodeView& node, Reply& reply) { WriteMapChanges(node.Map(), 0, reply); }
 
 // In the order of MapReplies::Kind.
 constexpr std::array kWriters{
@@ -236,17 +215,6 @@ std::string ClientNodeId(NodeId node, Role role) {
 
 uint16_t PortOfRole(const ServerInfo& server, uint16_t shard, Role role) {
   return role == Role::kBackup ? server.PeerPort(shard) : server.ClientPort(shard);
-}
-
-void WriteMapChanges(const ClusterMap& map, MapVersion known, Reply& reply) {
-  const auto has_changed = [&](const Tablet& tablet) { return map.ChangedSince(tablet, known); };
-  reply.Array(3);
-  reply.Integer(static_cast<int64_t>(map.version()));
-  reply.Array(std::ranges::count_if(map.tablets(), has_changed));
-  for (const Tablet& tablet : map.tablets()) {
-    if (has_changed(tablet)) WriteGimbalTablet(tablet, map, reply);
-  }
-  map.ServersChangedSince(known) ? WriteLiveServers(map, reply) : reply.Array(0);
 }
 
 void MapReplies::Write(Kind kind, Reply& reply) {

@@ -8,15 +8,9 @@
 
 namespace gimbal {
 
-// What every node gives as its offset. Clients take a replica at 0 for one that has no data yet.
-inline constexpr int kReplicationOffset = 1;
-
 // The 40 hexadecimal digits, and the port, by which clients know a shard in one of its roles.
 std::string ClientNodeId(NodeId node, Role role);
 uint16_t PortOfRole(const ServerInfo& server, uint16_t shard, Role role);
-
-// The reply to GIMBAL MAP for a client that has version `known`, or 0 for the whole map.
-void WriteMapChanges(const ClusterMap& map, MapVersion known, Reply& reply);
 
 // The cluster map as clients see it.
 // Thousands of clients ask at once after a change, so each reply is made once for each map.
@@ -44,7 +38,7 @@ class MapReplies {
   };
 
   const NodeView& node_;
-  // The cached replies by kind, each in RESP2 and in RESP3.
+  // By kind, then RESP2 and RESP3.
   std::array<std::array<Cached, 2>, static_cast<size_t>(Kind::kCount)> cache_;
 };
 

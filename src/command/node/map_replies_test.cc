@@ -9,7 +9,6 @@
 namespace gimbal {
 namespace {
 
-using testing::EndsWith;
 using testing::HasSubstr;
 using testing::Not;
 
@@ -85,7 +84,7 @@ TEST_F(MapRepliesTest, AShardHasAnAddressAndAnIdForEachRole) {
 
 TEST_F(MapRepliesTest, EachAddressKnowsWhichItIs) {
   const std::string id = ClientNodeId(Node(1), Role::kBackup);
-  const auto requests = {"cluster myid", "info"};
+  const auto requests = {"cluster myid", "cluster nodes", "info"};
   for (const char* request : requests) EXPECT_THAT(node_(request), Not(HasSubstr(id))) << request;
   EXPECT_EQ(node_("role"), "*3\r\n$6\r\nmaster\r\n:0\r\n*0\r\n");
 
@@ -98,69 +97,17 @@ TEST_F(MapRepliesTest, EachAddressKnowsWhichItIs) {
   EXPECT_EQ(node_("role"), "*5\r\n$5\r\nslave\r\n$2\r\nh1\r\n:7000\r\n$9\r\nconnected\r\n:0\r\n");
 }
 
-TEST_F(MapRepliesTest, ClusterNodesGivesEachPrimaryAReplicaThatServesAllItsSlots) {
-  EXPECT_THAT(node_("cluster nodes"),
-              HasSubstr(ClientNodeId(Node(2), Role::kBackup) + " h2:7001@7001 slave " +
-                        ClientNodeId(Node(2), Role::kPrimary)));
-  EXPECT_THAT(node_("info"), Not(HasSubstr("master_repl_offset:0")));
-}
-
-TEST_F(MapRepliesTest, TheOwnerTakesThePlaceOfAFillingBackup) {
-  const auto shown = [&](const Nodes& members, const Nodes& filling) {
-    const MapVersion version = node_.map.version();
-    const Tablet all{.slots = kAllSlots, .epoch = Epoch{9}, .members = members, .filling = filling};
-    CHECK(node_.map.Apply({.cluster = 9, .from = version, .to = version + 1, .tablets = {all}}));
-    const std::string slots = node_("cluster slots");
-    std::string hosts;
-    for (size_t at = 0; (at = slots.find("\nh", at + 1)) != std::string::npos;)
-      hosts += slots[at + 2];
-    return hosts;
-  };
-  EXPECT_EQ(shown({Node(1), Node(2), Node(3)}, {Node(2)}), "131");
-  EXPECT_EQ(shown({Node(1), Node(2), Node(3), Node(4)}, {Node(4)}), "123");
-  EXPECT_EQ(shown({Node(1), Node(2), Node(3)}, {Node(1), Node(2), Node(3)}), "123");
-  node_.listing = ReplicaListing::kOwnAddress;
-  EXPECT_EQ(shown({Node(1), Node(2), Node(3)}, {}), "11");
-}
-
 TEST_F(MapRepliesTest, GimbalMapSaysWhoIsFilling) {
   EXPECT_THAT(node_("gimbal map"),
               HasSubstr("*5\r\n:100\r\n:16383\r\n:5\r\n*3\r\n*3\r\n$2\r\nh2\r\n:7000\r\n:1\r\n"
                         "*3\r\n$2\r\nh3\r\n:7000\r\n:0\r\n"));
 }
 
-TEST_F(MapRepliesTest, GimbalMapSendsOnlyWhatHasChangedSinceTheKnownVersion) {
-  ClusterMap& map = node_.map;
-  const auto changes_since = [&](MapVersion known) {
-    return node_("gimbal map " + std::to_string(known));
-  };
-  const auto apply = [&](MapUpdate update) {
-    update.cluster = map.cluster();
-    update.from = map.version();
-    update.to = map.version() + 1;
-    ASSERT_TRUE(map.Apply(update));
-  };
-  const MapVersion first = map.version();
-  EXPECT_EQ(changes_since(0), node_("gimbal map"));
-  EXPECT_THAT(changes_since(first), EndsWith("\r\n*0\r\n*0\r\n"));
-
-  Tablet low = map.tablets().back();
-  Tablet high = low;
-  low.slots.last = 199;
-  high.slots.first = 200;
-  apply({.tablets = {low, high}});
-  high.filling.clear();
-  apply({.tablets = {high}});
-  EXPECT_THAT(changes_since(first), HasSubstr("*2\r\n*5\r\n:100\r\n:199\r\n"));
-  EXPECT_THAT(changes_since(first + 1), HasSubstr("*1\r\n*5\r\n:200\r\n:16383\r\n"));
-  EXPECT_THAT(changes_since(first + 1), EndsWith("*0\r\n"));
-
-  // A tablet lists only its live members, so it changes with them.
-  ServerInfo lost = *map.FindServer(low.Owner().server);
-  lost.state = ServerState::kDown;
-  apply({.servers = {lost}});
-  EXPECT_THAT(changes_since(first + 2), HasSubstr("*5\r\n:100\r\n:199\r\n"));
-  EXPECT_THAT(changes_since(first + 2), Not(EndsWith("*0\r\n")));
+TEST_F(MapRepliesTest, GimbalMapIsNotSentAgainToAClientThatKnowsIt) {
+  const std::string whole = node_("gimbal map");
+  const std::string version = std::to_string(node_.map.version());
+  EXPECT_EQ(node_("gimbal map " + version), "*1\r\n:" + version + "\r\n");
+  EXPECT_EQ(node_("gimbal map 1" + version), whole);
 }
 
 TEST_F(MapRepliesTest, DigestsAreHexOrNil) {

@@ -1,7 +1,6 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
-#include <initializer_list>
 #include <utility>
 #include <vector>
 
@@ -26,46 +25,6 @@ std::string Replication(const NodeCall& call) {
                      call.node.Server().host, PortOf(call, Role::kPrimary));
 }
 
-std::string Stats(const NodeFacts& facts) {
-  const RequestStats& requests = facts.requests;
-  std::string lines;
-  for (const auto& [name, value] : std::initializer_list<std::pair<std::string_view, uint64_t>>{
-           {"total_connections_received", facts.connections_made},
-           {"total_commands_processed", facts.commands},
-           {"total_net_input_bytes", requests.bytes_received},
-           {"total_net_output_bytes", requests.bytes_sent},
-           {"expired_keys", requests.expired_keys},
-           {"evicted_keys", 0},
-           {"keyspace_hits", requests.hits},
-           {"keyspace_misses", requests.misses},
-           {"total_error_replies", requests.errors.Total()},
-           {"gimbal_stalls", facts.stalls},
-           {"gimbal_longest_slice_usec", facts.longest_slice / 1us}}) {
-    lines += fmt::format("{}:{}\r\n", name, value);
-  }
-  return lines;
-}
-
-std::string CommandStats(const RequestStats& requests) {
-  std::string lines;
-  for (const CommandCounts::Entry& entry : requests.commands) {
-    lines += fmt::format("cmdstat_{}:calls={},usec={},usec_per_call={:.2f}\r\n",
-                         NameOf(*entry.command), entry.calls, entry.time / 1us,
-                         entry.time / 1.0us / static_cast<double>(entry.calls));
-  }
-  return lines;
-}
-
-std::string ErrorStats(const ErrorCounts& errors) {
-  std::string lines;
-  for (size_t kind = 0; kind < ErrorCounts::kKinds.size(); ++kind) {
-    const uint64_t count = errors.counts()[kind];
-    if (count > 0)
-      lines += fmt::format("errorstat_{}:count={}\r\n", ErrorCounts::kKinds[kind], count);
-  }
-  return lines;
-}
-
 Settings InfoSections(const NodeCall& call) {
   const NodeView& node = call.node;
   const NodeFacts facts = node.Facts();
@@ -81,17 +40,16 @@ Settings InfoSections(const NodeCall& call) {
       {"Memory", fmt::format("used_memory:{}\r\nmaxmemory:{}\r\nmaxmemory_policy:noeviction\r\n",
                              facts.memory_used, server.memory_budget)},
       {"Persistence", "loading:0\r\n"},
-      {"Stats", Stats(facts)},
-      {"Replication",
-       Replication(call) +
-           fmt::format("connected_slaves:0\r\nmaster_repl_offset:{}\r\n", kReplicationOffset)},
-      {"Commandstats", CommandStats(facts.requests)},
-      {"Errorstats", ErrorStats(facts.requests.errors)},
+      {"Stats", fmt::format("total_connections_received:{}\r\ntotal_commands_processed:{}\r\n"
+                            "evicted_keys:0\r\n"
+                            "gimbal_stalls:{}\r\ngimbal_longest_slice_usec:{}\r\n",
+                            facts.connections_made, facts.commands, facts.stalls,
+                            facts.longest_slice / 1us)},
+      {"Replication", Replication(call) + "connected_slaves:0\r\nmaster_repl_offset:0\r\n"},
       {"Cluster", "cluster_enabled:1\r\n"},
-      {"Keyspace",
-       facts.keys == 0 || call.AtBackup()
-           ? ""
-           : fmt::format("db0:keys={},expires={},avg_ttl=0\r\n", facts.keys, facts.expiring_keys)},
+      {"Keyspace", facts.keys == 0 || call.AtBackup()
+                       ? ""
+                       : fmt::format("db0:keys={},expires=0,avg_ttl=0\r\n", facts.keys)},
   };
 }
 
@@ -120,11 +78,10 @@ void Info(NodeCall& call) {
   const auto wants = [&](std::string_view name) {
     return std::ranges::any_of(wanted, [&](std::string_view word) { return IsWord(word, name); });
   };
-  const bool all = wants("all") || wants("everything");
-  const bool usual = wanted.empty() || wants("default");
+  const bool all = wanted.empty() || wants("all") || wants("default") || wants("everything");
   std::string text;
   for (const auto& [title, lines] : InfoSections(call)) {
-    if (all || wants(title) || (usual && title != "Commandstats")) {
+    if (all || wants(title)) {
       text += fmt::format("{}# {}\r\n{}", text.empty() ? "" : "\r\n", title, lines);
     }
   }
@@ -149,8 +106,6 @@ void ConfigGet(NodeCall& call) {
     call.reply.Bulk(value);
   }
 }
-
-void Time(NodeCall& call) { ReplyTime(call.node.clock(), call.reply); }
 
 void ShowRole(NodeCall& call) {
   Reply& reply = call.reply;

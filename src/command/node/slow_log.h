@@ -15,14 +15,14 @@ namespace gimbal {
 // Commands themselves take microseconds, and timing each would slow them all.
 class SlowLog {
  public:
-  // Both limits are Redis's defaults.
+  // Both as in Redis by default.
   static constexpr Duration kThreshold = 10ms;
   static constexpr size_t kEntriesMax = 128;
 
   struct Entry {
     WallMs answered_at = 0;
     Duration waited{};
-    // The name from the command table. A write's arguments are not kept while it commits.
+    // Of a row of the table. A write's arguments are not kept while it commits.
     std::string_view command;
     Slot slot = 0;
     std::string client_name;

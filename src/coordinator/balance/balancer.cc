@@ -4,15 +4,13 @@
 #include <utility>
 
 #include "coordinator/balance/goals.h"
-#include "coordinator/balance/shard_work.h"
-#include "coordinator/placement/refusal.h"
+#include "coordinator/decide/refusal.h"
 
 namespace gimbal::coordination {
 namespace {
 
 constexpr Duration kRoundInterval = 500ms;
-// A server or shard must be far from its share for this long before the balancer acts. A shorter
-// burst would be over before a move could help.
+// A shorter burst would be over before a move could help.
 constexpr Duration kUnevenFor = 3s;
 // Faults come in groups, and a move across a cut that nobody has noticed yet stalls its slots. So
 // even an operator's rebalance that is under way waits this long after a repair.
@@ -35,37 +33,36 @@ void Balancer::Trigger::Observe(const Levels& levels, Instant now) {
 
 void Balancer::Review() {
   const Instant now = context_.clock.Now();
-  // This is checked at every call, because a small repair can begin and end between two rounds.
+  // At every call: a small repair can begin and end between two rounds.
   const bool repairing =
       MustYieldToRepair() || context_.detector.network() >= NetworkState::kDisrupted;
   if (repairing) calm_at_ = now + kCalmFor;
   if (now < next_round_ || context_.map().tablets().empty()) return;
   next_round_ = now + kRoundInterval;
   overloaded_.clear();
-  speeds_.Observe(context_);
   const bool on = (context_.map().balancer_on() || asked_) && now >= calm_at_;
-  // Room for a repair is made only while no earlier step is under way, because a copy that is being
-  // moved away still counts in its server's memory.
+  // A copy that is on its way out is not yet off its server's account, so one step waits for the
+  // last.
   const bool makes_room = now >= calm_at_ && HasARepairThatWaitsForMemory() && !IsMoving();
   if (repairing || (!on && !HasCopiesToDrain() && !makes_room)) {
-    memory_ = work_ = present_work_ = {};
+    memory_ = ownership_ = present_requests_ = {};
     return;
   }
 
-  Plan plan(context_, speeds_, moves_.Pinned(), Plan::Pace::kLimited);
+  Plan plan(context_, moves_.Pinned(), Plan::Pace::kLimited);
   if (makes_room) PlanRoomForRepairs(plan);
   if (WaitsForAScan()) {
     PlanOnlyRelief(plan);
     return plan.CarryOut(moves_);
   }
-  present_work_ = {};
+  present_requests_ = {};
   PlanDrains(plan).IgnoreError();  // Room may yet be made; the server stays draining meanwhile.
   if (on) {
     PlanSeparation(plan);
     PlanLevels(plan);
   }
   if (on && plan.steps().empty() && !IsMoving()) {
-    memory_.pulled = work_.pulled = {};
+    memory_.pulled = ownership_.pulled = {};
     asked_ = false;
     if (context_.map().balancer_on()) PlanGathering(plan);
   }
@@ -73,44 +70,36 @@ void Balancer::Review() {
 }
 
 void Balancer::PlanLevels(Plan& plan) {
-  // A drain changes every server's share, so memory is not evened out until it ends.
+  // A drain is changing everyone's share, so memory waits for it.
   const bool draining = std::ranges::any_of(context_.map().servers(), [&](const auto& entry) {
     return entry.second.state == ServerState::kDraining &&
-           plan.census().Of(entry.first).tablets > 0;
+           !plan.census().Of(entry.first).peers.empty();
   });
   const Instant now = context_.clock.Now();
   memory_.Observe(MemoryLevels(plan), now);
   if ((asked_ || !memory_.pulled.empty()) && !draining) {
     PlanMemory(plan, [&](NodeId id) { return asked_ || memory_.pulled.contains(id); });
   }
-  work_.Observe(ShardWork(plan).levels(), now);
-  if (!asked_ && work_.pulled.empty()) return;
-  const Levels before = MemoryLevels(plan);
-  PlanWork(plan, [&](NodeId id) { return asked_ || work_.pulled.contains(id); });
-  // If the steps for work have put a server well over its share of the data, that is not chance. So
-  // it is evened out without first having to be an outlier for a while.
-  const Levels after = MemoryLevels(plan);
-  for (const auto& [id, amount, share] : after.all()) {
-    const bool gained = amount >= before.Find(id)->amount + 1;
-    if (gained && amount > share && after.IsOff(id)) memory_.pulled.insert(id);
+  ownership_.Observe(OwnershipLevels(plan), now);
+  if (asked_ || !ownership_.pulled.empty()) {
+    PlanOwnership(plan, [&](NodeId id) { return asked_ || ownership_.pulled.contains(id); });
   }
 }
 
-// During a scan, only overloaded shards are relieved. The scan may then miss keys, but late
-// requests would be worse.
+// Late requests are worse than a scan that misses keys.
 void Balancer::PlanOnlyRelief(Plan& plan) {
   const Instant now = context_.clock.Now();
-  const ShardWork present = ShardWork::AtPresent(plan);
-  present_work_.Observe(present.levels(), now);
-  for (const NodeId id : present_work_.pulled) {
-    if (present.IsOverloaded(id)) overloaded_.insert(id);
+  const Levels present = PresentRequestLevels(plan);
+  present_requests_.Observe(present, now);
+  for (const NodeId id : present_requests_.pulled) {
+    if (IsOverloaded(plan, present, id)) overloaded_.insert(id);
   }
 
   memory_ = {};
-  work_.Observe(ShardWork(plan).levels(), now);
-  if (work_.pulled.empty()) return;
-  const auto is_pulled = [&](NodeId id) { return work_.pulled.contains(id); };
-  PlanWork(plan, is_pulled, Givers::kOverloaded);
+  ownership_.Observe(OwnershipLevels(plan), now);
+  if (ownership_.pulled.empty()) return;
+  const auto is_pulled = [&](NodeId id) { return ownership_.pulled.contains(id); };
+  PlanOwnership(plan, is_pulled, Givers::kOverloaded);
 }
 
 absl::StatusOr<std::vector<PlannedMove>> Balancer::Rebalance(bool dry_run) {
@@ -118,12 +107,12 @@ absl::StatusOr<std::vector<PlannedMove>> Balancer::Rebalance(bool dry_run) {
     return Refusal("there are no tablets before `gimbal init`");
   }
   if (MustYieldToRepair()) return Refusal("tablets are being repaired");
-  Plan plan(context_, speeds_, moves_.Pinned(), Plan::Pace::kUnlimited);
+  Plan plan(context_, moves_.Pinned(), Plan::Pace::kUnlimited);
   PlanDrains(plan).IgnoreError();
   PlanSeparation(plan);
   const auto anyone = [](NodeId) { return true; };
   PlanMemory(plan, anyone);
-  PlanWork(plan, anyone);
+  PlanOwnership(plan, anyone);
   std::vector<PlannedMove> steps = plan.steps();
   if (!dry_run && !steps.empty()) {
     context_.events.Add("balancer", "rebalancing: an operator asked");
@@ -161,7 +150,7 @@ absl::Status Balancer::Drain(const std::string& name) {
   const Context supposed{context_.clock, context_.reports,   context_.detector,
                          context_.load,  context_.latencies, trial,
                          context_.events};
-  Plan plan(supposed, speeds_, {}, Plan::Pace::kUnlimited);
+  Plan plan(supposed, {}, Plan::Pace::kUnlimited);
   if (absl::Status status = PlanDrains(plan); !status.ok()) return status;
 
   roster_.SetDraining(id, true);
@@ -190,15 +179,14 @@ std::set<Slot> Balancer::HandoversThatWait() const {
   return waiting;
 }
 
-// A rebalance that an operator asked for does not wait for a scan, and neither does a drain.
+// An operator's orders do not wait.
 bool Balancer::WaitsForAScan() const {
   const std::optional<Duration> scanned_for = context_.reports.ScannedFor();
   return scanned_for && *scanned_for < kScanWaitMax && !asked_ && !HasCopiesToDrain();
 }
 
-// The balancer yields to most repairs. It does not yield to one that waits for lost copies, which
-// may take days. Nor does it yield to one that waits for memory, since moving other tablets may
-// make the room.
+// Not to one that has to wait for lost copies, which may take days; nor to one that waits for
+// memory, since moving other tablets may make the room.
 bool Balancer::MustYieldToRepair() const {
   return std::ranges::any_of(context_.map().tablets(), [&](const Tablet& tablet) {
     const bool refilling = context_.IsCopying(tablet) && context_.map().IsRestoring(tablet);

@@ -9,10 +9,9 @@
 
 #include "coordinator/balance/levels.h"
 #include "coordinator/balance/plan.h"
-#include "coordinator/balance/speeds.h"
-#include "coordinator/placement/context.h"
-#include "coordinator/reconcile/moves.h"
-#include "coordinator/reconcile/roster.h"
+#include "coordinator/decide/context.h"
+#include "coordinator/decide/moves.h"
+#include "coordinator/decide/roster.h"
 
 namespace gimbal::coordination {
 
@@ -55,13 +54,12 @@ class Balancer {
   const Context& context_;
   Roster& roster_;
   Moves& moves_;
-  Speeds speeds_;
   Instant next_round_;
   Instant calm_at_ = Instant::min();
   Trigger memory_;
-  Trigger work_;
+  Trigger ownership_;
   // Only during a scan: who is over its share with the handovers that wait, and who by too much.
-  Trigger present_work_;
+  Trigger present_requests_;
   std::set<NodeId> overloaded_;
   // An operator has asked for a rebalance, which is not yet finished.
   bool asked_ = false;

@@ -1,57 +1,40 @@
 // The goals that concern where copies are.
 
 #include <algorithm>
-#include <iterator>
-#include <map>
-#include <span>
-#include <string_view>
 #include <tuple>
-#include <vector>
 
 #include "base/marks.h"
 #include "coordinator/balance/goals.h"
-#include "coordinator/balance/shard_work.h"
-#include "coordinator/placement/proposal.h"
-#include "coordinator/placement/refusal.h"
-#include "coordinator/reconcile/succession.h"
+#include "coordinator/decide/proposal.h"
+#include "coordinator/decide/refusal.h"
+#include "coordinator/decide/succession.h"
 
 namespace gimbal::coordination {
 namespace {
 
-// A step that evens out memory may take a shard past the bound on peers only if the giver holds at
-// least this multiple of its share of the data.
+// Of its share. Only to relieve a server as full as this may anyone get too many peers.
 constexpr double kOutranksPeersFrom = 1.25;
-// A server that holds over this multiple of its share of the data may give away a backup's copy
-// even if that makes the work uneven, provided that handovers could mend that.
-constexpr double kOutranksWorkFrom = 1.1;
 // A tablet that a repair has just changed is not moved again at once to make room for another.
 constexpr Duration kRestBeforeShedding = 5s;
 
-// How many peers a step may give to the members: no new one, up to the bound, or any number.
-enum class Peers { kSame, kBounded, kAny };
+// Whether a step must keep within the bound on peers.
+enum class Peers { kBounded, kAny };
 
-// Returns how many more tablets the server can take within the bound on peers, and at least 1. Each
-// may bring a shard the tablet's other members as new peers.
+// Each piece that a server takes may bring it the tablet's other members as new peers.
 size_t PiecesLeftFor(const Share& taker) {
-  size_t pieces = 0;
-  for (const Share::Shard& shard : taker.shards) {
-    pieces += (kPeersMax - std::min(kPeersMax, shard.peers.size())) / (kCopies - 1);
-  }
-  return std::max<size_t>(1, pieces);
+  return std::max<size_t>(1, (kPeersMax - std::min(kPeersMax, taker.peers.size())) / (kCopies - 1));
 }
 
 // The newcomer takes the leaver's place, as owner or as backup.
 Nodes Substitute(const Plan& plan, const Tablet& tablet, Nodes members, ServerId leaver,
                  ServerId newcomer) {
   NodeId& place = *std::ranges::find(members, leaver, &NodeId::server);
-  place = place == members.front()
-              ? plan.placement().OwnerShard(newcomer, tablet)
-              : plan.placement().BackupShard(newcomer, tablet, Without(members, place));
+  place = place == members.front() ? plan.placement().OwnerShard(newcomer, tablet)
+                                   : plan.placement().BackupShard(newcomer, tablet);
   return members;
 }
 
-// Returns the tablet's members with the best other servers in place of `leavers`, or nothing if no
-// servers fit.
+// The members with the best servers in place of `leavers`; nothing if there are none that fit.
 std::optional<Nodes> Replace(const Plan& plan, const Plan::Stock& stock, const Nodes& leavers) {
   const Tablet& tablet = *stock.tablet;
   const Nodes stayers = NotIn(leavers, tablet.members);
@@ -73,24 +56,23 @@ Nodes WithIdlestAsOwner(const Plan& plan, const Nodes& members) {
                                            [&](NodeId node) {
                                              const Share::Shard& shard =
                                                  plan.census().Of(node.server).shards[node.shard];
-                                             return std::pair(shard.work, shard.slots_owned);
+                                             return std::pair(shard.requests, shard.slots_owned);
                                            }),
                  members);
 }
 
-bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, const ShardWork& work,
+bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, const Levels& ownership,
                            Levels::Concern concern, Peers peers, ServerId giver, ServerId taker) {
   const Context& context = plan.context();
   if (context.detector.IsShaky(taker)) return false;
   if (peers == Peers::kAny && levels.Ratio({giver}) < kOutranksPeersFrom) return false;
-  // If the taker owns fewer slots for its data than the giver does, tablets that the giver owns are
-  // preferred. That saves a separate handover later.
+  // Ownership goes with the copy if it would otherwise have to follow.
   const Share& from = plan.census().Of(giver);
   const Share& to = plan.census().Of(taker);
   const bool wants_owner = to.slots_owned * from.weight < from.slots_owned * to.weight;
 
   struct Choice {
-    std::tuple<bool, size_t, bool, double> rank;
+    std::tuple<bool, bool, double> rank;
     Plan::Stock* stock;
     SlotRange slots;
     Nodes members;
@@ -101,19 +83,15 @@ bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, const ShardWork& wo
     if (NodeOn(tablet.members, taker)) continue;
     const Nodes members = Substitute(plan, tablet, tablet.members, giver, taker);
     if (Crowding(context, members) > Crowding(context, tablet.members)) continue;
-    const size_t new_peers = plan.placement().CountNewPeers(members);
-    if (peers == Peers::kSame && new_peers > 0) continue;
     if (peers == Peers::kBounded && plan.placement().StrainsPeers(members)) continue;
     const auto cut = levels.FindCut(
         concern, {giver}, {taker}, stock->slots,
         [&](SlotRange slots) { return plan.census().Weight(slots); }, PiecesLeftFor(to));
     if (!cut || !plan.MayCopy(*stock, cut->slots, members, /*urgent=*/false)) continue;
-    const bool may_step = plan.IsShortOfMemory(giver) ||
-                          work.Tolerates(cut->slots, tablet.members, members) ||
-                          (levels.Ratio({giver}) > kOutranksWorkFrom &&
-                           work.HandoversCouldMend(cut->slots, tablet.members, members));
-    if (!may_step) continue;
-    const std::tuple rank((tablet.Owner().server == giver) != wants_owner, new_peers,
+    if (!ownership.Tolerates(tablet.Owner(), members.front(), OwnershipOf(plan, cut->slots))) {
+      continue;
+    }
+    const std::tuple rank((tablet.Owner().server == giver) != wants_owner,
                           cut->slots != stock->slots, -cut->amount);
     if (!best || rank < best->rank) best = {rank, stock, cut->slots, members};
   }
@@ -125,27 +103,15 @@ bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, const ShardWork& wo
   return true;
 }
 
-// Returns the servers that could give the taker a copy, fullest first. Those in the taker's zone
-// are searched for separately, because with as many zones as copies only they can.
-std::vector<NodeId> GiversFor(const Plan& plan, const Levels& levels, ServerId taker) {
-  const auto is_near = [&](NodeId id) {
-    return plan.context().Server(id.server).zone == plan.context().Server(taker).zone;
-  };
-  std::vector<NodeId> givers = levels.Givers(is_near);
-  std::ranges::copy(levels.Givers([&](NodeId id) { return !is_near(id); }),
-                    std::back_inserter(givers));
-  std::ranges::stable_sort(givers, {}, [&](NodeId id) { return -levels.Ratio(id); });
-  return givers;
-}
-
 bool StepTowardsEvenMemory(Plan& plan, Levels::Concern concern) {
   const Levels levels = MemoryLevels(plan);
-  const ShardWork work(plan);
+  const Levels ownership = OwnershipLevels(plan);
+  const std::vector<NodeId> givers = levels.Givers();
   const std::vector<NodeId> takers = levels.Takers();
-  for (const Peers peers : {Peers::kSame, Peers::kBounded, Peers::kAny}) {
+  for (const Peers peers : {Peers::kBounded, Peers::kAny}) {
     for (const NodeId taker : takers) {
-      if (std::ranges::any_of(GiversFor(plan, levels, taker.server), [&](NodeId giver) {
-            return StepTowardsEvenMemory(plan, levels, work, concern, peers, giver.server,
+      if (std::ranges::any_of(givers, [&](NodeId giver) {
+            return StepTowardsEvenMemory(plan, levels, ownership, concern, peers, giver.server,
                                          taker.server);
           })) {
         return true;
@@ -155,8 +121,7 @@ bool StepTowardsEvenMemory(Plan& plan, Levels::Concern concern) {
   return false;
 }
 
-// Plans at most one step, which moves one of the giver's copies, or the first part of one, to a
-// server that is not among `avoid`.
+// One step, which takes a copy or the first part of one to a server that is not among `avoid`.
 void ShedACopy(Plan& plan, ServerId giver, const Nodes& avoid) {
   for (Plan::Stock& stock : plan.stocks()) {
     const Tablet& tablet = *stock.tablet;
@@ -171,32 +136,13 @@ void ShedACopy(Plan& plan, ServerId giver, const Nodes& avoid) {
       const std::optional<Nodes> members =
           plan.placement().Complete(tablet, *slots, kept, Placement::Need::kOptional, avoid);
       if (!members) continue;
-      // The step is urgent, because the fills that wait for memory could otherwise use up the
-      // giver's limit on copies at once.
+      // The fills that wait would otherwise use up the copies that the giver may take part in.
       if (!plan.MayCopy(stock, *slots, *members, /*urgent=*/true)) break;
       Mark("coordinator.made_room_for_a_repair");
       return plan.Step(stock, *slots, *members,
                        plan.context().Server(giver).name + " needs the memory for a repair");
     }
   }
-}
-
-// Operators' moves count towards the limits on copies at once, and could use them up for good. So
-// while there are any, each draining shard may have one step whatever the limits. Returns the
-// draining shards that have no step under way.
-Nodes ShardsOwedAStep(const Context& context) {
-  const std::span<const Tablet> tablets = context.map().tablets();
-  const auto is_an_operators = [](const Tablet& tablet) { return tablet.move > kBalancerMove; };
-  Nodes owed;
-  if (std::ranges::none_of(tablets, is_an_operators)) return owed;
-  for (const auto& [id, server] : context.map().servers()) {
-    if (server.state != ServerState::kDraining) continue;
-    for (NodeId shard{id}; shard.shard < server.shards; ++shard.shard) owed.push_back(shard);
-  }
-  for (const Tablet& tablet : tablets) {
-    if (tablet.move == kBalancerMove) owed = NotIn(tablet.donors, NotIn(tablet.members, owed));
-  }
-  return owed;
 }
 
 }  // namespace
@@ -217,7 +163,6 @@ void PlanRoomForRepairs(Plan& plan) {
 absl::Status PlanDrains(Plan& plan) {
   const Context& context = plan.context();
   absl::Status status;
-  Nodes owed = ShardsOwedAStep(context);
   for (Plan::Stock& stock : plan.stocks()) {
     Nodes leavers;
     for (const NodeId member : stock.tablet->members) {
@@ -229,9 +174,7 @@ absl::Status PlanDrains(Plan& plan) {
       status =
           Refusal("no other server has the memory to take {} ({:.1f} MB)", Describe(stock.slots),
                   static_cast<double>(context.load.Of(stock.slots).memory_bytes) / 1e6);
-    } else if (Includes(owed, leavers.front()) ||
-               plan.MayCopy(stock, stock.slots, *members, /*urgent=*/false)) {
-      owed = NotIn(leavers, owed);
+    } else if (plan.MayCopy(stock, stock.slots, *members, /*urgent=*/false)) {
       const bool owner_leaves = Includes(leavers, stock.tablet->Owner());
       plan.Step(stock, stock.slots, owner_leaves ? WithIdlestAsOwner(plan, *members) : *members,
                 context.List(leavers) + " is draining");
@@ -247,7 +190,7 @@ void PlanSeparation(Plan& plan) {
     const Nodes& old = stock.tablet->members;
     const int crowding = Crowding(context, old);
     if (crowding <= least || stock.used_up || !plan.MayStep()) continue;
-    // Backups are tried before the owner, since a new owner means redirecting clients.
+    // Backups first, since a new owner means redirecting clients.
     for (const NodeId leaver : old | std::views::reverse) {
       const std::optional<Nodes> members = Replace(plan, stock, {leaver});
       if (!members || Crowding(context, *members) >= crowding) continue;
@@ -259,20 +202,12 @@ void PlanSeparation(Plan& plan) {
   }
 }
 
-// With as many zones as copies, each zone holds one copy of everything, however large it is.
 Levels MemoryLevels(const Plan& plan) {
-  const auto budget_of = [](const ServerInfo* server) {
-    return std::max<double>(1, server->memory_budget);
-  };
-  std::map<std::string_view, double> zones;
-  for (const ServerInfo* server : plan.willing()) zones[server->zone] += budget_of(server);
-  const bool goes_by_zone = zones.size() == kCopies && !zones.contains("");
-
   std::vector<Levels::Level> levels;
   for (const ServerInfo* server : plan.willing()) {
     levels.push_back({{server->id},
                       plan.census().Of(server->id).weight,
-                      budget_of(server) / (goes_by_zone ? zones[server->zone] : 1)});
+                      std::max<double>(1, server->memory_budget)});
   }
   return Levels(std::move(levels));
 }

@@ -1,33 +1,31 @@
-// The balancer's goal of undoing the splits that its other goals make. Without it, each shift of
-// the load would leave the map larger, and the servers with more peers.
+// The goal that undoes the others' splits. Without it, each shift of the load would leave the map
+// larger, and the servers with more peers.
 
 #include <algorithm>
 #include <set>
 #include <tuple>
 
 #include "coordinator/balance/goals.h"
-#include "coordinator/balance/shard_work.h"
-#include "coordinator/placement/layout.h"
-#include "coordinator/placement/proposal.h"
-#include "coordinator/reconcile/upkeep.h"
+#include "coordinator/decide/layout.h"
+#include "coordinator/decide/proposal.h"
+#include "coordinator/decide/upkeep.h"
 
 namespace gimbal::coordination {
 namespace {
 
-// The map may have this many times the tablets of a new cluster before any are gathered. The extra
-// tablets leave room to spread hot ranges.
+// Of a new cluster's tablets. The rest is room to spread hot ranges.
 constexpr size_t kGrowthMax = 2;
 
 // A tablet that could go to the members of its neighbour, and then be merged with it.
 struct Stray {
-  // Strays are moved in order of these two costs, lowest first.
+  // The cheapest go first.
   double weight_copied = 0;
-  double work = 0;
+  double requests = 0;
   Plan::Stock* stock = nullptr;
   const Tablet* neighbour = nullptr;
 };
 
-// Returns the number of runs of neighbouring tablets that have, or are moving to, the same members.
+// What would be left once every merge that is due has been made.
 size_t CountRuns(std::span<const Tablet> tablets) {
   size_t runs = 1;
   for (size_t i = 1; i < tablets.size(); ++i) {
@@ -36,8 +34,7 @@ size_t CountRuns(std::span<const Tablet> tablets) {
   return runs;
 }
 
-// A server that is in both lists must have the same shard in both, because no copy moves within a
-// server.
+// Each server that is in both must be so with the same shard: no copy moves within a server.
 bool AreCompatible(const Nodes& from, const Nodes& to) {
   return std::ranges::all_of(
       to, [&](NodeId member) { return NodeOn(from, member.server).value_or(member) == member; });
@@ -65,21 +62,23 @@ std::vector<Stray> FindStrays(Plan& plan) {
       }
       const auto copies = static_cast<double>(NotIn(tablet.members, neighbour->members).size());
       strays.push_back({copies * plan.census().Weight(tablet.slots),
-                        context.load.Of(tablet.slots).work.Total(), &stock, neighbour});
+                        context.load.Of(tablet.slots).recurring_requests, &stock, neighbour});
     }
   }
-  std::ranges::stable_sort(
-      strays, {}, [](const Stray& stray) { return std::tuple(stray.weight_copied, stray.work); });
+  std::ranges::stable_sort(strays, {}, [](const Stray& stray) {
+    return std::tuple(stray.weight_copied, stray.requests);
+  });
   return strays;
 }
 
-// Returns whether the stray may move now without making memory or work uneven.
-bool KeepsLevel(const Plan& plan, const Levels& memory, const ShardWork& work, const Stray& stray) {
+// Whether the other goals would be content afterwards.
+bool KeepsLevel(const Plan& plan, const Levels& memory, const Levels& ownership,
+                const Stray& stray) {
   const Tablet& tablet = *stray.stock->tablet;
   const Nodes& members = stray.neighbour->members;
   const Nodes joiners = NotIn(tablet.members, members);
   const auto is_shaky = [&](NodeId node) { return plan.context().detector.IsShaky(node.server); };
-  return work.Tolerates(tablet.slots, tablet.members, members) &&
+  return ownership.Tolerates(tablet.Owner(), members.front(), OwnershipOf(plan, tablet.slots)) &&
          memory.Tolerates(NotIn(members, tablet.members), joiners,
                           plan.census().Weight(tablet.slots)) &&
          plan.MayCopy(*stray.stock, tablet.slots, members, /*urgent=*/false) &&
@@ -96,12 +95,12 @@ void PlanGathering(Plan& plan) {
   if (runs <= runs_max) return;
 
   Levels memory = MemoryLevels(plan);
-  ShardWork work(plan);
+  Levels ownership = OwnershipLevels(plan);
   std::set<const Tablet*> taken;
   for (const Stray& stray : FindStrays(plan)) {
     if (runs <= runs_max || !plan.MayStep()) return;
     if (taken.contains(stray.stock->tablet) || taken.contains(stray.neighbour) ||
-        !KeepsLevel(plan, memory, work, stray)) {
+        !KeepsLevel(plan, memory, ownership, stray)) {
       continue;
     }
     taken.insert({stray.stock->tablet, stray.neighbour});
@@ -109,7 +108,7 @@ void PlanGathering(Plan& plan) {
               "the map has many tablets, and these can then be merged with their neighbours");
     --runs;
     memory = MemoryLevels(plan);
-    work = ShardWork(plan);
+    ownership = OwnershipLevels(plan);
   }
 }
 

@@ -24,13 +24,18 @@ void PlanSeparation(Plan& plan);
 Levels MemoryLevels(const Plan& plan);
 void PlanMemory(Plan& plan, Levels::Concern concern);
 
-// Keeps all shards equally busy or, in an idle cluster, gives them the same number of slots to own.
-// See ShardWork.
+// Gives each shard the same requests to answer or, in an idle cluster, slots to own.
+Levels OwnershipLevels(const Plan& plan);
+double OwnershipOf(const Plan& plan, SlotRange slots);
+// As they are served now, whatever the moves under way will change.
+Levels PresentRequestLevels(const Plan& plan);
+// So far over its share that it cannot wait.
+bool IsOverloaded(const Plan& plan, const Levels& requests, NodeId shard);
 enum class Givers { kAny, kOverloaded };
-void PlanWork(Plan& plan, Levels::Concern concern, Givers givers = Givers::kAny);
+void PlanOwnership(Plan& plan, Levels::Concern concern, Givers givers = Givers::kAny);
 
 // In a map that has grown large, gives small tablets to the members of their neighbours, as far as
-// that upsets neither memory nor work. It must be the plan's only goal.
+// that upsets neither memory nor ownership. It must be the plan's only goal.
 void PlanGathering(Plan& plan);
 
 }  // namespace gimbal::coordination

@@ -7,18 +7,19 @@
 namespace gimbal::coordination {
 namespace {
 
-// These four are fractions of a share. Moving starts when a node is outside the wide band, which
-// these first two define, and stops when it is inside the narrow one (Levels::kStopWithin).
+// All are fractions of a share. Moving starts outside the wide band and stops inside the narrow.
 constexpr double kStartOver = 0.12;
 constexpr double kStartUnder = 0.2;
-// A cut may aim this far past a node's share, which leaves that node inside the narrow band. It
-// aims further only to make fewer peers (see FindCut()).
+constexpr double kStopWithin = 0.05;
+// Less than the narrow band, so that helping one server never puts another outside it.
 constexpr double kOvershootMax = 0.04;
+// For a taker that needs large pieces. Even so the giver does not become an outlier.
+constexpr double kSacrificeMax = 0.15;
 constexpr double kCutMin = 0.005;
 
 // A cut may take at most this much of the difference; all of it would only swap the two.
 constexpr double kDifferenceTakenMax = 0.75;
-// A tablet of up to this multiple of the wanted amount moves whole, instead of being split.
+// A tablet this close to what is wanted goes whole.
 constexpr double kWholeWithin = 1.2;
 
 // Bounds the pairs that one step looks at.
@@ -71,15 +72,19 @@ bool Levels::Tolerates(NodeId id, double change) const {
                                  std::max(kStopWithin * level->share, std::abs(Surplus(id)));
 }
 
+bool Levels::Tolerates(NodeId giver, NodeId taker, double amount) const {
+  return giver == taker || (Tolerates(giver, -amount) && Tolerates(taker, amount));
+}
+
 bool Levels::Tolerates(const Nodes& leavers, const Nodes& joiners, double amount) const {
   return std::ranges::all_of(leavers, [&](NodeId id) { return Tolerates({id.server}, -amount); }) &&
          std::ranges::all_of(joiners, [&](NodeId id) { return Tolerates({id.server}, amount); });
 }
 
-std::vector<NodeId> Levels::Extremes(int sign, Filter among) const {
+std::vector<NodeId> Levels::Extremes(int sign) const {
   std::vector<std::pair<double, NodeId>> found;
   for (const auto& [id, amount, share] : levels_) {
-    if (sign * (amount - share) > 0 && among(id)) found.emplace_back(-sign * amount / share, id);
+    if (sign * (amount - share) > 0) found.emplace_back(-sign * amount / share, id);
   }
   const size_t count = std::min(found.size(), kExtremesMax);
   std::ranges::partial_sort(found, found.begin() + static_cast<ptrdiff_t>(count));
@@ -98,8 +103,7 @@ std::optional<Levels::Cut> Levels::FindCut(Concern concern, NodeId giver, NodeId
   if (!(IsOff(giver) && concern(giver)) && !(IsOff(taker) && concern(taker))) return std::nullopt;
   const double share = std::min(Find(giver)->share, Find(taker)->share);
   const double most = kDifferenceTakenMax * (surplus + deficit);
-  // The cut may take one of the two nodes past its share if the other needs that, because larger
-  // pieces make fewer peers.
+  // Past the level of one of them, if the other needs that: larger pieces make fewer peers.
   const auto [lesser, greater] = std::minmax(surplus, deficit);
   const double piece = std::min(deficit / static_cast<double>(pieces), kSacrificeMax * share);
   const double wanted = std::min({most, greater, std::max(lesser + kOvershootMax * share, piece)});

@@ -4,12 +4,11 @@
 
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/slot.h"
-#include "protocol/cluster_map.h"
+#include "wire/cluster_map.h"
 
 namespace gimbal::coordination {
 
@@ -17,11 +16,6 @@ namespace gimbal::coordination {
 // A server goes by the id of its first shard.
 class Levels {
  public:
-  // Half the width of the narrow band, as a fraction of a share.
-  static constexpr double kStopWithin = 0.05;
-  // How far below its share one may be taken for another's sake. It does not become an outlier.
-  static constexpr double kSacrificeMax = 0.15;
-
   struct Level {
     NodeId id;
     double amount = 0;
@@ -32,23 +26,20 @@ class Levels {
   // In order of id. Differences within `noise` mean nothing.
   explicit Levels(std::vector<Level> levels, double noise = 0);
 
-  std::span<const Level> all() const { return levels_; }
-  // Null for one that is not listed.
-  const Level* Find(NodeId id) const;
-  // Returns how far the node is over its share, which is negative if it is under. It is 0 for a
-  // node that is not listed.
+  // Over its share, or, if negative, under. 0 for one that is not listed.
   double Surplus(NodeId id) const;
-  // Returns the node's amount as a multiple of its share.
+  // Its amount, as a multiple of its share.
   double Ratio(NodeId id) const;
 
   // Those that are far enough from their share to start moving. Transfers then go on to a narrower
   // band, so that one at the edge of either does not keep starting and stopping.
   std::vector<NodeId> Outliers() const;
-  // Whether the node is outside the narrow band.
+  // Outside the narrow band.
   bool IsOff(NodeId id) const;
   // Whether it would be inside the narrow band after that change, or no further from it. Goals ask
   // this of each other's levels, or two could pass a tablet back and forth for ever.
   bool Tolerates(NodeId id, double change) const;
+  bool Tolerates(NodeId giver, NodeId taker, double amount) const;
   // For a quantity that goes by servers: each leaver's loses the amount, and each joiner's gains
   // it.
   bool Tolerates(const Nodes& leavers, const Nodes& joiners, double amount) const;
@@ -56,12 +47,9 @@ class Levels {
   // Says for whose sake a transfer may be made. Any other can be the opposite end of one.
   using Concern = absl::FunctionRef<bool(NodeId)>;
 
-  // A few that are furthest over their share, or furthest under, worst first.
-  using Filter = absl::FunctionRef<bool(NodeId)>;
-  std::vector<NodeId> Givers(Filter among) const { return Extremes(1, among); }
-  std::vector<NodeId> Takers() const {
-    return Extremes(-1, [](NodeId) { return true; });
-  }
+  // The furthest over their share, and the furthest under, worst first.
+  std::vector<NodeId> Givers() const { return Extremes(1); }
+  std::vector<NodeId> Takers() const { return Extremes(-1); }
 
   // The part of `slots`, at one end or all of them, that had best go from one to the other, with
   // its amount. It narrows their difference by a margin, so it can never be worth moving back.
@@ -75,7 +63,8 @@ class Levels {
                              size_t pieces = SIZE_MAX) const;
 
  private:
-  std::vector<NodeId> Extremes(int sign, Filter among) const;
+  const Level* Find(NodeId id) const;
+  std::vector<NodeId> Extremes(int sign) const;
 
   double noise_;
   std::vector<Level> levels_;

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/placement/proposal.h"
-#include "coordinator/reconcile/way_review.h"
+#include "coordinator/decide/proposal.h"
+#include "coordinator/decide/way_review.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -16,19 +16,14 @@ constexpr size_t kStepsPerRoundMax = 32;
 constexpr size_t kStepsShownMax = 512;
 // A server paces all its filling together, so more at once would only make each last longer.
 constexpr int kFillingPerServerMax = 2;
-// Bounds the copies that one shard takes part in at once. Each filler paces itself, and takes
-// whatever time its donors have to spare, so several would leave a donor none for a burst of
-// requests.
+// Each filler paces itself, and takes whatever time its donors have to spare. Several would leave a
+// donor none for a burst of requests.
 constexpr int kCopyingPerShardMax = 2;
-// A server is short of memory when its room for copies is less than this fraction of its budget.
-constexpr double kShortOfMemoryBelow = 0.05;
 
 }  // namespace
 
-Plan::Plan(const Context& context, const Speeds& speeds, const std::vector<SlotRange>& pinned,
-           Pace pace)
+Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pace)
     : context_(context),
-      speeds_(speeds),
       pace_(pace),
       placement_(context),
       willing_(context.Willing()),
@@ -52,7 +47,7 @@ std::vector<Plan::Stock*> Plan::StocksOn(ServerId server) {
   return stocks;
 }
 
-// The balancer leaves the last eighth of the allowed tablets for operators' splits.
+// Operators keep some room for their own splits.
 bool Plan::MaySplit() const {
   return MayStep() && context_.map().tablets().size() + steps_.size() < kTabletsMax * 7 / 8;
 }
@@ -62,33 +57,24 @@ bool Plan::MayStep() const {
   return steps_.size() < std::clamp(willing_.size() / 4, kStepsPerRoundMin, kStepsPerRoundMax);
 }
 
-bool Plan::Fits(const Stock& stock, SlotRange slots, const Nodes& members) const {
-  return std::ranges::all_of(NotIn(stock.tablet->members, members), [&](NodeId node) {
-    return census().memory().RoomAfter(node.server, slots) >= 0;
-  });
-}
-
 bool Plan::MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, bool urgent) const {
-  if (!Fits(stock, slots, members)) return false;
   const Nodes& old = stock.tablet->members;
   const Nodes newcomers = NotIn(old, members);
+  const auto lacks_room = [&](NodeId node) {
+    return census().memory().RoomAfter(node.server, slots) < 0;
+  };
+  if (std::ranges::any_of(newcomers, lacks_room)) return false;
   if (newcomers.empty() || pace_ == Pace::kUnlimited) return true;
 
+  const auto fills_enough = [&](NodeId node) {
+    return census().Of(node.server).tablets_filling >= kFillingPerServerMax;
+  };
   const auto gives_enough = [&](NodeId node) {
     return census().Of(node.server).shards[node.shard].copying >= kCopyingPerShardMax;
   };
   return copying_ < context_.map().servers().size() &&
-         std::ranges::all_of(newcomers, [&](NodeId node) { return MayFill(node.server); }) &&
+         std::ranges::none_of(newcomers, fills_enough) &&
          (urgent || std::ranges::none_of(old, gives_enough));
-}
-
-bool Plan::MayFill(ServerId server) const {
-  return pace_ == Pace::kUnlimited || census().Of(server).tablets_filling < kFillingPerServerMax;
-}
-
-bool Plan::IsShortOfMemory(ServerId server, double more) const {
-  const auto budget = static_cast<double>(context_.Server(server).memory_budget);
-  return census().memory().Room(server) - more < kShortOfMemoryBelow * budget;
 }
 
 void Plan::Step(Stock& stock, SlotRange slots, const Nodes& members, std::string reason) {

@@ -6,11 +6,10 @@
 #include <vector>
 
 #include "coordinator/admin.h"
-#include "coordinator/balance/speeds.h"
-#include "coordinator/placement/context.h"
-#include "coordinator/placement/placement.h"
-#include "coordinator/reconcile/course.h"
-#include "coordinator/reconcile/moves.h"
+#include "coordinator/decide/context.h"
+#include "coordinator/decide/course.h"
+#include "coordinator/decide/moves.h"
+#include "coordinator/decide/placement.h"
 
 namespace gimbal::coordination {
 
@@ -33,11 +32,9 @@ class Plan {
     kUnlimited,
   };
 
-  Plan(const Context& context, const Speeds& speeds, const std::vector<SlotRange>& pinned,
-       Pace pace);
+  Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pace);
 
   const Context& context() const { return context_; }
-  const Speeds& speeds() const { return speeds_; }
   const Placement& placement() const { return placement_; }
   const Census& census() const { return placement_.census(); }
   // In order of id.
@@ -51,13 +48,9 @@ class Plan {
   bool MayStep() const;
   // Also false if the map has too many tablets.
   bool MaySplit() const;
-  // Whether every newcomer among the members would have the memory for these slots.
-  bool Fits(const Stock& stock, SlotRange slots, const Nodes& members) const;
-  // Whether they fit, and the shards concerned are not in too many copies already.
+  // Whether a step may give these slots those members. False if a newcomer would not have the
+  // memory.
   bool MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, bool urgent) const;
-  bool MayFill(ServerId server) const;
-  // Whether the server would be nearly out of room for copies, were it to take `more` bytes.
-  bool IsShortOfMemory(ServerId server, double more = 0) const;
 
   // `slots` are at one end of the stock. The step chooses its way as an operator's move does.
   void Step(Stock& stock, SlotRange slots, const Nodes& members, std::string reason);
@@ -66,7 +59,6 @@ class Plan {
 
  private:
   const Context& context_;
-  const Speeds& speeds_;
   const Pace pace_;
   Placement placement_;
   std::vector<const ServerInfo*> willing_;

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "coordinator/placement/placement.h"
-#include "coordinator/placement/proposal.h"
+#include "coordinator/decide/placement.h"
+#include "coordinator/decide/proposal.h"
 #include "coordinator/tests/rig.h"
 
 namespace gimbal::coordination {
@@ -41,12 +41,12 @@ class Balance : public Rig {
   }
 
   size_t MostPeers() {
-    std::map<NodeId, std::set<NodeId>> peers;
+    std::map<ServerId, std::set<ServerId>> peers;
     size_t most = 0;
     for (const Tablet& tablet : map().tablets()) {
       for (const NodeId a : tablet.members) {
-        for (const NodeId b : Without(tablet.members, a)) peers[a].insert(b);
-        most = std::max(most, peers[a].size());
+        for (const NodeId b : Without(tablet.members, a)) peers[a.server].insert(b.server);
+        most = std::max(most, peers[a.server].size());
       }
     }
     return most;
@@ -379,36 +379,6 @@ TEST_F(Balance, ADrainOutlastsAPauseAndACoordinatorAndCanBeCancelled) {
   EXPECT_LT(PeakMemory(), 1.1);
 }
 
-TEST_F(Balance, SlowMovesDoNotHoldUpTheRestOfADrain) {
-  Form(5);
-  AddServer("slow").fills = false;
-  Run(1s);
-  const ServerId draining = server("s1").info.id;
-  std::vector<SlotRange> owned;
-  for (const Tablet& tablet : map().tablets()) {
-    if (tablet.Owner().server == draining) owned.push_back(tablet.slots);
-  }
-  for (const SlotRange slots : {owned[0], owned[1]}) {
-    ASSERT_TRUE(StartMove({.slots = slots, .to = "slow", .way = Way::kCopyFirst}).ok());
-  }
-  // So that none of the drain's own steps goes there.
-  ASSERT_TRUE(Drain("slow").ok());
-  ASSERT_TRUE(Drain("s1").ok());
-  EXPECT_TRUE(RunUntil([&] { return StatusOf("s1").copies == 2; }, 1min));
-}
-
-TEST_F(Balance, AMoveTakesItsSlotsOffADrainingBackup) {
-  Form(5);
-  for (auto& [id, server] : servers_) server.fills = false;
-  const TabletStatus tablet = TabletAt(0);
-  const std::string target = Outsider(0);
-  const NodeId backup = map().FindTablet(0)->members[1];
-  ASSERT_TRUE(StartMove({tablet.slots, Outsider(0, 1)}).ok());
-  ASSERT_TRUE(Drain(servers_[backup.server].info.name).ok());
-  ASSERT_TRUE(StartMove({tablet.slots, target}).ok());
-  EXPECT_THAT(FinalMembers(*map().FindTablet(0)), Not(Contains(backup)));
-}
-
 TEST_F(Balance, ADrainThatCannotFitIsRefused) {
   memory_budget_ = kSlotCount * bytes_per_slot_;
   Form(4);
@@ -417,18 +387,6 @@ TEST_F(Balance, ADrainThatCannotFitIsRefused) {
   Run(1s);
   EXPECT_THAT(Drain("s1").ToString(), HasSubstr("three servers"));
   EXPECT_EQ(StatusOf("s1").info.state, ServerState::kUp);
-}
-
-TEST_F(Balance, ANewServerTakesFromItsZoneThoughTheFullestAreInAnother) {
-  zones_ = 3;
-  bytes_per_slot_ = 30'000;
-  Form(60);
-  for (const char* name : {"s1", "s4", "s7"}) ASSERT_TRUE(Drain(name).ok());
-  Run(20s);
-  SwitchOn();
-  AddServer("new").info.zone = "z1";
-  Run(20s);
-  EXPECT_GT(StatusOf("new").copies, 0);
 }
 
 TEST_F(Balance, CopiesAreInThreeZonesAgainAfterOneReturns) {

@@ -217,8 +217,8 @@ TEST_F(Failure, AServerCutOffFromItsPeersIsTheEndThatGoes) {
   EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); }, 1s));
 }
 
-TEST_F(Failure, AnExtraTimeoutSitsOutAStallAndDelaysAFailoverByNoMore) {
-  extra_timeout_ = 1s;
+TEST_F(Failure, AGraceSitsOutAStallAndDelaysAFailoverByNoMore) {
+  grace_ = 1s;
   Form(5);
   server("s1").running = false;
   ExpectNoChangeFor(1100ms);
@@ -229,8 +229,8 @@ TEST_F(Failure, AnExtraTimeoutSitsOutAStallAndDelaysAFailoverByNoMore) {
   EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); }, 1400ms));
 }
 
-TEST_F(Failure, AnExtraTimeoutAppliesToLinksToo) {
-  extra_timeout_ = 1s;
+TEST_F(Failure, AGraceAppliesToLinksToo) {
+  grace_ = 1s;
   Form(5);
   for (const char* peer : {"s2", "s3", "s4", "s5"}) Cut("s1", peer);
   ExpectNoChangeFor(1100ms);
@@ -291,7 +291,7 @@ TEST_F(Failure, APauseSaysNothingOfTheNetwork) {
   EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s2"}); }, 400ms));
 }
 
-TEST_F(Failure, AProcessThatHasEndedGetsNoExtraTimeout) {
+TEST_F(Failure, AProcessThatHasEndedGetsNoGrace) {
   shards_ = 2;
   Form(5);
   Silence("s1", 190ms);
@@ -301,7 +301,7 @@ TEST_F(Failure, AProcessThatHasEndedGetsNoExtraTimeout) {
 
 TEST_F(Failure, ARepairWaitsForASilentServerButNotForOneThatHasEnded) {
   const auto any_waits = [&] {
-    return std::ranges::any_of(map().tablets(), &Tablet::AwaitsAnAbsentMember);
+    return std::ranges::any_of(map().tablets(), &Tablet::AwaitsAnAbsentee);
   };
   Form(6);
   for (auto& [id, server] : servers_) server.fills = false;
@@ -407,50 +407,6 @@ TEST_F(Failure, ThreeLostCopiesWaitForAnOperator) {
   ASSERT_TRUE(Heals());
   EXPECT_FALSE(map().FindTablet(0)->accept_loss);
   EXPECT_FALSE(accept().ok());
-}
-
-// Each server holds 20 GB, and s1 has been slow for long enough to be found limping.
-class LargeLimper : public Failure {
- protected:
-  void SetUp() override {
-    reports_links_ = true;
-    memory_budget_ = 64'000'000'000;
-    bytes_per_slot_ = 2'500'000;
-    Form(6);
-    Run(1s);
-    before_ = StatusOf("s1");
-    slots_copied_ = 0;
-    server("s1").ping_delay = 20ms;
-    ASSERT_TRUE(RunUntil([&] { return StatusOf("s1").slots_owned == 0; }, 5s));
-  }
-
-  bool GetsItsSlotsBack() {
-    return RunUntil([&] { return StatusOf("s1").slots_owned == before_.slots_owned; }, 30s);
-  }
-
-  ServerStatus before_;
-};
-
-TEST_F(LargeLimper, KeepsItsCopiesIfItIsSoonWell) {
-  Run(5s);
-  server("s1").ping_delay = 0ms;
-  EXPECT_TRUE(GetsItsSlotsBack());
-  EXPECT_EQ(slots_copied_, 0);
-}
-
-TEST_F(LargeLimper, IsReplacedIfItStaysSlow) {
-  EXPECT_TRUE(RunUntil([&] { return StatusOf("s1").copies == 0; }, 20s));
-}
-
-TEST_F(LargeLimper, GetsItsSeatsBackAfterABlip) {
-  for (auto& [id, other] : servers_) other.fills = other.info.name == "s1";
-  server("s1").ping_delay = 0ms;
-  server("s1").running = false;
-  ASSERT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); }, 2s));
-  server("s1").running = true;
-  EXPECT_TRUE(RunUntil([&] { return Healthy(); }, 3s));
-  EXPECT_TRUE(StatusOf("s1").limping);
-  EXPECT_EQ(StatusOf("s1").copies, before_.copies);
 }
 
 TEST_F(Failure, AWornEpochIsRenewed) {

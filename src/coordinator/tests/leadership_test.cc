@@ -67,25 +67,6 @@ TEST_F(Leadership, FindsOutThatAWriteWithNoAnswerWasApplied) {
   EXPECT_TRUE(marks_.contains("coordinator.doubtful_write_had_committed"));
 }
 
-TEST_F(Leadership, AllowsNewRecordsOnceEveryServerReadsThemAndThenAdmitsNoOlderOne) {
-  Form(4, 2);
-  for (const char* name : {"s1", "s2", "s3"}) server(name).format = 3;
-  server("s1").record_format_wanted = 3;
-  Run(1s);
-  EXPECT_EQ(server("s1").map.record_format(), 0);
-  server("s4").format = 3;
-  ASSERT_TRUE(RunUntil([&] { return server("s2").map.record_format() == 3; }));
-
-  Active()->running = false;
-  const ServerId older = AddServer("older").info.id;
-  Server& newer = AddServer("newer");
-  newer.format = 3;
-  ASSERT_TRUE(RunUntil([&] { return newer.map.IsLive(newer.info.id); }));
-  Run(1s);
-  EXPECT_FALSE(map().IsLive(older));
-  EXPECT_EQ(newer.map.record_format(), 3);
-}
-
 TEST_F(Leadership, PublishesNothingWhileTheStoreIsAwayAndRecoversAfterwards) {
   Form(5);
   const MapVersion version = map().version();

@@ -1,6 +1,6 @@
 // Decisions that are too large for one of etcd's transactions.
 
-#include "coordinator/metadata/ledger.h"
+#include "coordinator/ledger/ledger.h"
 
 #include <gtest/gtest.h>
 
@@ -11,8 +11,8 @@
 #include <utility>
 #include <vector>
 
-#include "coordinator/metadata/draft.h"
-#include "coordinator/metadata/election.h"
+#include "coordinator/ledger/draft.h"
+#include "coordinator/ledger/election.h"
 
 namespace gimbal::coordination {
 namespace {

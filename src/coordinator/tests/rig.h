@@ -9,7 +9,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <random>
 #include <set>
 #include <string>
 #include <vector>
@@ -36,16 +35,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     bool freeing = false;
     bool worn = false;
     bool scanned = false;
-    // What it adds to the round trip of every ping to it or from it.
-    Duration ping_delay{};
-    uint32_t format = 0;
-    uint32_t record_format_wanted = 0;
     // Of each shard, apart from the reads of `clients_`.
     double load = 0;
-    // How long its processor takes for the work of `mix_`, against an ordinary one.
-    double slowness = 1;
-    // With `fill_rate_`: the bytes that it has copied so far, by each tablet's first slot.
-    std::map<Slot, double> bytes_filled;
     Duration read_latency = 100us;
     // What a miss adds to that.
     Duration pull_latency = 200us;
@@ -113,13 +104,12 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   MoveStatus EndOf(MoveId id);
 
   // For the coordinators yet to be added.
-  Duration extra_timeout_{};
+  Duration grace_{};
   // For the servers yet to be added.
   uint16_t shards_ = 1;
   size_t zones_ = 0;
   uint64_t memory_budget_ = uint64_t{1} << 30;
 
-  bool reports_links_ = false;
   uint64_t bytes_per_slot_ = 1000;
   // A slot has all its bytes once it has kRecordsPerSlot records. Adding one takes a write.
   static constexpr uint32_t kRecordsPerSlot = 1000;
@@ -135,32 +125,12 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     Duration round_trip = 200us;
   } clients_;
 
-  // How the reads of `requests_` are served, and what comes with them.
-  struct Mix {
-    // The share that Gimbal's client makes, which spreads them over the copies.
-    double multiplexed = 0;
-    double writes_per_read = 0;
-    // In seconds, for a stock client's read. Shards report their busy time only if this is set.
-    double time_of_a_read = 0;
-    // The standard deviation of each reported count and busy time, as a share of it.
-    double noise = 0;
-  } mix_;
-  // Bytes a second for each server. With 0, a fill takes no time.
-  double fill_rate_ = 0;
-
-  // The share of its time that each of the server's shards would need for `mix_`, were there no
-  // batching. The costs are not quite those that the coordinator assumes.
-  std::vector<double> DemandOn(const Server& server) const;
-
   std::map<ServerId, Server> servers_;
   std::vector<std::unique_ptr<Process>> processes_;
   std::map<std::string, std::string> stored_;
   std::multiset<std::string> marks_;
   // Slots that servers have been told to fill.
   size_t slots_copied_ = 0;
-  // The real time that the coordinators have taken: in all, and for their longest turn.
-  Duration coordinator_time_{};
-  Duration longest_turn_{};
 
  private:
   Instant Now() const override { return now_; }
@@ -170,18 +140,13 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
 
   void Step();
   void SendReports(Server& server);
-  void SendLoad(const Server& server, const Tablet& tablet, NodeId node);
   void SendLatency(Server& server);
-  void SendBusyTime(Server& server);
-  void AdvanceFills(Server& server, Duration elapsed) const;
-  double WithNoise(double amount);
   void Deliver(const Server& server, uint16_t shard, const Message& message);
   void Describe(const Server& server, const Tablet& tablet, NodeId node, Report& report);
   bool Reaches(const Server& from, ServerId to, Duration within);
 
   std::vector<uint32_t> records_reported_ = std::vector(kSlotCount, kRecordsPerSlot);
   Instant now_{1h};
-  std::mt19937 random_;
   std::set<std::pair<ServerId, ServerId>> cuts_;
 };
 

@@ -3,27 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <chrono>
-#include <cmath>
 #include <utility>
 
-#include "coordinator/placement/proposal.h"
-#include "protocol/timing.h"
+#include "wire/timing.h"
 
 namespace gimbal::coordination {
 namespace {
 
 constexpr Duration kStep = 5ms;
-
-// Against a stock client's read.
-constexpr double kCostOfAMultiplexedRead = 0.65;
-constexpr double kCostOfOrderingAWrite = 2.4;
-constexpr double kCostOfBackingUpAWrite = 1.2;
-// A busier shard has larger batches, so its busy time grows only as this power of its work.
-constexpr double kBatchingExponent = 0.6;
-
-// Gimbal's client has a slight preference for the owner.
-double ShareOfMultiplexedReads(bool as_owner) { return as_owner ? 0.4 : 0.3; }
 
 }  // namespace
 
@@ -70,7 +57,7 @@ Rig::Process& Rig::AddCoordinator() {
   process.rig = this;
   const CoordinatorConfig config{.name = fmt::format("c{}", processes_.size()),
                                  .seed = processes_.size() * 1000,
-                                 .extra_timeout = extra_timeout_};
+                                 .grace = grace_};
   process.coordinator = std::make_unique<Coordinator>(config, *this, *this, process);
   return process;
 }
@@ -126,16 +113,11 @@ void Rig::Step() {
     server.last_ran = now_;
     if (now_ >= server.next_report) SendReports(server);
     if (now_ >= server.next_latency && clients_.reads_per_slot > 0) SendLatency(server);
-    if (now_ >= server.next_latency && mix_.time_of_a_read > 0) SendBusyTime(server);
   }
   for (const auto& process : processes_) {
     if (!process->running) continue;
     if (process->call) std::exchange(process->call, nullptr)();
-    const auto began = std::chrono::steady_clock::now();
     process->coordinator->EndTurn();
-    const Duration took = std::chrono::steady_clock::now() - began;
-    coordinator_time_ += took;
-    longest_turn_ = std::max(longest_turn_, took);
   }
 }
 
@@ -158,7 +140,6 @@ void Rig::SendReports(Server& server) {
   server.next_report = now_ + kReportInterval;
   const bool load_due = now_ >= server.next_load;
   if (load_due) server.next_load = now_ + kLoadInterval;
-  if (fill_rate_ > 0) AdvanceFills(server, now_ - server.reported_at);
 
   std::vector<Report> reports(server.info.shards,
                               {.sequence = ++server.sequence,
@@ -167,102 +148,30 @@ void Rig::SendReports(Server& server) {
                                .map_version = server.map.version(),
                                .freeing = server.freeing,
                                .interval = now_ - std::exchange(server.reported_at, now_),
-                               .scanned = server.scanned,
-                               .format = server.format,
-                               .record_format_wanted = server.record_format_wanted});
+                               .scanned = server.scanned});
   uint64_t memory = 0;
   for (const Tablet& tablet : server.map.tablets()) {
     const auto node = std::ranges::find(tablet.members, server.info.id, &NodeId::server);
-    const bool is_member = node != tablet.members.end();
-    if (is_member ||
-        std::ranges::count(tablet.absent_members, server.info.id, &NodeId::server) > 0) {
-      memory += tablet.slots.Size() * bytes_per_slot_;
-    }
-    if (!is_member) continue;
+    if (node == tablet.members.end()) continue;
+    memory += tablet.slots.Size() * bytes_per_slot_;
     Describe(server, tablet, *node, reports[node->shard]);
-    if (load_due) SendLoad(server, tablet, *node);
+    if (!load_due || *node != tablet.Owner()) continue;
+    LoadReport load{.period = kLoadInterval};
+    for (const Slot slot : tablet.slots.Each()) {
+      const uint32_t records = records_(slot);
+      const uint32_t added =
+          records - std::min(records, std::exchange(records_reported_[slot], records));
+      // A few are retried.
+      const uint32_t writes = slot % 64 == 0 ? 2 * added : added;
+      const uint64_t bytes = bytes_per_slot_ * records / kRecordsPerSlot;
+      load.slots.push_back({slot, requests_(slot), writes, records, bytes, bytes});
+    }
+    Deliver(server, node->shard, load);
   }
   for (uint16_t shard = 0; shard < server.info.shards; ++shard) {
     reports[shard].memory_used = memory;
     Deliver(server, shard, reports[shard]);
   }
-  if (!reports_links_) return;
-  LinkReport links;
-  for (const auto& [id, peer] : servers_) {
-    const uint64_t ping_us = (clients_.round_trip + server.ping_delay + peer.ping_delay) / 1us;
-    links.links.push_back({id, {.pings = 1, .ping_us = ping_us}});
-  }
-  Deliver(server, 0, links);
-}
-
-void Rig::SendLoad(const Server& server, const Tablet& tablet, NodeId node) {
-  const bool as_owner = node == tablet.Owner();
-  if (!as_owner && mix_.multiplexed == 0) return;
-  LoadReport load{.period = kLoadInterval};
-  for (const Slot slot : tablet.slots.Each()) {
-    const auto count = [&](double share) {
-      return static_cast<uint32_t>(std::lround(WithNoise(share * requests_(slot))));
-    };
-    const uint32_t multiplexed = count(mix_.multiplexed * ShareOfMultiplexedReads(as_owner));
-    const uint32_t reads = multiplexed + (as_owner ? count(1 - mix_.multiplexed) : 0);
-    if (multiplexed > 0) load.reads.push_back({slot, as_owner, reads, multiplexed});
-    if (!as_owner) continue;
-
-    const uint32_t records = records_(slot);
-    const uint32_t added =
-        records - std::min(records, std::exchange(records_reported_[slot], records));
-    // A few are retried.
-    const uint32_t writes = (slot % 64 == 0 ? 2 * added : added) + count(mix_.writes_per_read);
-    const uint64_t bytes = bytes_per_slot_ * records / kRecordsPerSlot;
-    load.slots.push_back({slot, reads, writes, records, bytes, bytes});
-  }
-  Deliver(server, node.shard, load);
-}
-
-std::vector<double> Rig::DemandOn(const Server& server) const {
-  std::vector<double> demands(server.info.shards);
-  double shared = 0;
-  for (const Tablet& tablet : server.map.tablets()) {
-    const std::optional<NodeId> node = NodeOn(tablet.members, server.info.id);
-    if (!node) continue;
-    const bool as_owner = *node == tablet.Owner();
-    double reads = 0;
-    for (const Slot slot : tablet.slots.Each()) reads += requests_(slot);
-    shared += reads * mix_.multiplexed * ShareOfMultiplexedReads(as_owner);
-    demands[node->shard] +=
-        reads * (as_owner ? 1 - mix_.multiplexed + mix_.writes_per_read * kCostOfOrderingAWrite
-                          : mix_.writes_per_read * kCostOfBackingUpAWrite);
-  }
-  for (double& demand : demands) {
-    demand += shared * kCostOfAMultiplexedRead / server.info.shards;
-    demand *= mix_.time_of_a_read * server.slowness;
-  }
-  return demands;
-}
-
-void Rig::SendBusyTime(Server& server) {
-  constexpr Duration kPeriod = 250ms;
-  server.next_latency = now_ + kPeriod;
-  uint16_t shard = 0;
-  for (const double demand : DemandOn(server)) {
-    const double busy = std::min(1.0, WithNoise(std::pow(demand, kBatchingExponent)));
-    Deliver(server, shard++, LatencyReport{.period = kPeriod, .load = busy});
-  }
-}
-
-void Rig::AdvanceFills(Server& server, Duration elapsed) const {
-  const std::map<Slot, double> before = std::exchange(server.bytes_filled, {});
-  for (const Tablet& tablet : server.map.tablets()) {
-    if (!NodeOn(tablet.filling, server.info.id)) continue;
-    const auto found = before.find(tablet.slots.first);
-    server.bytes_filled[tablet.slots.first] =
-        found == before.end() ? 0 : found->second + fill_rate_ * Seconds(elapsed) / before.size();
-  }
-}
-
-double Rig::WithNoise(double amount) {
-  if (mix_.noise == 0) return amount;
-  return amount * std::max(0.0, std::normal_distribution(1.0, mix_.noise)(random_));
 }
 
 void Rig::SendLatency(Server& server) {
@@ -302,10 +211,8 @@ void Rig::Describe(const Server& server, const Tablet& tablet, NodeId node, Repo
   ReplicaStatus status{.tablet = {tablet.slots, tablet.epoch}, .worn = server.worn};
   status.started = node == tablet.Owner();
   const size_t to_fill = Includes(tablet.filling, node) ? tablet.slots.Size() : 0;
-  const bool takes_longer = fill_rate_ > 0 && to_fill > 0 &&
-                            server.bytes_filled.at(tablet.slots.first) < to_fill * bytes_per_slot_;
-  const bool fills = server.fills && !takes_longer &&
-                     !(server.never_fills && tablet.slots.Contains(*server.never_fills));
+  const bool fills =
+      server.fills && !(server.never_fills && tablet.slots.Contains(*server.never_fills));
   status.filled.bytes = fills ? to_fill * bytes_per_slot_ : 0;
   status.slots_incomplete = fills ? 0 : to_fill - std::min(to_fill, server.slots_filled);
   report.replicas.push_back(status);

@@ -1,4 +1,4 @@
-#include "coordinator/reconcile/way_choice.h"
+#include "coordinator/decide/way_choice.h"
 
 #include <gtest/gtest.h>
 
@@ -80,8 +80,6 @@ TEST(WayChoice, TakesOwnershipFirstWheneverItCanKeepTheBound) {
       {"Gimbal's client over a slow network",
        With(With(kLoadedTarget, far_apart), [](Outlook& o) { o.exposed = 0; }), kOwnershipFirst},
       {"an emergency", kEmergency, kThroughBackups},
-      {"an emergency whose queue has just emptied for a moment",
-       With(kEmergency, [](Outlook& o) { o.source_median = 1ms; }), kThroughBackups},
       {"an emergency under Gimbal's client", With(kEmergency, [](Outlook& o) { o.exposed = 0; }),
        kOwnershipFirst},
       {"an emergency that has reached the backups",

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "coordinator/tests/rig.h"
-#include "protocol/timing.h"
+#include "wire/timing.h"
 
 namespace gimbal::coordination {
 namespace {

@@ -21,13 +21,12 @@ class Client;
 namespace gimbal {
 
 struct EtcdCluster {
-  // Parses http://HOST:PORT[,...]. The URLs may instead all use https, and `files` are then used.
+  // http://HOST:PORT[,...], or all with https, for which `files` are used.
   static absl::StatusOr<EtcdCluster> Parse(const std::string& urls, const TlsFiles& files);
 
   std::vector<Endpoint> members;
   std::optional<TlsFiles> tls;
-  // Copies of this object share the counter. When it is raised, each gateway reads the TLS files
-  // again before its next call.
+  // Copies share it. When it is raised, each gateway reads the files again before its next call.
   std::shared_ptr<std::atomic<uint32_t>> tls_version = std::make_shared<std::atomic<uint32_t>>();
 };
 
@@ -38,8 +37,7 @@ class EtcdGateway {
   explicit EtcdGateway(const EtcdCluster& cluster);
   ~EtcdGateway();
 
-  // Makes one call. Its timeout allows for the size of the request, and for a reply of
-  // `reply_bytes`.
+  // It allows time for the request, and for a reply of `reply_bytes`.
   absl::StatusOr<nlohmann::json> Call(const std::string& path, const nlohmann::json& request,
                                       size_t reply_bytes = 0);
 

@@ -8,11 +8,11 @@
 #include <string_view>
 #include <vector>
 
-#include "protocol/meta_store.h"
+#include "coordinator/meta_store.h"
 
 namespace gimbal {
 
-// Returns nothing unless the body is a JSON object with a header.
+// Nothing unless it is an object with a header.
 std::optional<nlohmann::json> ParseEtcdReply(std::string_view body);
 
 std::optional<std::vector<KeyValue>> PairsInEtcdReply(const nlohmann::json& reply);

@@ -4,9 +4,9 @@
 #include <thread>
 #include <vector>
 
+#include "coordinator/meta_store.h"
 #include "io/etcd/etcd_gateway.h"
 #include "io/loop/event_loop.h"
-#include "protocol/meta_store.h"
 
 namespace gimbal {
 
@@ -29,7 +29,7 @@ class EtcdStore final : public MetaStore {
 
   EventLoop& loop_;
 
-  // Only the worker thread uses this.
+  // The worker's own.
   EtcdGateway gateway_;
   int64_t revision_ = 0;
   int64_t compacted_ = 0;

@@ -1,7 +1,7 @@
 #pragma once
 
-// Files that bypass the page cache, where the file system allows that. A server needs its memory
-// for data, and filling and flushing the cache costs several times what the transfer does. Failures
+// Files that bypass the page cache, where the file system allows that. The memory is for the data
+// itself, and filling and flushing the cache costs several times what the transfer does. Failures
 // leave their reason in errno.
 
 #include <cstddef>
@@ -18,8 +18,8 @@ namespace gimbal {
 // Memory that a disk can transfer to and from. Only the part that has been touched is resident.
 class PageBuffer {
  public:
-  // Returns room for this many bytes, rounded up to whole pages, or an empty span on failure. A
-  // larger size than any before loses the contents.
+  // Room for that many bytes, rounded up to whole pages, or empty. A larger size than any before
+  // loses the contents.
   std::span<char> Reserve(size_t bytes);
 
  private:
@@ -31,7 +31,7 @@ class PageBuffer {
   std::unique_ptr<char, Unmap> pages_{nullptr, Unmap{0}};
 };
 
-// Reads the whole file, and also syncs it. A killed process may have left it unsynced, and what is
+// The whole file, which is synced too: a killed process may have left it unsynced, and what is
 // written next will count on it.
 std::optional<std::string_view> ReadDirectly(const std::filesystem::path& path, PageBuffer& buffer);
 
@@ -47,9 +47,9 @@ class DirectWriter {
   bool WriteWholePages();
 
   Descriptor direct_;
-  // A descriptor that uses the page cache, for the end of the file, which is not a whole page.
+  // For the end of the file, which is not a whole page.
   Descriptor cached_;
-  // Holds what follows the file's whole pages, which take `written_` bytes.
+  // What follows the file's whole pages, of which there are `written_` bytes.
   PageBuffer buffer_;
   std::span<char> stage_;
   size_t staged_ = 0;

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "base/folder.h"
+#include "disk/folder.h"
 #include "io/file/direct_file.h"
 
 namespace gimbal {

@@ -17,7 +17,7 @@ class Watcher {
  public:
   virtual ~Watcher() = default;
 
-  // A call may be spurious. The watcher may destroy itself or any other watcher.
+  // May be spurious, and may destroy this or any other watcher.
   virtual void OnReady(Readiness ready) = 0;
 };
 
@@ -42,7 +42,7 @@ class EventLoop final : private Watcher {
   // Returns whether anything was ready, other than for background work.
   bool Poll(Instant deadline, Duration run_for = 200us);
 
-  // Whether some watchers are ready and have not run yet.
+  // Some watchers are ready and have not run yet.
   bool Behind() const { return next_event_ < events_.size(); }
 
   // Readable when Poll() would find something, so that one loop can watch another.
@@ -51,7 +51,7 @@ class EventLoop final : private Watcher {
   // Runs the task inside a later Poll(), which it wakes.
   void Post(std::function<void()> task);
 
-  // A buffer that any watcher may read into. Its contents last until that watcher returns.
+  // For any watcher to read into. Its contents last until that watcher returns.
   std::span<char> Scratch() { return scratch_; }
 
   // When the last wait ended.
@@ -82,7 +82,7 @@ class EventLoop final : private Watcher {
   std::vector<Poller::Event> events_;
   size_t next_event_ = 0;
   Instant woke_at_;
-  // The wall clock's reading at `woke_at_`.
+  // The wall clock at that moment.
   Duration woke_since_1970_{};
   std::vector<char> scratch_;
 

@@ -20,7 +20,7 @@ class Acceptor final : private Watcher {
   EventLoop& loop_;
   Socket listener_;
   std::function<void(Socket)> on_connection_;
-  // A spare descriptor, which is given up for a moment when the process has no other left.
+  // Given up for a moment when the process has no descriptor left.
   Descriptor reserve_;
   Instant next_warning_;
 };

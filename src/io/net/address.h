@@ -19,7 +19,7 @@ struct Endpoint {
 
   // "host:port" or "[v6]:port".
   static absl::StatusOr<Endpoint> Parse(std::string_view text);
-  // Parses one or more endpoints, separated by commas.
+  // The same, separated by commas; at least one.
   static absl::StatusOr<std::vector<Endpoint>> ParseList(std::string_view text);
   std::string ToString() const;
 
@@ -31,11 +31,11 @@ struct Address {
   sockaddr_storage storage{};
   socklen_t size = 0;
 
-  // Never blocks. Returns nothing if the host is a name.
+  // Never blocks. Nothing if the host is a name.
   static std::optional<Address> FromNumeric(const Endpoint& endpoint);
   // May block for as long as DNS takes; on an event loop use Resolver.
   static absl::StatusOr<Address> Resolve(const Endpoint& endpoint);
-  // Like Resolve(), for code that must not link Abseil.
+  // The same, for code that must not link Abseil.
   static std::optional<Address> LookUp(const Endpoint& endpoint, std::string& why);
 
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }

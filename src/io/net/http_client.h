@@ -18,8 +18,7 @@ inline std::unique_ptr<httplib::Client> MakeHttpClient(const Endpoint& to,
                     : std::make_unique<httplib::Client>(to.host, to.port);
   if (tls && !tls->ca.empty()) {
     client->set_ca_cert_path(tls->ca);
-    // The library would read the CA file only at the first connection, by when it may have been
-    // damaged.
+    // The library reads it at the first connection, and by then the file may have been spoilt.
     if (SSL_CTX* context = client->ssl_context())
       SSL_CTX_load_verify_file(context, tls->ca.c_str());
   }

@@ -13,8 +13,7 @@ namespace gimbal {
 // library is built with it too, so it links no other library.
 class Resolver {
  public:
-  // This is called once when a name stops resolving. It runs on another thread, perhaps after the
-  // resolver is destroyed.
+  // Told once when a name stops resolving, on another thread, and perhaps after this is gone.
   using Complain = void (*)(const std::string& why);
 
   explicit Resolver(Complain complain = nullptr);

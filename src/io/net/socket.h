@@ -21,15 +21,14 @@ class Socket {
 
   // Port 0 takes any free one.
   static absl::StatusOr<Socket> Listen(const Endpoint& endpoint);
-  // These do the same as Listen() in two steps, between which connections are refused.
+  // The same in two steps, between which connections are refused.
   static absl::StatusOr<Socket> Bind(const Endpoint& endpoint);
   [[nodiscard]] bool StartListening();
   // Returns at once. Send() takes nothing until it has connected; a failure shows as a closed
   // connection.
   static absl::StatusOr<Socket> Connect(const Address& address);
 
-  // These return how many bytes were transferred, which is 0 if the call would have to wait. They
-  // return nothing if the connection is over.
+  // How many bytes moved, which is 0 if it would have to wait. Nothing if the connection is over.
   std::optional<size_t> Receive(std::span<char> into);
   std::optional<size_t> Send(std::string_view bytes);
 
@@ -41,14 +40,13 @@ class Socket {
   // The kernel ends the connection when what was sent stays unacknowledged for this long, and
   // probes an idle one so that a vanished host is noticed.
   void GiveUpAfter(Duration silence);
-  // Makes the kernel take no more output while about this much waits to be sent. Bytes in flight do
-  // not count.
+  // The kernel takes no more while about this much waits to be sent. Bytes in flight do not count.
   void LimitUnsent(size_t bytes);
-  // Makes the kernel take this much output at once, however slowly the other end reads.
+  // The kernel takes this much at once, however slowly the other end reads.
   void ReserveSendBuffer(size_t bytes);
 
-  // Whether the other end has closed the connection, as its kernel does when a process ends. That
-  // may be in good order or, with input left unread, by a reset.
+  // The other end has closed it, as its kernel does when a process ends: in good order or, with
+  // input left unread, by a reset.
   bool HasPeerClosed() const;
 
   int fd() const { return descriptor_.get(); }

@@ -23,21 +23,20 @@ namespace gimbal {
 // Once either has returned false the connection is over, and the stream should be destroyed.
 class Stream {
  public:
-  // A consumer is shown the input so far, and returns how many bytes it has finished with. It must
-  // not destroy the stream.
+  // Is shown the input so far, and returns how many bytes it has finished with. It must not destroy
+  // the stream.
   using Consumer = absl::FunctionRef<size_t(std::string_view)>;
 
   // A stream keeps buffers of up to this size for reuse, and frees larger ones once they are empty.
   static constexpr size_t kSpareBytesDefault = 8192;
 
-  // With `tls`, the stream's users see only plain text, and output waits for the handshake.
+  // With `tls` its users see only plain text, and output waits for the handshake.
   Stream(EventLoop& loop, Socket socket, std::unique_ptr<TlsSession> tls, Watcher& watcher,
          Priority priority = Priority::kOrdinary, size_t spare_bytes = kSpareBytesDefault);
   Stream(Stream&&) = default;
   ~Stream();
 
-  // Gives the stream to a new watcher, which is soon told that it may write, and should then call
-  // Reoffer().
+  // For a new owner. Its watcher is soon told that it may write, and should then Reoffer().
   void PassTo(Watcher& watcher, size_t spare_bytes);
 
   // Reads once, at most `bytes_max` from the socket.
@@ -59,14 +58,12 @@ class Stream {
   // Sends what the socket takes, and has the watcher told when it can take the rest.
   [[nodiscard]] bool Flush();
   size_t Unsent() const { return output_.size() + sending_.size() - sent_; }
-  // Whether any bytes have been sent, which shows that the connection has come up.
+  // Some bytes have gone, so the connection has come up.
   bool HasSent() const { return bytes_sent_ > 0; }
-  // Whether the last Flush() left some output unsent. Another is then useless until the socket is
-  // writable.
+  // The last Flush() left some unsent, so another is useless until the socket is writable.
   bool Blocked() const { return !sending_.empty(); }
 
-  // The bytes read and sent since the stream was opened. Input that is set aside counts only when
-  // it is read.
+  // Read and sent since it was opened. Input that is set aside counts only when it is read.
   uint64_t BytesMoved() const { return bytes_received_ + bytes_sent_; }
 
   // The capacity of its buffers, and what its TLS session holds beyond TlsSession::kIdleBytes.
@@ -78,7 +75,7 @@ class Stream {
   void ReleaseSpareMemory();
 
   Socket& socket() { return socket_; }
-  // Null without TLS.
+  // Null without.
   const TlsSession* tls() const { return tls_.get(); }
 
  private:
@@ -105,8 +102,7 @@ class Stream {
   size_t kept_begin_ = 0;
   size_t kept_end_ = 0;
 
-  // The input that was read ahead. It is kept in pieces, since growing one large buffer would stall
-  // the thread.
+  // In pieces, since growing one large buffer would stall the thread.
   std::list<std::string> ahead_;
   size_t bytes_ahead_ = 0;
   size_t ahead_capacity_ = 0;

@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "protocol/codec.h"
+#include "wire/codec.h"
 
 namespace gimbal {
 namespace {

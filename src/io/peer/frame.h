@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "protocol/message.h"
+#include "wire/message.h"
 
 namespace gimbal {
 

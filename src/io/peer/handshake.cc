@@ -2,7 +2,7 @@
 
 #include "crypto/secrets.h"
 #include "io/peer/frame.h"
-#include "protocol/codec.h"
+#include "wire/codec.h"
 
 namespace gimbal {
 namespace {

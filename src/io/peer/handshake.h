@@ -6,17 +6,16 @@
 #include <string>
 #include <string_view>
 
-#include "protocol/format.h"
-#include "protocol/message.h"
+#include "wire/format.h"
+#include "wire/message.h"
 
 namespace gimbal {
 
-// The size limit for any frame of a handshake, and so the most that an unauthenticated client can
-// make a process buffer.
+// Of any frame of a handshake, and so all that a stranger can make us buffer.
 inline constexpr size_t kHandshakeBytesMax = 256;
 
 struct Hello {
-  // The format is the first field in every format.
+  // First in every format.
   uint32_t format = OwnFormat();
   NodeId from;
   NodeId to;
@@ -28,9 +27,9 @@ struct Hello {
   bool Valid() const { return lane == Lane::kUrgent || lane == Lane::kBulk; }
 };
 
-// How a connection between peers begins. The dialer sends Hello, and the other side answers with
-// its own format. If they have a secret, each also sends a random challenge and signs all that was
-// said. The answerer signs first, and the dialer in a third frame. See journal/who-may-connect.md.
+// How a connection between peers begins. The dialer says Hello, and the other answers with its own
+// format. If they have a secret, each also sends a random challenge, and signs all that was said:
+// the answerer first, then the dialer in a third frame. See journal/who-may-connect.md.
 class Handshake {
  public:
   // For the side that was dialled.
@@ -38,8 +37,8 @@ class Handshake {
   // For the dialer. Appends its first frame.
   Handshake(std::string secret, Hello hello, std::string& out);
 
-  // Takes the other side's next frame, and returns false to refuse it. It may append a frame in
-  // either case. Signatures cover `binding`, so that they are of no use on another TLS connection.
+  // Takes the other's next frame, and may append one, even if it returns false to refuse.
+  // Signatures cover `binding`, so that they are of no use on another TLS connection.
   [[nodiscard]] bool Take(std::string_view payload, std::string_view binding, std::string& out);
 
   bool done() const { return awaited_ == Awaited::kNothing; }
@@ -47,7 +46,7 @@ class Handshake {
   bool MaySend() const { return done() || (awaited_ == Awaited::kAnswer && secret_.empty()); }
   const Hello& hello() const { return hello_; }
   uint32_t peer_format() const { return peer_format_; }
-  // The reason for a refusal, for the operator. It is empty if the other side is not a peer at all.
+  // For the operator; empty if what was refused is not a peer at all.
   const std::string& refusal() const { return refusal_; }
 
  private:

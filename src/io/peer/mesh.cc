@@ -37,7 +37,7 @@ void Mesh::Adopt(Stream stream) {
   LimitUnproven();
 }
 
-// The oldest goes, so that a crowd of unauthenticated connections cannot keep a peer out.
+// The oldest goes, so that a crowd of strangers cannot keep a peer out.
 void Mesh::LimitUnproven() {
   const size_t limit = self_.IsCoordinator() ? kUnprovenAtCoordinatorMax : kUnprovenAtServerMax;
   if (links_.size() <= limit) return;

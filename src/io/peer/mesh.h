@@ -9,7 +9,7 @@
 
 #include "io/net/acceptor.h"
 #include "io/peer/peer_link.h"
-#include "protocol/message.h"
+#include "wire/message.h"
 
 namespace gimbal {
 
@@ -25,11 +25,10 @@ class Mesh final : public Outbox, private PeerLink::Owner {
    public:
     virtual ~Node() = default;
     virtual void OnMessage(NodeId from, const Message& message) = 0;
-    // The peer has closed or reset its last connection, as opposed to a timeout. This may be called
+    // The peer itself has closed or reset its last connection; not one that timed out. It may come
     // in the middle of any call to the mesh, so it must not use the mesh.
     virtual void OnHangUp(NodeId /*from*/) {}
-    // Returns where to dial a peer, or nothing if that is not known or the peer must dial this
-    // node.
+    // Where to dial a peer; nothing if that is not known, or it must dial us.
     virtual std::optional<Address> Locate(NodeId peer) = 0;
   };
 
@@ -48,12 +47,9 @@ class Mesh final : public Outbox, private PeerLink::Owner {
 
   // Sends what the turn has gathered: one write for each connection.
   void Flush();
-  // Like Flush(), but skips the connections for which MayGather() is true.
+  // The same, but leaves the connections that MayGather().
   void FlushPressing();
   bool HasUnflushed() const { return !unflushed_.empty(); }
-
-  // Of the messages that wait to be sent, and of those that have arrived in part.
-  size_t buffered_bytes() const { return buffered_bytes_; }
 
   // Adds what the connections to servers have carried and lost since the last call.
   void TakeLinkCounts(LinkCountsByServer& counts);
@@ -79,7 +75,6 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   void OnRefused(std::string_view why) override;
   void OnMessage(PeerLink& link, const Message& message) override;
   void OnOutput(PeerLink& link) override { unflushed_.push_back(&link); }
-  void OnBuffered(size_t before, size_t now) override { buffered_bytes_ += now - before; }
   void OnClosed(PeerLink& link) override;
 
   EventLoop& loop_;
@@ -91,7 +86,6 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   absl::flat_hash_map<NodeId, Route> routes_;
   std::vector<PeerLink*> unflushed_;
   std::vector<std::string> own_;
-  size_t buffered_bytes_ = 0;
   bool any_closed_ = false;
   Instant next_check_;
   Instant next_warning_;

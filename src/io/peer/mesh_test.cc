@@ -62,7 +62,7 @@ class MeshTest : public testing::Test {
     }
   }
 
-  // An unauthenticated client says this to b.
+  // A stranger says this to b.
   void ExpectClosedAfter(const std::string& bytes) {
     Socket socket = *Socket::Connect(b_->address);
     RunUntil([&] { return socket.Send(bytes) == bytes.size(); });
@@ -241,37 +241,6 @@ TEST_F(LongMessageTest, APingWaitsBehindLittleInTheKernel) {
     return received.find(ping) != std::string::npos;
   });
   EXPECT_LT(received.find(ping), 512 * 1024);
-}
-
-TEST_F(LongMessageTest, QueuedMessagesAreCountedUntilTheyAreSentOrLost) {
-  a_.mesh.Send(b_->id, InstallOf(3));
-  EXPECT_GT(a_.mesh.buffered_bytes(), 3'000'000);
-  RunUntil([&] { return b_->mesh.buffered_bytes() > 0; });
-  AwaitAllThatWasSent();
-  RunUntil([&] { return a_.mesh.buffered_bytes() + b_->mesh.buffered_bytes() == 0; });
-
-  a_.mesh.Send(b_->id, InstallOf(3));
-  b_.emplace(loop_, b_->id);
-  RunUntil([&] { return a_.mesh.buffered_bytes() == 0; });
-}
-
-// The peer reads all that comes, as a network with a long queue would, but sends no receipt.
-TEST_F(LongMessageTest, LittleIsInFlightWithoutAReceipt) {
-  const NodeId slow{ServerId{7}};
-  Socket socket = *Socket::Connect(b_->address);
-  const std::string greeting = Greeting({.from = slow, .to = b_->id});
-  RunUntil([&] { return socket.Send(greeting) == greeting.size(); });
-  RunUntil([&] { return b_->last_sender == slow; });
-  b_->mesh.Send(slow, InstallOf(8));
-
-  size_t received = 0;
-  int turns = 0;
-  std::vector<char> buffer(1024 * 1024);
-  RunUntil([&] {
-    received += socket.Receive(buffer).value();
-    return ++turns == 50;
-  });
-  EXPECT_LT(received, 512 * 1024);
 }
 
 TEST_F(LongMessageTest, TheLogsOfAMergeMayExceedAFrame) {

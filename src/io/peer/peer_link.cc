@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/codec.h"
+#include "wire/codec.h"
 
 namespace gimbal {
 namespace {
@@ -42,7 +42,7 @@ bool CarriesEntries(const Message& message) {
 // These are short, and a peer takes their delay for a failure or holds its writes for them.
 bool Overtakes(const Message& message) {
   return std::holds_alternative<Ping>(message) || std::holds_alternative<Pong>(message) ||
-         std::holds_alternative<Ack>(message) || std::holds_alternative<Receipt>(message);
+         std::holds_alternative<Ack>(message);
 }
 
 Duration SilenceMax(Lane lane) {
@@ -91,29 +91,13 @@ void PeerLink::Introduce(NodeId peer, Lane lane) {
 bool PeerLink::MaySkipQueue(const Message& message) const {
   if (!handshake_.MaySend()) return false;
   if (Overtakes(message)) return true;
-  if (!queue_.empty() || !MaySendMore()) return false;
-  return lane_ == Lane::kBulk || stream_.Unsent() + EncodedBytes(message) <= kUnqueuedBytesMax;
-}
-
-// The flow controller paces the bulk lane. A peer whose format is not known yet may have windows.
-bool PeerLink::HasWindow() const {
-  return lane_ == Lane::kUrgent &&
-         (!handshake_.done() || handshake_.peer_format() >= kFirstFormatWithPieces);
-}
-
-bool PeerLink::MaySendMore() const { return !window_.IsFull() || !HasWindow(); }
-
-void PeerLink::Write(const Message& message) {
-  const size_t before = stream_.Output().size();
-  AppendFrame(message, stream_.Output());
-  if (!HasWindow()) return;
-  window_.OnSent(stream_.Output().size() - before, !Overtakes(message), SystemClock());
+  return queue_.empty() &&
+         (lane_ == Lane::kBulk || stream_.Unsent() + EncodedBytes(message) <= kUnqueuedBytesMax);
 }
 
 void PeerLink::Send(const Message& message) {
   if (stream_.Unsent() > kBacklogBytesMax) return Close();
-  MaySkipQueue(message) ? Write(message) : queue_.Push(message);
-  Recount();
+  MaySkipQueue(message) ? AppendFrame(message, stream_.Output()) : queue_.Push(message);
   if (!stream_.Blocked()) AskForFlush(!CarriesEntries(message) || !queue_.empty());
 }
 
@@ -131,17 +115,10 @@ void PeerLink::Flush() {
   flushed_at_ = loop_.Now();
   if (closed_ || !stream_.Flush()) return Close();
   if (stream_.HasSent()) connecting_ = false;
-  while (!queue_.empty() && handshake_.done() && stream_.Unsent() == 0 && MaySendMore()) {
+  while (!queue_.empty() && handshake_.done() && stream_.Unsent() == 0) {
     queue_.PopFrames(handshake_.peer_format() >= kFirstFormatWithPieces, stream_.Output());
-    if (HasWindow()) window_.OnSent(stream_.Output().size(), /*paced=*/true, SystemClock());
     if (!stream_.Flush()) return Close();
   }
-  Recount();
-}
-
-void PeerLink::Recount() {
-  const size_t bytes = closed_ ? 0 : queue_.bytes() + joined_.size();
-  if (bytes != buffered_bytes_) owner_.OnBuffered(std::exchange(buffered_bytes_, bytes), bytes);
 }
 
 void PeerLink::OnReady(Readiness ready) {
@@ -158,13 +135,6 @@ void PeerLink::Read(size_t bytes_max) {
     if (tls != nullptr && !tls->error().empty()) owner_.OnRefused(tls->error());
     Close();
   }
-  if (!closed_) SendReceipt();
-  Recount();
-}
-
-void PeerLink::SendReceipt() {
-  const uint64_t steps = bytes_received_ / SendWindow::kStepBytes;
-  if (std::exchange(steps_receipted_, steps) < steps && HasWindow()) Send(Receipt{steps});
 }
 
 size_t PeerLink::TakeFrames(std::string_view input) {
@@ -185,23 +155,15 @@ size_t PeerLink::TakeFrames(std::string_view input) {
 
 bool PeerLink::TakePayload(std::string_view payload) {
   if (!handshake_.done()) return TakeHandshake(payload);
-  bytes_received_ += kFrameHeaderBytes + payload.size();
   const std::optional<Message> message = DecodeMessage(payload);
-  if (const Receipt* receipt = message ? std::get_if<Receipt>(&*message) : nullptr) {
-    window_.OnReceipt(receipt->steps, loop_.Now());
-    if (!queue_.empty()) AskForFlush();
-    return true;
-  }
   const Piece* piece = message ? std::get_if<Piece>(&*message) : nullptr;
   return piece != nullptr ? TakePiece(*piece) : Deliver(message, payload);
 }
 
 bool PeerLink::TakePiece(const Piece& piece) {
-  const size_t whole = joined_.size() + piece.bytes.size() + piece.bytes_to_come;
-  if (whole > kMessageBytesMax) return false;
-  joined_.reserve(whole);
+  if (joined_.size() + piece.bytes.size() > kMessageBytesMax) return false;
   joined_ += piece.bytes;
-  if (piece.bytes_to_come > 0) return true;
+  if (!piece.last) return true;
   const bool sound = Deliver(DecodeMessage(joined_), joined_);
   joined_.clear();
   if (joined_.capacity() > 2 * kSpareBytes) joined_.shrink_to_fit();
@@ -253,9 +215,7 @@ LinkCounts PeerLink::TakeCounts() {
 }
 
 void PeerLink::Close() {
-  if (std::exchange(closed_, true)) return;
-  Recount();
-  owner_.OnClosed(*this);
+  if (!std::exchange(closed_, true)) owner_.OnClosed(*this);
 }
 
 }  // namespace gimbal

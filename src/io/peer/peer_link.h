@@ -7,12 +7,10 @@
 #include "io/peer/frame.h"
 #include "io/peer/handshake.h"
 #include "io/peer/send_queue.h"
-#include "io/peer/send_window.h"
-#include "io/system_clock.h"
 
 namespace gimbal {
 
-// With neither a secret nor TLS, anyone may be a peer.
+// With neither, anyone may be a peer.
 struct PeerSecurity {
   std::string secret;
   TlsContext tls;
@@ -21,9 +19,8 @@ struct PeerSecurity {
 // One connection to a peer, on one lane. Once closed it does nothing, and waits to be destroyed.
 //
 // Messages leave in order, except that pings, pongs and acks overtake those that are queued. On the
-// urgent lane, the stream and the kernel each hold only a few pieces that are not sent yet, and a
-// SendWindow keeps the network's queue short. So a ping waits little, however slow the link and
-// however long the entries.
+// urgent lane, the stream and the kernel each hold only a few pieces that are not sent yet, so a
+// ping waits for no more than that, however slow the link and however long the entries.
 class PeerLink final : private Watcher {
  public:
   class Owner {
@@ -35,8 +32,6 @@ class PeerLink final : private Watcher {
     virtual void OnMessage(PeerLink& link, const Message& message) = 0;
     // Asks for a call to Flush() at the end of the turn.
     virtual void OnOutput(PeerLink& link) = 0;
-    // The bytes of its messages that are queued or partly received have changed.
-    virtual void OnBuffered(size_t before, size_t now) = 0;
     virtual void OnClosed(PeerLink& link) = 0;
   };
 
@@ -48,10 +43,9 @@ class PeerLink final : private Watcher {
 
   void Send(const Message& message);
   void Flush();
-  // Whether output may wait for more to join it. That is so if the link has just sent, and has only
-  // a few log entries to send now.
+  // It has only a few log entries to send, and has just sent, so more could join them.
   bool MayGather(Instant now) const;
-  // Closes the link if it has taken too long to connect, or to shake hands.
+  // Closes it if it has taken too long to connect, or to shake hands.
   void CheckProgress(Instant now);
   void Close();
 
@@ -60,7 +54,7 @@ class PeerLink final : private Watcher {
   NodeId peer() const { return peer_; }
   bool closed() const { return closed_; }
   bool HasPeerClosed() { return stream_.socket().HasPeerClosed(); }
-  // Returns what the link has carried and lost since the last call.
+  // What it has carried and lost since the last call.
   LinkCounts TakeCounts();
 
  private:
@@ -72,11 +66,6 @@ class PeerLink final : private Watcher {
   bool TakePiece(const Piece& piece);
   bool Deliver(const std::optional<Message>& message, std::string_view encoded);
   bool MaySkipQueue(const Message& message) const;
-  bool MaySendMore() const;
-  bool HasWindow() const;
-  void Write(const Message& message);
-  void SendReceipt();
-  void Recount();
   bool TakeHandshake(std::string_view payload);
   bool IsOpen() const;
   void AskForFlush(bool pressing = true);
@@ -87,14 +76,8 @@ class PeerLink final : private Watcher {
   Handshake handshake_;
   // Messages that wait for the handshake, or for the stream to take more.
   SendQueue queue_;
-  SendWindow window_;
-  // Of the frames since the handshake, and as of the last receipt.
-  uint64_t bytes_received_ = 0;
-  uint64_t steps_receipted_ = 0;
   // The pieces that have come of a long message.
   std::string joined_;
-  // As the owner was last told.
-  size_t buffered_bytes_ = 0;
   TcpCounts counted_;
   const Instant opened_at_;
   Instant open_by_;

@@ -4,7 +4,7 @@
 #include <variant>
 
 #include "io/peer/frame.h"
-#include "protocol/codec.h"
+#include "wire/codec.h"
 
 namespace gimbal {
 
@@ -35,9 +35,9 @@ void SendQueue::PopFrames(bool in_pieces, std::string& out) {
     if (in_pieces && first.encoded.size() > kPieceBytes) {
       const auto bytes = std::string_view(first.encoded).substr(bytes_popped_, kPieceBytes);
       bytes_popped_ += bytes.size();
-      const auto to_come = static_cast<uint32_t>(first.encoded.size() - bytes_popped_);
-      AppendFrame(Piece{to_come, bytes}, out);
-      if (to_come > 0) return;
+      const bool last = bytes_popped_ == first.encoded.size();
+      AppendFrame(Piece{last, bytes}, out);
+      if (!last) return;
     } else {
       AppendFrame(first.encoded, out);
     }

@@ -7,7 +7,7 @@
 #include <string>
 #include <tuple>
 
-#include "protocol/message.h"
+#include "wire/message.h"
 
 namespace gimbal {
 
@@ -21,12 +21,11 @@ class SendQueue {
  public:
   // A piece takes under 3 ms at 100 Mbit/s, and is large enough to pay for its system call.
   static constexpr size_t kPieceBytes = size_t{32} * 1024;
-  // The queue holds the pending logs of several tablets. One more message of any size is let in.
+  // The windows of several tablets. One more message of any size is let in.
   static constexpr size_t kBytesMax = size_t{64} * 1024 * 1024;
 
   void Push(const Message& message);
   bool empty() const { return waiting_.empty(); }
-  size_t bytes() const { return bytes_; }
 
   // Appends about one piece's worth of frames. A peer of format 2 takes only whole messages.
   void PopFrames(bool in_pieces, std::string& out);
@@ -45,7 +44,7 @@ class SendQueue {
   std::deque<Waiting> waiting_;
   std::set<Subject> subjects_;
   size_t bytes_ = 0;
-  // How much of the first message has been sent.
+  // Of the first message.
   size_t bytes_popped_ = 0;
 };
 

@@ -14,8 +14,7 @@
 
 namespace gimbal {
 
-// One key's hash and location, in nine bytes. An empty entry has every bit set, so it sorts after
-// any other.
+// Nine bytes. An empty entry has every bit set, so it sorts after any other.
 class __attribute__((packed)) IndexEntry {
  public:
   IndexEntry(uint32_t hash, Location location) : hash_(hash) { MoveTo(location); }
@@ -43,13 +42,13 @@ class __attribute__((packed)) IndexEntry {
   uint8_t segment_high_;
 };
 
-// A linear-probing table of the entries whose hashes share their top `depth` bits. The entries are
-// kept sorted. Each lies at its home, which is its hash scaled to the capacity, or beside that with
-// no gap between. So a table is resized, split or joined in one pass that never reads a record.
+// The entries whose hashes share their top `depth` bits, by linear probing, kept sorted. Each lies
+// at the home that its hash scales to, or beside it with no gap between. Being sorted, a table is
+// resized, split or joined in one pass that never reads a record.
 //
 // The hash is secret, but SCAN shows it, so a client can pick keys whose hashes lie close together.
-// A table with such keys takes its homes from a sorted sample of its own hashes, which is stored
-// after the entries. The rest of the code needs only that a higher hash never has an earlier home.
+// Such a table takes its homes from a sorted sample of its own hashes, which follows the entries in
+// its block. All that the rest of the code needs is that a higher hash never has an earlier home.
 class IndexTable {
  public:
   using Entries = std::span<IndexEntry>;
@@ -70,13 +69,13 @@ class IndexTable {
   int Depth() const { return depth_; }
   bool IsFull() const { return size_ >= SizeMax(); }
   bool IsSparse() const;
-  // Whether the table is larger than it would be if it were built now.
+  // Larger than if it were built now.
   bool IsRoomy() const;
 
-  // Returns every entry, including the empty ones.
+  // Empty entries included.
   Entries All() const { return capacity_ == 0 ? Entries{} : Entries{Data(), capacity_}; }
 
-  // Returns the suffix of All() that starts with the entries of this hash and has no lower hash.
+  // The end of All(): it starts with the entries that have this hash, and holds none below it.
   Entries From(uint32_t hash) const {
     const Entries all = All();
     size_t at = HomeOf(hash);
@@ -89,10 +88,9 @@ class IndexTable {
     if (capacity_ != 0) PrefetchLines(Data() + HomeOf(hash) - 1, 2);
   }
 
-  // The table must not be full, and `from` must be From(hash). Returns false if the insertion took
-  // too many steps, in which case the table should be rebuilt with sampled homes. The entry is
-  // passed as two values because an IndexEntry would go through memory, and reading it back would
-  // wait for the record that was just stored.
+  // It must not be full, and `from` is From(hash). An IndexEntry would be passed through memory,
+  // and reading that back waits for the record that was just stored.
+  // Returns false if it took too many steps, and the table should be rebuilt with sampled homes.
   [[nodiscard]] bool Insert(Entries from, uint32_t hash, Location location) {
     const bool free = !from.empty() && from.front().IsEmpty();
     size_t shifted = 0;
@@ -101,9 +99,9 @@ class IndexTable {
            shifted + std::abs(from.data() - (Data() + HomeOf(hash))) <= kStepsMax;
   }
 
-  // Inserts the first entries of a segment without searching, and returns how many. The first must
-  // belong in this table. It goes on only while the next hash is certainly new, and belongs either
-  // at its home or just after the latest insertion.
+  // Inserts the first entries of a segment with no search, and returns how many. The first must
+  // belong in this table. It stops unless it is plain that no entry has the next one's hash, and
+  // where that goes: at its home, or just after the latest insertion.
   size_t Append(std::span<const BulkRun::Entry> entries, uint32_t segment);
 
   void Erase(IndexEntry* entry);

@@ -27,11 +27,11 @@ class SlotIndex {
   // Insert() or Erase().
   template <typename Matches>
   IndexEntry* Find(uint32_t hash, Matches matches) const {
-    const IndexTable* table = TableFor(hash);
-    return table == nullptr ? nullptr : FindIn(table->From(hash), hash, matches);
+    if (tables_.Size() == 0) return nullptr;
+    return FindIn(tables_[TableOf(hash)].From(hash), hash, matches);
   }
 
-  // Like Find(), but inserts an entry where that would return null.
+  // The same, but inserts an entry where that would return null.
   template <typename Matches>
   IndexEntry* FindOrInsert(uint32_t hash, Location location, Matches matches) {
     IndexTable& table = TableWithRoomFor(hash);
@@ -46,14 +46,12 @@ class SlotIndex {
   // the one before. That is nearly always so if their hashes rise. Returns the rest.
   std::span<const BulkRun::Entry> Append(std::span<const BulkRun::Entry> entries, uint32_t segment);
 
-  // The table that has the entries of this hash, or null if there is none yet. It reads no table,
-  // so the caller can prefetch that first.
-  const IndexTable* TableFor(uint32_t hash) const {
-    if (tables_.Size() <= 1) return tables_.Size() == 0 ? nullptr : &tables_[0];
-    return &tables_[TableOf(hash)];
+  // First the table's descriptor, and later its entries.
+  void PrefetchTable(uint32_t hash) const {
+    if (tables_.Size() > 1) PrefetchObject(tables_[TableOf(hash)]);
   }
   void Prefetch(uint32_t hash) const {
-    if (const IndexTable* table = TableFor(hash)) table->Prefetch(hash);
+    if (tables_.Size() != 0) tables_[TableOf(hash)].Prefetch(hash);
   }
 
   void Insert(uint32_t hash, Location location) {
@@ -61,11 +59,10 @@ class SlotIndex {
   }
   void Erase(IndexEntry* entry);
 
-  // Makes the tables for this many entries now, while they are nearly empty and cheap to split.
-  // Each call does one slice of that work.
+  // Makes the tables for so many while they are nearly empty, and so cheap to split; a slice's
+  // worth each call.
   void Expect(size_t entries);
-  // Expects twice the present size, if the index has outgrown what was expected and memory is
-  // plentiful.
+  // If it has outgrown what was expected, and memory is plentiful.
   void ExpectToDouble();
   // Gives back the room for entries that were expected and did not come.
   void Trim();
@@ -75,19 +72,16 @@ class SlotIndex {
   std::optional<uint32_t> Scan(uint32_t from, size_t count,
                                absl::FunctionRef<void(const IndexEntry&)> visit) const;
 
-  // Passes the entries to `take` in the order of their hashes, a batch at a time. `take` returns
-  // how many it took, and is not called again once it has left any. Returns the hash of the first
-  // entry that was left, if any.
+  // Shows `take` the entries in that order, some at a time. It returns how many it took, and is
+  // shown no more once it has left any. Returns the hash of the first that it left, if any.
   using Batch = std::span<const IndexEntry* const>;
   std::optional<uint32_t> ScanInBatches(uint32_t from, absl::FunctionRef<size_t(Batch)> take) const;
 
-  // Frees one table, and returns false if none is left. After the first call the index may only be
-  // freed further.
+  // Frees one table, after which the index is good for nothing else. False if none is left.
   bool FreeSome();
 
  private:
-  // The most entries that a table holds on average. The next table to split holds twice this, and
-  // takes some 10 us to rebuild.
+  // On average. The next table to split holds twice this, and takes some 10 us to rebuild.
   static constexpr size_t kTableEntriesMax = 768;
   static constexpr size_t kTableEntriesMin = kTableEntriesMax / 4;
 

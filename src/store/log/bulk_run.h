@@ -7,9 +7,8 @@
 #include <string_view>
 #include <vector>
 
-#include "record/page_key.h"
-#include "record/record.h"
 #include "store/memory/block.h"
+#include "store/record/record.h"
 
 namespace gimbal {
 
@@ -23,7 +22,7 @@ class BulkRun {
     uint32_t offset;
   };
 
-  // The records that will become one segment.
+  // What will be one segment.
   struct Piece {
     std::string_view bytes;
     // Null until Store::Lend(), and again once a slot has taken it.
@@ -33,29 +32,22 @@ class BulkRun {
     uint32_t first_entry = 0;
     uint32_t records = 0;
     uint32_t tombstone_bytes = 0;
-    // Counts the records of users' keys, without tombstones.
+    // Of users' keys, without tombstones.
     uint32_t user_records = 0;
-    // Those of them that have a deadline.
-    uint32_t expiring_records = 0;
-    // This includes the pages of their collections.
     uint32_t key_value_bytes = 0;
-    // The collections whose anchors it has.
-    std::vector<CollectionId> anchors;
-    // Whether the piece's entries are in the order of their hashes.
+    // Its entries are in the order of their hashes.
     bool sorted = false;
 
-    // The records of a piece that is not worth a segment are appended to the head of the log
-    // instead.
+    // If not, its records had better join the head of the log.
     bool IsWorthASegment() const;
   };
 
-  // Checks, hashes and cuts up `run`, and keeps views of it. Returns false, and holds nothing, if
-  // the run is malformed.
+  // Keeps views of `run`. Returns false, and holds nothing, if it is malformed.
   bool Survey(std::string_view run, const HashSecret& secret);
   // Does nothing if the run was surveyed with this secret.
   void Rehash(const HashSecret& secret);
 
-  // Copies the pieces to the blocks that they have been lent. Any thread may call this.
+  // Copies the pieces to the blocks that they have been lent. For any thread.
   void FillBlocks();
 
   size_t Bytes() const;

@@ -1,7 +1,7 @@
 #include "store/log/gather_list.h"
 
 #include "base/prefetch.h"
-#include "record/record_layout.h"
+#include "store/record/record_layout.h"
 
 namespace gimbal {
 namespace {

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "record/record.h"
 #include "store/memory/account.h"
+#include "store/record/record.h"
 
 namespace gimbal {
 
@@ -16,7 +16,7 @@ namespace gimbal {
 // is released. See journal/bulk-data-off-the-shard.md.
 class GatherList {
  public:
-  // Appends the records as they were when they were listed. Any thread may call this.
+  // Appends the records as they were when they were listed. For any thread.
   void AppendTo(std::string& out) const;
 
   size_t RecordCount() const { return records_.size(); }
@@ -33,7 +33,7 @@ class GatherList {
   // Listed records of other versions are left out.
   VersionRange versions_;
   size_t estimated_bytes_ = 0;
-  // The account of the slot, if any record is listed.
+  // That of the slot, if any record is listed.
   Account* account_ = nullptr;
 };
 

@@ -11,11 +11,11 @@
 #include <string>
 
 #include "base/prefetch.h"
-#include "record/record_layout.h"
 #include "store/log/bulk_run.h"
 #include "store/log/location.h"
 #include "store/memory/account.h"
 #include "store/memory/paged_vector.h"
+#include "store/record/record_layout.h"
 
 namespace gimbal {
 
@@ -38,11 +38,10 @@ class SlotLog {
   // work. A larger record has a segment to itself.
   static constexpr size_t kSegmentBytesMax = size_t{1} << Location::kOffsetBits;
   static constexpr size_t kSegmentRecordsMax = 128;
-  // A segment smaller than this is not worth its descriptor, so the cleaner joins it to others.
+  // A smaller one is not worth its descriptor, and the cleaner joins it to others.
   static constexpr size_t kTinySegmentBytes = 2048;
 
-  // What the caller is about to append, including the present record. It decides the size of a new
-  // head segment.
+  // What the caller is about to append, this record included; it sizes a new head.
   struct Outlook {
     size_t bytes = 0;
     bool exact = false;
@@ -58,10 +57,9 @@ class SlotLog {
   const char* BytesAt(Location at) const { return segments_[at.segment].block.Data() + at.offset; }
   Record Read(Location at) const { return EncodedRecord(BytesAt(at)).Decode(); }
 
-  // Prefetches what BytesAt() will read.
+  // What BytesAt() needs.
   void PrefetchSegment(uint32_t segment) const { PrefetchObject(segments_[segment]); }
-  // Append() is prefetched in two steps: first the head's descriptor, and later the room at its
-  // end.
+  // What Append() needs: first the head's descriptor, and later the room at its end.
   void PrefetchHead() const {
     if (head_ != kNoSegment) PrefetchSegment(head_);
   }
@@ -71,12 +69,10 @@ class SlotLog {
   }
 
   Location Append(const Record& record, Outlook outlook);
-  // Makes a segment of the piece, and returns its number. It takes the piece's block if there is
-  // one, and otherwise copies the bytes.
+  // Returns the number of the segment. It takes the piece's block, or else copies its bytes.
   uint32_t AppendSegment(BulkRun::Piece& piece);
 
-  // Replaces a record in place. The two records must have the same size, and neither may be a
-  // tombstone.
+  // Neither record may be a tombstone, and they must be of one size.
   void Overwrite(Location at, const Record& record);
 
   // Marks the record dead, and frees its segment if it was the last alive there.
@@ -112,8 +108,7 @@ class SlotLog {
     const uint32_t size = segments_[segment].size;
     PrefetchLines(data, std::min<size_t>(size, kPrefetchBytes) / kCacheLineBytes);
     for (uint32_t offset = 0; offset < size;) {
-      // Each header tells where the next one is, so without prefetching every record would be a
-      // cache miss.
+      // Each header tells where the next is; unaided, that is one cache miss after another.
       if (offset + kPrefetchBytes < size) {
         PrefetchLines(data + offset + kPrefetchBytes, kLinesPerRecord);
       }
@@ -123,7 +118,7 @@ class SlotLog {
     }
   }
 
-  // See SlotStore::Export().
+  // See SlotStore.
   bool Export(uint64_t& position, size_t bytes_max, VersionRange versions, std::string& out) const;
   WallMs EarliestExpiry() const { return earliest_expiry_; }
   void VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> visit);
@@ -135,8 +130,7 @@ class SlotLog {
   // Gives back the unfilled end of the head; the next record starts a new one.
   void SealHead();
 
-  // Frees one segment, and returns false if none is left. After the first call the log may only be
-  // freed further.
+  // Frees one segment, after which the log is good for nothing else. False if none is left.
   bool FreeSome();
 
  private:
@@ -157,8 +151,7 @@ class SlotLog {
   };
 
   void CountTombstones(Segment& segment, uint32_t bytes);
-  // Widens the segment's bounds on versions and expiry times to include a record that was just
-  // written there.
+  // Keep the bounds on versions and expiry times true of what has just been written there.
   void Cover(Segment& segment, const Record& record);
   void CoverExpiry(Segment& segment, WallMs expires_at);
   void OpenHead(size_t record_bytes, Outlook outlook);
@@ -180,8 +173,7 @@ class SlotLog {
   absl::btree_map<uint64_t, uint32_t> by_position_;
   uint64_t cleaning_hand_ = 0;
 
-  // Lower bounds on expiry times: one for the whole log, and one for the part that this round of
-  // expiry has passed.
+  // Lower bounds: for the whole log, and for the part that this round of expiry has passed.
   WallMs earliest_expiry_ = kNever;
   WallMs earliest_expiry_in_round_ = kNever;
   uint64_t expiry_hand_ = 0;

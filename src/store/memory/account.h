@@ -8,7 +8,7 @@
 
 namespace gimbal {
 
-// The memory and the records that one slot holds, or that all the slots of a shard hold.
+// What a slot holds, or all the slots of a shard.
 struct Footprint {
   size_t records = 0;
   size_t held_bytes = 0;   // Taken from the arena.
@@ -20,8 +20,7 @@ struct Footprint {
   size_t GarbageBytes() const { return std::min(held_bytes, dead_bytes + loose_bytes); }
 };
 
-// A slot allocates from the arena through its account, which keeps the slot's usage and its shard's
-// total in step.
+// A slot's way to the arena. It keeps the slot's usage and its shard's total in step.
 class Account {
  public:
   Account(const MemoryPool& pool, Arena& arena, Footprint& total)
@@ -48,7 +47,7 @@ class Account {
   Block Allocate(size_t least_bytes, size_t wanted_bytes) {
     return Adopt(arena_.Allocate(least_bytes, wanted_bytes));
   }
-  // Takes over a block of the same arena that belongs to no account.
+  // A block of the same arena that is in no account.
   Block Adopt(Block block) {
     Add(&Footprint::held_bytes, block.Footprint());
     return block;

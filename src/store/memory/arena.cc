@@ -78,7 +78,7 @@ size_t Arena::Compact() {
   return Slide();
 }
 
-// Compaction crosses the whole arena from the bottom, pushing a hole that swallows those it meets.
+// The hand sweeps the whole arena from the bottom, pushing a hole that swallows those it meets.
 // Starting anywhere else would, sooner or later, push small holes through parts that have none.
 size_t Arena::Slide() {
   if (hand_ == end_) hand_ = first_;

@@ -8,26 +8,9 @@
 #include "store/memory/block.h"
 #include "store/memory/hole_lists.h"
 #include "store/memory/memory_pool.h"
+#include "store/memory/pin.h"
 
 namespace gimbal {
-
-// Lets another thread read some slots' records. Until it is released, those records are not freed,
-// moved or overwritten. The pins of one arena must be released in the order in which they were
-// made, and the arena must outlive them.
-class Pin {
- public:
-  // Any thread may call this.
-  void Release() const { released_->store(number_, std::memory_order_release); }
-
- private:
-  friend class Account;
-  friend class Arena;
-
-  Pin(std::atomic<uint64_t>& released, uint64_t number) : released_(&released), number_(number) {}
-
-  std::atomic<uint64_t>* released_;
-  uint64_t number_;
-};
 
 // One shard's heap: blocks and holes, packed from the bottom of a region up to an end mark. Blocks
 // can move, so whatever is freed, and wherever, Compact() turns it into whole pages at the top.
@@ -40,8 +23,7 @@ class Arena {
   Arena(const Arena&) = delete;
   Arena& operator=(const Arena&) = delete;
 
-  // Allocates `wanted_bytes` if a hole has them. It takes a smaller hole, down to `least_bytes`,
-  // rather than grow the arena.
+  // Rather than grow, it settles for a hole of less than `wanted_bytes`, down to `least_bytes`.
   Block Allocate(size_t least_bytes, size_t wanted_bytes);
   void Shrink(Block& block, size_t bytes);
   void Free(Block& block);
@@ -49,7 +31,7 @@ class Arena {
   // Pins are numbered from 1. Nothing is compacted while any is held.
   Pin MakePin() { return {pins_released_, ++pins_made_}; }
   bool IsHeld(uint64_t pin) const { return pin > pins_released_.load(std::memory_order_acquire); }
-  // Keeps the block until the pins made so far are released. FreeDeferred() then frees it.
+  // Keeps the block until the pins made so far are released, and FreeDeferred() comes to it.
   void DeferFree(Block& block);
   bool CanFreeDeferred() const { return !deferred_.empty() && !IsHeld(deferred_.front().pin); }
   void FreeDeferred();
@@ -59,7 +41,7 @@ class Arena {
     return pool_.Warm(region_, bytes, bytes_to_come);
   }
 
-  // The size of the arena, including its holes.
+  // Holes included.
   size_t Bytes() const { return static_cast<size_t>(end_ - first_) * sizeof(BlockHeader); }
   size_t HoleBytes() const { return holes_.Bytes() + (skipped_ ? skipped_.Footprint() : 0); }
 

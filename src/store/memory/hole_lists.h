@@ -21,7 +21,7 @@ class HoleLists {
   // The newest hole of the largest class, or null.
   BlockHeader* Largest() const;
 
-  // The total size of the listed holes.
+  // Of those listed.
   size_t Bytes() const { return bytes_; }
 
  private:

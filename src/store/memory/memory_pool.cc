@@ -22,7 +22,7 @@ constexpr size_t kHugePagesBudgetMin = 512 * kMiB;
 // The program alone takes 25 MiB, which a small budget cannot spare. Nor may a crowd of clients,
 // with their buffers, stop copies short of the nine tenths at which the coordinator calls a server
 // full.
-constexpr size_t kOverheadBudgetMin = 512 * kMiB;
+constexpr size_t kOverheadBudgetMin = 1024 * kMiB;
 constexpr size_t kOverheadShareMax = 12;
 
 // A full store leaves clients a sixteenth of the budget, which with the allocator's slack keeps the

@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "store/paging/pager_options.h"
-#include "store/paging/region.h"
+#include "store/paging/region_list.h"
 
 namespace gimbal {
 
@@ -25,14 +25,14 @@ class MemoryPool {
 
   size_t Budget() const { return budget_; }
 
-  // The memory of segments and indexes, including dead records and the gaps between blocks.
+  // Segments and indexes, with the dead records and the gaps between them.
   size_t Used() const { return used_.load(std::memory_order_relaxed); }
 
   // What else the process has resident: code, buffers, and the heap's notes on slots and segments.
   // It counts against the budget too. Measured now and then; 0 if the budget is too small for it.
   size_t Overhead() const { return overhead_.load(std::memory_order_relaxed); }
 
-  // Used() and Overhead(), less the garbage that the stores last said they could win back.
+  // What is taken, less the garbage that the stores could win back, as they last published it.
   size_t Committed() const {
     const size_t taken = Taken();
     return taken - std::min(taken, garbage_.load(std::memory_order_relaxed));
@@ -44,24 +44,23 @@ class MemoryPool {
 
   // How many more bytes writes may take. It reaches 0 short of the budget: the rest is for copies,
   // the cleaner and deletions.
-  size_t Room() const { return admitted_max_ - std::min(admitted_max_, Unavailable()); }
+  size_t Room() const { return admitted_max_ - std::min(admitted_max_, Taken() + Incoming()); }
   // The part of Room() that is in no Reservation.
   size_t Unreserved() const {
-    return admitted_max_ - std::min(admitted_max_, Unavailable() + reserved_);
+    return admitted_max_ - std::min(admitted_max_, Taken() + Incoming() + reserved_);
   }
-  // How much the holder of a Reservation may admit without enlarging it. All holders together get
-  // only a small part of the room, so the figure is safe to use when it is a little out of date.
+  // What the holder of a Reservation may admit without enlarging it. All of them together get so
+  // small a part of the room that the figure can be used when it is a little out of date.
   size_t Allowance() const;
-  // How many more bytes records from other servers may take. This goes further than Room(), so that
-  // what a full server held fits on another of the same size, which lays it out differently.
+  // For records from other servers. It goes further than writes do, so that what a full server held
+  // fits on another like it, though no two lay it out alike.
   size_t RoomForCopies() const { return copied_max_ - std::min(copied_max_, Taken() + reserved_); }
 
   // What all clients' connections may hold: an assured part of the budget, and a share of the room
   // that data has not taken yet. They give that share back as the store fills.
   size_t ClientLimit() const;
   size_t AssuredClientBytes() const;
-  // What clients' connections hold, as each shard's ClientMemory has reported it. A decrease is
-  // passed as a wrapped-around `change`.
+  // What they hold, as each shard's ClientMemory has told it. The change may wrap around.
   size_t ClientBytes() const { return client_bytes_.load(std::memory_order_relaxed); }
   void AddClientBytes(size_t change) { client_bytes_.fetch_add(change, std::memory_order_relaxed); }
 
@@ -72,19 +71,15 @@ class MemoryPool {
  private:
   friend class Arena;
   friend class CopyReservation;
-  friend class PeerBufferCharge;
   friend class Reservation;
   friend class Store;
 
   size_t Taken() const { return Used() + Overhead(); }
-  size_t Unavailable() const {
-    return Taken() + Incoming() + peer_buffers_.load(std::memory_order_relaxed);
-  }
   void MeasureOverhead();
 
   Region& AddRegion();
   bool Warm(Region& region, size_t bytes, size_t bytes_to_come) const;
-  // Calls Region::SetTop(), and accounts for the change.
+  // Region::SetTop(), accounted for.
   size_t SetTop(Region& region, size_t top);
 
   size_t budget_;
@@ -98,7 +93,6 @@ class MemoryPool {
   std::atomic<size_t> awaited_ = 0;
   std::atomic<size_t> garbage_ = 0;
   std::atomic<size_t> client_bytes_ = 0;
-  std::atomic<size_t> peer_buffers_ = 0;
   RegionList regions_;
   std::unique_ptr<Pager> pager_;
 };

@@ -26,7 +26,7 @@ class PageSize {
   PageSize();
   ~PageSize() { SetSmall(false); }
 
-  // Calls `step` with the chosen page size. Both return whether any pages were faulted in.
+  // Takes `step`, which returns whether it faulted any pages in; and so does this.
   bool Fault(Need need, absl::FunctionRef<bool()> step);
 
  private:
@@ -38,7 +38,7 @@ class PageSize {
   int quick_steps_wanted_ = 0;
   // How many more steps with small pages were slow than quick, lately.
   int slow_small_steps_ = 0;
-  // For this many more steps, small pages are assumed to be no quicker than huge ones.
+  // For so many steps small pages are taken to be no quicker.
   int huge_steps_due_ = 0;
 };
 

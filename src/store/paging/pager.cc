@@ -4,7 +4,7 @@
 #include <ctime>
 #include <utility>
 
-#include "store/paging/helper_pool.h"
+#include "store/paging/idle_thread.h"
 
 namespace gimbal {
 namespace {
@@ -46,7 +46,7 @@ Pager::Pager(const RegionList& regions, size_t helpers, PagerOptions options,
       options_(options),
       unused_bytes_(std::move(unused_bytes)),
       on_tick_(std::move(on_tick)),
-      helper_pool_(helpers) {
+      crew_(helpers) {
   sem_init(&wakeup_, 0, 0);
   thread_ = std::thread([this] { Run(); });
 }
@@ -95,7 +95,7 @@ void Pager::Run() {
             std::chrono::steady_clock::now() + (keeps ? kReleasePause : kUrgentReleasePause);
       }
       has_surplus |= region.SurplusBytes() > 0;
-      faulted |= page_size_.Fault(need, [&] { return region.FaultStep(helper_pool_); });
+      faulted |= page_size_.Fault(need, [&] { return region.FaultStep(crew_); });
     });
     if (!faulted) Sleep(has_surplus ? next_release_ - now : demand ? kTick : kRestingTick);
   }

@@ -10,10 +10,10 @@
 #include <thread>
 
 #include "base/time.h"
-#include "store/paging/helper_pool.h"
+#include "store/paging/crew.h"
 #include "store/paging/page_size.h"
 #include "store/paging/pager_options.h"
-#include "store/paging/region.h"
+#include "store/paging/region_list.h"
 
 namespace gimbal {
 
@@ -41,8 +41,7 @@ class Pager {
     size_t growth = 0;  // A sum that decays with each tick.
     Time bulk_until;
     size_t expected_top = 0;
-    // The region's highest top in the present period of keeping freed pages, and in the previous
-    // period.
+    // The highest tops in this period of keeping, and in the one before.
     size_t peak = 0;
     size_t earlier_peak = 0;
   };
@@ -67,9 +66,9 @@ class Pager {
   std::atomic<bool> stopping_ = false;
   std::atomic<Time> cold_since_ = Time{};
 
-  // Only the pager's thread touches the remaining fields.
+  // The thread's own.
   absl::flat_hash_map<const Region*, Demand> demands_;
-  HelperPool helper_pool_;
+  Crew crew_;
   PageSize page_size_;
   Time next_tick_;
   Time next_period_;

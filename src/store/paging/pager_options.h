@@ -5,7 +5,7 @@
 namespace gimbal {
 
 struct PagerOptions {
-  // The pager has a CPU of its own, so its faults cannot keep a shard waiting.
+  // No shard can be kept waiting for a CPU by the pager's faults.
   bool has_own_cpu = true;
   // Freed pages are kept for at least this long and at most twice as long, unless the budget needs
   // them. A server that has given data away often takes some soon after.

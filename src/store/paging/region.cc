@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/check.h"
-#include "store/paging/helper_pool.h"
+#include "store/paging/crew.h"
 
 namespace gimbal {
 namespace {
@@ -69,12 +69,12 @@ size_t Region::SurplusBytes() const {
   return edge - std::min(edge, SurplusFrom());
 }
 
-bool Region::FaultStep(HelperPool& helper_pool) {
+bool Region::FaultStep(Crew& crew) {
   const size_t from = edge_;
   const size_t goal = RoundUpToStep(std::min(capacity_, Top() + Reserve()));
   if (from >= goal) return false;
-  const size_t to = std::min(goal, EndOfHugePage(from) + (helper_pool.Size() - 1) * kHugePageBytes);
-  helper_pool.Run((to - from + kHugePageBytes - 1) / kHugePageBytes, [&](size_t job) {
+  const size_t to = std::min(goal, EndOfHugePage(from) + (crew.Size() - 1) * kHugePageBytes);
+  crew.Run((to - from + kHugePageBytes - 1) / kHugePageBytes, [&](size_t job) {
     const size_t start = from + job * kHugePageBytes;
     const size_t end = std::min(to, start + kHugePageBytes);
     for (size_t page = start; page < end; page += kPageBytes) {

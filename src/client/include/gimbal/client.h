@@ -40,24 +40,18 @@ struct Options {
   std::vector<std::string> seeds;
   Login login;
   Policy policy = Policy::kGimbal;
-  // The time allowed for a request with all its retries. It is at most 50 s, because servers
-  // remember a write for 60 s.
+  // For a request with all its retries. At most 50 s, as servers remember a write for 60.
   std::chrono::nanoseconds timeout = std::chrono::seconds(3);
-  // The number of connections to each server, or with Policy::kStock to each shard. Requests are
-  // pipelined, so one is best unless a single client needs more than one of a server's threads.
+  // To each server, or with Policy::kStock to each shard. Requests are pipelined, so one is best
+  // unless a single client needs more than one of a server's threads.
   size_t connections = 1;
-  // The most requests that may be unfinished. Further ones are turned away, so that an outage
-  // cannot exhaust the caller's memory.
+  // Further requests are turned away, so that an outage cannot exhaust the caller's memory.
   size_t requests_max = 100'000;
   // How many reads may be sent a second time because they are late, as a share of all reads.
   double hedge_share = 0.05;
   // While a server has a queue, requests for it wait for its last answers and then leave in one
   // packet. Only with Gimbal's policy.
   bool gather = true;
-  // Requests and replies of over 64 KiB, and requests that take a server long, use a second
-  // connection to it, so that they hold up no others. It costs each large reply a round trip, in
-  // which the server says that it is large. Only with Gimbal's policy.
-  bool large_apart = false;
 };
 
 enum class Outcome : uint8_t {
@@ -69,7 +63,7 @@ enum class Outcome : uint8_t {
   kUncertain,  // A write that may have been applied, or may yet be.
 };
 
-// The result of a request. Its views are valid until the callback returns.
+// Its views last until the callback returns.
 struct Result {
   Outcome outcome = Outcome::kTimedOut;
   std::string_view value;
@@ -82,8 +76,6 @@ struct Result {
   // From Call() and Execute(): the server's whole reply. It is set unless the outcome is kRefused,
   // kTimedOut or kUncertain.
   const Reply* reply = nullptr;
-  // That reply as it arrived, in RESP2. It is empty if the library has made the reply itself.
-  std::string_view raw;
 };
 
 // A command's name, then its arguments.
@@ -139,7 +131,7 @@ class Client {
   using MultiCallback = std::function<void(std::span<const Result>)>;
 
   using HashCallback = std::function<void(const Result&, std::span<const Field>)>;
-  // An empty timeout stands for Options::timeout.
+  // Nothing stands for Options::timeout.
   using Timeout = std::optional<std::chrono::nanoseconds>;
 
   // Throws std::invalid_argument if there is no seed, or one is not "host:port".

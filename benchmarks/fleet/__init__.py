@@ -1,1 +1,0 @@
-"""One experiment on many machines. See docs/fleet.md."""

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <atomic>
+#include <bitset>
+#include <deque>
+#include <stop_token>
+
+#include "bench/run/outage_meter.h"
+#include "bench/run/plan.h"
+#include "bench/run/samples.h"
+#include "bench/workload/answer_checker.h"
+#include "client/routing/router.h"
+
+namespace gimbal::bench {
+
+// One thread's share of the traffic. Latency counts from when a request was due, so a server that
+// stalls is charged for every request that it kept waiting.
+class Generator {
+ public:
+  Generator(const Plan& plan, size_t thread, AnswerChecker& checker);
+
+  absl::Status Connect();
+  // `start` is second 0 of the workload. Returns once all that it sent has finished.
+  void Run(Instant start, const std::atomic<double>& rate, const std::stop_token& stop);
+
+  SampleMailbox& mailbox() { return mailbox_; }
+
+ private:
+  // One client of the many that the thread stands for.
+  struct Caller {
+    Caller(client::Reactor& reactor, const client::Options& options) : router(reactor, options) {}
+
+    client::Router router;
+    client::Counters reported;
+  };
+
+  // Requests that are due together: an auction, a batch, or one alone.
+  struct Group {
+    Caller* caller;
+    Instant due;
+    size_t unfinished;
+    bool is_auction;
+    bool failed;
+  };
+
+  struct Access {
+    Group* group;
+    PickedKey key;
+    bool is_write;
+    AnswerChecker::Read read;
+  };
+
+  Duration SendWhatIsDue(Instant now);
+  Caller& StartBatch();
+  void SendGroup(Caller& caller, Instant due);
+  void Send(Group& group, bool is_write);
+  void PrepareWrite(const Access& access, client::Operation& operation);
+  void OnResult(Access& access, const client::Result& result);
+  void Check(const Access& access, const client::Result& result, Instant now);
+  void FinishGroup(Group& group, Instant now);
+
+  const Plan& plan_;
+  AnswerChecker& checker_;
+  const size_t concurrency_;
+  const double lone_write_chance_;
+  double group_gap_seconds_ = 0;
+  std::bitset<kSlotCount> moving_;
+
+  Random random_;
+  KeyPicker picker_;
+  client::Reactor reactor_;
+  std::deque<Caller> callers_;
+  client::ObjectPool<Group> groups_;
+  client::ObjectPool<Access> accesses_;
+  Instant next_due_;
+  Duration busy_{};
+  uint64_t busy_microseconds_reported_ = 0;
+  std::string value_;
+  std::array<OutageMeter, 2> outages_;  // Of reads, and of writes.
+  SampleMailbox mailbox_;
+};
+
+}  // namespace gimbal::bench

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "bench/report/recording.h"
+#include "bench/workload/workload.h"
+#include "gimbal/client.h"
+
+namespace gimbal::bench {
+
+// What goes on around the traffic. With no events, there is one period of `duration`.
+struct Schedule {
+  Duration warmup = 1s;
+  Duration duration = 10s;
+  std::vector<std::string> events;  // Shell commands, run in turn.
+  size_t repeat = 1;
+  Duration before = 2s;
+  Duration after = 1s;
+  std::string settle;  // If given, an event's after period lasts while this runs.
+  std::string reset;   // Run after that, and not measured.
+  bool control = true;
+  bool driven =
+      false;  // Instead of all the above but the warm-up, standard input names the periods.
+  WallMs start_at = 0;  // When the warm-up ends, for machines that run together.
+};
+
+struct Plan {
+  client::Options client{.policy = client::Policy::kStock, .timeout = 5s};
+  Workload workload;
+  Schedule schedule;
+
+  double rate = 0;          // Keys a second, in all. At 0, the loop is closed.
+  size_t concurrency = 64;  // In a closed loop: requests, batches or auctions in flight, in all.
+  size_t threads = 1;
+  std::vector<int> cpus;    // If given, one for each thread, which then never sleeps.
+  size_t maps = 1;          // Independent clients, in all; at least one for each thread.
+  size_t connections = 16;  // To each shard, in all; at least one for each client.
+
+  std::vector<SlotRange> moving;
+  Duration auction_budget = 10ms;
+  Duration window = 200ms;
+  bool other_writers = false;
+  uint64_t seed = 0;
+
+  // This thread's part of `total`, at least 1.
+  size_t ShareOf(size_t total, size_t thread) const {
+    return std::max<size_t>((total + thread) / threads, 1);
+  }
+};
+
+}  // namespace gimbal::bench

@@ -1,0 +1,68 @@
+#include "bench/run/run.h"
+
+#include <thread>
+
+#include "bench/run/generator.h"
+#include "bench/run/schedule.h"
+#include "bench/run/threads.h"
+#include "io/system_clock.h"
+
+namespace gimbal::bench {
+namespace {
+
+constexpr Duration kCollectInterval = 5ms;
+
+using Generators = std::vector<std::unique_ptr<Generator>>;
+
+// Until it is stopped, and once more then.
+void Collect(const std::stop_token& stop, const Generators& generators, Recorder& recorder) {
+  const auto collect = [&] {
+    for (const auto& generator : generators) {
+      generator->mailbox().Collect([&](const Samples& samples) { recorder.Add(samples); });
+    }
+  };
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(kCollectInterval)) collect();
+  collect();
+}
+
+absl::Status SendTraffic(const Plan& plan, const Generators& generators, Instant start,
+                         Recorder& recorder) {
+  const std::jthread collector(Collect, std::cref(generators), std::ref(recorder));
+  std::stop_source traffic;
+  std::atomic<double> rate = plan.rate;
+  auto running = OnEachThread(plan, [&](size_t thread) {
+    generators[thread]->Run(start, rate, traffic.get_token());
+    return absl::OkStatus();
+  });
+  std::this_thread::sleep_for(start - client::Reactor::Now());
+  absl::Status status = Follow(plan.schedule, recorder, rate);
+  traffic.request_stop();
+  status.Update(Join(std::move(running)));
+  return status;
+}
+
+}  // namespace
+
+absl::StatusOr<Recording> Run(const Plan& plan) {
+  AnswerChecker checker(KeyPicker(plan.workload).key_count(), plan.other_writers,
+                        plan.workload.churn);
+  Generators generators(plan.threads);
+  const absl::Status connected = Join(OnEachThread(plan, [&](size_t thread) {
+    generators[thread] = std::make_unique<Generator>(plan, thread, checker);
+    return generators[thread]->Connect();
+  }));
+  if (!connected.ok()) return connected;
+
+  const WallMs wall_now = SystemClock().WallNow();
+  const WallMs start_at = plan.schedule.start_at;
+  const Duration warmup = start_at == 0 ? plan.schedule.warmup : (start_at - wall_now) * 1ms;
+  if (warmup < 0ns) return absl::DeadlineExceededError("--start-at has already passed");
+  const Instant start = client::Reactor::Now() + warmup;
+  Recorder recorder(start, wall_now + warmup / 1ms, plan.window);
+
+  const absl::Status finished = SendTraffic(plan, generators, start, recorder);
+  if (!finished.ok()) return finished;
+  return recorder.Finish();
+}
+
+}  // namespace gimbal::bench

@@ -1,0 +1,113 @@
+#include "check/judge/availability.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace gimbal::check {
+namespace {
+
+// If nobody asked for a range for this long, nobody knows that it was unavailable meanwhile.
+constexpr Duration kSilenceMax = 500ms;
+
+// A request that fails shows that the range was unavailable when it was sent, but not for as long
+// as it waited: a deposed owner may hold it while another serves.
+Instant ShownAt(const Operation& op) { return op.Answered() ? op.completed : op.invoked; }
+
+// Follows the reads, or the writes, of one range in order of ShownAt().
+class Meter {
+ public:
+  // A client waited in vain from `from` to `to`, and then was `served` or not. It could not
+  // ask again before `free_at`, so the silence until then does not end an outage.
+  void Add(Instant from, Instant to, Instant free_at, bool served, Unavailability& longest) {
+    if (to <= last_served_) return;
+    from = std::max(from, last_served_);
+    if (!waiting_ || from > last_asked_ + kSilenceMax) outage_ = {.from = from};
+    outage_.from = std::min(outage_.from, from);
+    outage_.length = to - outage_.from;
+    ++outage_.requests;
+    last_asked_ = served ? to : std::max(last_asked_, free_at);
+    waiting_ = !served;
+    if (served) last_served_ = to;
+    if (outage_.length > longest.length) longest = outage_;
+  }
+
+ private:
+  bool waiting_ = false;
+  Unavailability outage_;
+  Instant last_asked_{};
+  Instant last_served_ = Instant::min();
+};
+
+// One MOVED only shows that the client's map was old. Another, when it had had the first and no
+// answer since, shows that it is being sent round in circles.
+class Redirects {
+ public:
+  // Takes every operation, in order of ShownAt().
+  bool IsFirst(const Operation& op) {
+    const std::pair client(op.recorder, op.key);
+    if (op.Answered()) first_came_at_.erase(client);
+    if (op.outcome != Outcome::kMoved) return false;
+    const auto [first, is_new] = first_came_at_.try_emplace(client, op.completed);
+    return is_new || op.invoked < first->second;
+  }
+
+ private:
+  absl::flat_hash_map<std::pair<uint16_t, KeyId>, Instant> first_came_at_;
+};
+
+void Measure(std::vector<Operation>& history, const JudgeOptions& options, Verdict& verdict) {
+  std::ranges::sort(history, {}, ShownAt);
+  // By range, and by whether they read. One more failure can also cut an outage short, by showing a
+  // silence before it, so each range is followed with its redirects and without.
+  std::array<std::array<Meter, 2>, kRangeCount> with_redirects;
+  std::array<std::array<Meter, 2>, kRangeCount> without;
+  Redirects redirects;
+  for (const Operation& op : history) {
+    // A failed condition is neither a committed write nor a sign that none could be made.
+    if (redirects.IsFirst(op) || op.outcome == Outcome::kNoEffect ||
+        op.outcome == Outcome::kAborted) {
+      continue;
+    }
+    // A client behind a cut may wait for the cut, not for the cluster, even if it is answered in
+    // the end. An answer from across the cut counts only as service at that moment.
+    const bool stranded = std::ranges::count(options.stranded, op.recorder) > 0;
+    if (stranded && !op.Answered()) continue;
+    const bool reachable = options.WasReachable(op);
+    const Instant from = stranded && !reachable ? ShownAt(op) : op.invoked;
+    const Instant free_at = reachable ? op.completed : ShownAt(op);
+    const size_t range = op.slot / kSlotsPerRange;
+    auto& longest = op.IsRead() ? verdict.reads_unavailable : verdict.writes_unavailable;
+    const auto add_to = [&](auto& meters) {
+      meters[range][op.IsRead()].Add(from, ShownAt(op), free_at, op.Answered(), longest[range]);
+    };
+    add_to(with_redirects);
+    if (op.outcome != Outcome::kMoved) add_to(without);
+  }
+}
+
+}  // namespace
+
+void JudgeAvailability(std::vector<Operation>& history, const JudgeOptions& options,
+                       Verdict& verdict) {
+  Measure(history, options, verdict);
+  if (!options.available_within) return;
+  // The verdict may also have the ranges of earlier parts, which have been judged.
+  std::array<bool, kRangeCount> present{};
+  for (const Operation& op : history) present[op.slot / kSlotsPerRange] = true;
+  for (size_t range = 0; range < kRangeCount; ++range) {
+    const Unavailability worst =
+        std::ranges::max(verdict.reads_unavailable[range], verdict.writes_unavailable[range], {},
+                         &Unavailability::length);
+    if (!present[range] || worst.length <= *options.available_within) continue;
+    verdict.Add(
+        {Promise::kAvailable, 0,
+         fmt::format("slots {}-{} were unavailable for {:.0f} ms from {:.3f} s, to {} requests\n",
+                     range * kSlotsPerRange, (range + 1) * kSlotsPerRange - 1, worst.length / 1.0ms,
+                     (worst.from - options.origin) / 1.0s, worst.requests)});
+  }
+}
+
+}  // namespace gimbal::check

@@ -1,0 +1,164 @@
+#include "client/sweeps.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/slot.h"
+
+namespace gimbal::client {
+namespace {
+
+// Enough for each round trip to carry a few thousand deletions.
+constexpr size_t kSlotsFlushedAtOnce = 64;
+
+constexpr Result kMisfit{.outcome = Outcome::kRefused,
+                         .error = "ERR the reply does not fit the request"};
+
+// A step is submitted when another has just ended, so the router has room for it.
+class Count : public std::enable_shared_from_this<Count> {
+ public:
+  Count(Router& router, Client::Timeout timeout, Client::Callback done)
+      : router_(router), timeout_(timeout), done_(std::move(done)) {}
+
+  bool CountFrom(Slot slot) {
+    const std::array<std::string_view, 2> words{"SLOTCOUNT", ShortKeyOf(slot)};
+    return router_.Submit(
+        {.verb = Verb::kAskOwner, .key = words[1], .timeout = timeout_, .words = words},
+        [self = shared_from_this(), slot](const Result& result) { self->Add(slot, result); });
+  }
+
+ private:
+  void Add(Slot first, const Result& result) {
+    if (result.outcome != Outcome::kOk) return done_(result);
+    const std::vector<Reply>& parts = result.reply->elements;
+    if (parts.size() != 2 || parts[1].integer < first) return done_(kMisfit);
+    total_.integer += parts[0].integer;
+    if (parts[1].integer >= kAllSlots.last) {
+      return done_({.outcome = Outcome::kOk, .integer = total_.integer, .reply = &total_});
+    }
+    CountFrom(static_cast<Slot>(parts[1].integer + 1));
+  }
+
+  Router& router_;
+  const Client::Timeout timeout_;
+  const Client::Callback done_;
+  Reply total_{.type = Reply::Type::kInteger};
+};
+
+// A cursor is one more than (slot << 32 | a place in the slot), or 0 at the start.
+Slot SlotOfCursor(std::string_view text) {
+  uint64_t cursor = 0;
+  std::from_chars(text.begin(), text.end(), cursor);
+  return static_cast<Slot>(
+      std::min<uint64_t>((std::max<uint64_t>(cursor, 1) - 1) >> 32, kAllSlots.last));
+}
+
+// Scans to the next slot that has a key, empties that one and some after it, and scans on.
+class Flush : public std::enable_shared_from_this<Flush> {
+ public:
+  Flush(Router& router, Client::Timeout timeout, Client::Callback done)
+      : router_(router), timeout_(timeout), done_(std::move(done)) {}
+
+  bool ScanFrom(std::string_view cursor) {
+    const std::array<std::string_view, 4> scan{"SCAN", cursor, "COUNT", "1"};
+    return ScanCluster(router_, scan, timeout_,
+                       [self = shared_from_this()](const Result& result) { self->OnScan(result); });
+  }
+
+ private:
+  void OnScan(const Result& result) {
+    if (!NoteOutcome(result)) return Finish();
+    const std::string_view cursor = result.reply->elements[0].text;
+    const std::vector<Reply>& keys = result.reply->elements[1].elements;
+    if (!keys.empty()) {
+      next_slot_ = SlotOfKey(keys[0].text);
+      deleted_any_ = false;
+      while (next_slot_ < kSlotCount && in_flight_ < kSlotsFlushedAtOnce && router_.room() > 0) {
+        Empty(next_slot_++, 0);
+      }
+    } else if (cursor == "0") {
+      Finish();
+    } else {
+      ScanFrom(cursor);
+    }
+  }
+
+  void Empty(Slot slot, int64_t cursor) {
+    const std::string position = std::to_string(cursor);
+    const std::array<std::string_view, 3> words{"SLOTFLUSH", ShortKeyOf(slot), position};
+    ++in_flight_;
+    router_.Submit(
+        {.verb = Verb::kWrite, .key = words[1], .timeout = timeout_, .words = words},
+        [self = shared_from_this(), slot](const Result& result) { self->OnEmptied(slot, result); });
+  }
+
+  void OnEmptied(Slot slot, const Result& result) {
+    --in_flight_;
+    if (result.outcome == Outcome::kRefused && result.error.starts_with("OOM")) {
+      // A full server refuses to store the reply of a step that deletes nothing.
+      next_slot_ = std::min(next_slot_, slot);
+      lacked_memory_ = result.error;
+    } else if (NoteOutcome(result)) {
+      deleted_any_ |= result.reply->elements[1].integer > 0;
+      const int64_t cursor = result.reply->elements[0].integer;
+      if (cursor != 0) return Empty(slot, cursor);
+    }
+    if (in_flight_ > 0) return;
+    const std::string refusal = std::exchange(lacked_memory_, {});
+    if (!refusal.empty() && !deleted_any_)
+      NoteOutcome({.outcome = Outcome::kRefused, .error = refusal});
+    if (!error_.empty() || next_slot_ == kSlotCount) return Finish();
+    ScanFrom(std::to_string((uint64_t{next_slot_} << 32) + 1));
+  }
+
+  // Returns false if this step or an earlier one has failed.
+  bool NoteOutcome(const Result& result) {
+    if (result.outcome != Outcome::kOk || result.reply->elements.size() < 2) {
+      error_ = "only some keys may have been deleted: " + std::string(result.error);
+    }
+    return error_.empty();
+  }
+
+  void Finish() {
+    if (!error_.empty()) return done_({.outcome = Outcome::kUncertain, .error = error_});
+    const Reply ok{.type = Reply::Type::kStatus, .text = "OK"};
+    done_({.outcome = Outcome::kOk, .value = ok.text, .reply = &ok});
+  }
+
+  Router& router_;
+  const Client::Timeout timeout_;
+  const Client::Callback done_;
+  Slot next_slot_ = 0;
+  size_t in_flight_ = 0;
+  std::string error_;
+  // Since the last scan. Slots that were refused for lack of memory are scanned again, as long as
+  // there is progress.
+  bool deleted_any_ = false;
+  std::string lacked_memory_;
+};
+
+}  // namespace
+
+bool ScanCluster(Router& router, Words command, Client::Timeout timeout, Client::Callback done) {
+  std::vector<std::string_view> words{"GIMBAL"};
+  words.insert(words.end(), command.begin(), command.end());
+  const Slot slot = command.size() > 1 ? SlotOfCursor(command[1]) : 0;
+  return router.Submit(
+      {.verb = Verb::kAskShard, .key = ShortKeyOf(slot), .timeout = timeout, .words = words},
+      std::move(done));
+}
+
+bool CountClustersKeys(Router& router, Client::Timeout timeout, Client::Callback done) {
+  return std::make_shared<Count>(router, timeout, std::move(done))->CountFrom(0);
+}
+
+bool FlushCluster(Router& router, Client::Timeout timeout, Client::Callback done) {
+  return std::make_shared<Flush>(router, timeout, std::move(done))->ScanFrom("0");
+}
+
+}  // namespace gimbal::client

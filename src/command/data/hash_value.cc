@@ -1,0 +1,87 @@
+#include "command/data/hash_value.h"
+
+#include <algorithm>
+#include <cstdint>
+
+namespace gimbal {
+namespace {
+
+// Beyond this many comparisons, building an index is cheaper than searching for each field.
+constexpr size_t kComparisonsMax = 4096;
+constexpr size_t kLookupsPerIndexBuild = 8;
+
+// Seven bits of the length a byte, lowest first; the top bit says that more follow.
+void AppendSized(std::string_view bytes, std::string& out) {
+  size_t size = bytes.size();
+  for (; size >= 0x80; size >>= 7) out.push_back(static_cast<char>(size | 0x80));
+  out.push_back(static_cast<char>(size));
+  out.append(bytes);
+}
+
+std::string_view TakeSized(std::string_view& encoded) {
+  size_t size = 0;
+  for (int shift = 0; !encoded.empty() && shift < 32; shift += 7) {
+    const auto byte = static_cast<uint8_t>(encoded.front());
+    encoded.remove_prefix(1);
+    size |= size_t{byte & 0x7fU} << shift;
+    if (byte < 0x80) break;
+  }
+  const std::string_view bytes = encoded.substr(0, size);
+  encoded.remove_prefix(bytes.size());
+  return bytes;
+}
+
+}  // namespace
+
+HashValue::HashValue(std::string_view encoded, size_t lookups) {
+  while (!encoded.empty()) fields_.push_back({TakeSized(encoded), TakeSized(encoded)});
+  if (lookups < kLookupsPerIndexBuild || lookups * (fields_.size() + lookups) <= kComparisonsMax) {
+    return;
+  }
+  index_.emplace(fields_.size());
+  for (size_t i = 0; i < fields_.size(); ++i) index_->emplace(fields_[i].name, i);
+}
+
+size_t HashValue::PositionOf(std::string_view name) const {
+  if (!index_) return std::ranges::find(fields_, name, &Field::name) - fields_.begin();
+  const auto found = index_->find(name);
+  return found == index_->end() ? fields_.size() : found->second;
+}
+
+std::optional<std::string_view> HashValue::Find(std::string_view name) const {
+  const size_t position = PositionOf(name);
+  if (position == fields_.size()) return std::nullopt;
+  return fields_[position].value;
+}
+
+bool HashValue::Set(std::string_view name, std::string_view value) {
+  const size_t position = PositionOf(name);
+  if (position < fields_.size()) {
+    fields_[position].value = value;
+    return false;
+  }
+  fields_.push_back({name, value});
+  if (index_) index_->emplace(name, position);
+  return true;
+}
+
+std::string HashValue::Encode() const {
+  std::string encoded;
+  for (const Field& field : fields_) AppendField(field, encoded);
+  return encoded;
+}
+
+std::optional<std::string_view> HashValue::FindIn(std::string_view encoded, std::string_view name) {
+  while (!encoded.empty()) {
+    const Field field{TakeSized(encoded), TakeSized(encoded)};
+    if (field.name == name) return field.value;
+  }
+  return std::nullopt;
+}
+
+void HashValue::AppendField(const Field& field, std::string& out) {
+  AppendSized(field.name, out);
+  AppendSized(field.value, out);
+}
+
+}  // namespace gimbal

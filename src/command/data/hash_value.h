@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/keyed_hash.h"
+
+namespace gimbal {
+
+// A hash is one record, so it has one version and moves as one. Its value is its fields in the
+// order they were added, each name and value preceded by its length. This is a view of those
+// bytes and of the arguments given to Set(), which must outlive it.
+class HashValue {
+ public:
+  struct Field {
+    std::string_view name;
+    std::string_view value;
+  };
+  using Fields = absl::InlinedVector<Field, 32>;
+
+  // `lookups` is how many fields the caller will name; for many, an index is built.
+  explicit HashValue(std::string_view encoded, size_t lookups = 1);
+
+  const Fields& fields() const { return fields_; }
+  std::optional<std::string_view> Find(std::string_view name) const;
+  // Returns whether the field is new.
+  bool Set(std::string_view name, std::string_view value);
+
+  std::string Encode() const;
+  // For one who wants a single field: it stops there, and allocates nothing.
+  static std::optional<std::string_view> FindIn(std::string_view encoded, std::string_view name);
+  static void AppendField(const Field& field, std::string& out);
+
+ private:
+  // fields_.size() if it is absent.
+  size_t PositionOf(std::string_view name) const;
+
+  Fields fields_;
+  std::optional<absl::flat_hash_map<std::string_view, size_t, KeyedHash>> index_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "coordinator/event_log.h"
+#include "coordinator/ledger/draft.h"
+#include "coordinator/watch/failure_detector.h"
+#include "coordinator/watch/latencies.h"
+#include "coordinator/watch/load.h"
+#include "coordinator/watch/reports.h"
+
+namespace gimbal::coordination {
+
+// What every decision is made from, and where it goes.
+struct Context {
+  // Counts only this coordinator's running time.
+  const Clock& clock;
+  const Reports& reports;
+  const FailureDetector& detector;
+  const Load& load;
+  const Latencies& latencies;
+  Draft& draft;
+  EventLog& events;
+  // Decisions are made on the draft; only the status is told from what is recorded.
+  const ClusterMap* viewed = &draft.map();
+
+  const ClusterMap& map() const { return *viewed; }
+  // Every server that a tablet mentions is in the map.
+  const ServerInfo& Server(ServerId id) const { return map().servers().at(id); }
+  // The live incarnation, if there is one.
+  const ServerInfo* FindByName(std::string_view name) const;
+  std::vector<std::string> Names(const Nodes& nodes) const;
+  // As "s1, s2, s3".
+  std::string List(const Nodes& nodes) const;
+
+  Nodes Live(const Nodes& nodes) const;
+  bool AllLive(const Nodes& nodes) const;
+  // Live, not told to stop, and not known to have been restarted.
+  bool IsRunning(ServerId id) const;
+  // Live, and has asked to be taken out of its tablets because it is about to stop.
+  bool IsLeaving(ServerId id) const;
+  // Up, not draining, and heard: fit to be given new work.
+  bool IsWilling(ServerId id) const;
+  std::vector<const ServerInfo*> Willing() const;
+
+  // Nobody who could be asked for the log of one of its epochs is live.
+  bool IsStranded(const Tablet& tablet) const;
+  // More copies are lost than the promise covers.
+  bool IsUnavailable(const Tablet& tablet) const;
+  // Serving, with every member live and in touch with the others.
+  bool IsSound(const Tablet& tablet) const;
+  // It has a filling member that does not lack the memory to go on.
+  bool IsCopying(const Tablet& tablet) const;
+  // Sound and settled: fit for a change that could wait.
+  bool IsAtRest(const Tablet& tablet) const;
+};
+
+}  // namespace gimbal::coordination

@@ -1,0 +1,252 @@
+#include "coordinator/decide/course.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+#include "coordinator/decide/proposal.h"
+
+namespace gimbal::coordination {
+namespace {
+
+// A tablet is not split between two backups for less than this much of a shard's time.
+constexpr double kLoadWorthASplit = 0.03;
+
+Nodes CompleteMembers(const Tablet& tablet) { return NotIn(tablet.filling, tablet.members); }
+
+Nodes Among(const Nodes& others, const Nodes& nodes) { return NotIn(NotIn(others, nodes), nodes); }
+
+bool IsSameSet(const Nodes& a, const Nodes& b) { return std::ranges::is_permutation(a, b); }
+
+// Adds those of `wanted` that are members of the tablet, or can become members again.
+void Seat(const Context& context, const Tablet& tablet, const Nodes& wanted, size_t count_max,
+          Nodes& members) {
+  for (const NodeId node : wanted) {
+    if (members.size() == count_max || NodeOn(members, node.server)) continue;
+    members.push_back(node);
+    const bool may_return = Includes(tablet.donors, node) && !NodeOn(tablet.members, node.server) &&
+                            context.IsWilling(node.server) &&
+                            !context.detector.IsAccused(node.server);
+    if (!(Includes(tablet.members, node) || may_return) || context.detector.AnyBroken(members)) {
+      members.pop_back();
+    }
+  }
+}
+
+// A cancelled move may find that some of the members it came from are gone. Others then stay.
+Nodes Destination(const Context& context, const Course& course, const Leg& leg,
+                  const Tablet& tablet) {
+  if (!course.cancelled) return leg.to;
+  Nodes members;
+  for (const Nodes& wanted : {leg.to, CompleteMembers(tablet), tablet.members}) {
+    Seat(context, tablet, wanted, kCopies, members);
+  }
+  return members.size() == kCopies ? members : ServingMembers(tablet);
+}
+
+struct Seating {
+  Nodes members;
+  // Any of these may own the slots. Never empty.
+  Nodes owners;
+};
+
+Seating SeatingOf(const Context& context, const Course& course, const Leg& leg,
+                  const Tablet& tablet, const Nodes& to) {
+  Seating seating{to, {to.front()}};
+  const Nodes complete = CompleteMembers(tablet);
+  if (NotIn(complete, to).empty()) return seating;
+
+  const Nodes backups = Without(leg.from, leg.from.front());
+  Nodes preferred;
+  Nodes staying;
+  if (course.cancelled) {
+    preferred = {to.front()};
+  } else if (course.way == Way::kCopyFirst) {
+    preferred = {leg.from.front()};
+    staying = leg.from;
+  } else if (course.way == Way::kThroughBackups) {
+    preferred = staying = backups;
+  } else if (course.keeps_backups) {
+    staying = CompleteBackups(tablet, leg);
+  }
+  Seat(context, tablet, staying, 2 * kCopies, seating.members);
+  if (preferred.empty()) return seating;
+
+  // One that has come back to the log owns nothing until it has caught up.
+  const Nodes able = Among(complete, seating.members);
+  const Nodes present = Among(seating.members, {tablet.Owner()});
+  for (const Nodes& owners : {Among(able, preferred), able, present}) {
+    if (owners.empty()) continue;
+    seating.owners = owners;
+    break;
+  }
+  return seating;
+}
+
+// The owner, then the complete members, then the rest, each in the order that they had.
+Nodes InOrder(const Tablet& old, NodeId owner, const Nodes& members) {
+  Nodes ordered = Among(members, CompleteMembers(old));
+  for (const NodeId member : NotIn(ordered, members)) ordered.push_back(member);
+  return OwnedBy(owner, ordered);
+}
+
+bool IsFinal(const Nodes& members, const Nodes& to) {
+  return members.front() == to.front() && IsSameSet(members, to);
+}
+
+// `slots` are in both `old` and `leg`.
+std::vector<Tablet> ProposeWay(const Context& context, const Course& course, const Leg& leg,
+                               const Tablet& old, SlotRange slots, LoadSharing& sharing) {
+  const Nodes to = Destination(context, course, leg, old);
+  Seating seating = SeatingOf(context, course, leg, old, to);
+  // Each new owner costs every client a redirection.
+  for (const NodeId spares_one : {old.Owner(), to.front()}) {
+    if (Includes(seating.owners, spares_one)) seating.owners = {spares_one};
+  }
+  std::vector<Tablet> proposals;
+  for (const auto& [part, owner] : sharing.Give(old, slots, seating.owners)) {
+    const Nodes members = InOrder(old, owner, seating.members);
+    const bool is_final = IsFinal(members, to);
+    proposals.push_back(Propose(old, part, is_final ? to : members));
+    if (!is_final) proposals.back().next_members = to;
+  }
+  if (proposals.size() > 1) Mark("move.spread_over_backups");
+  return proposals;
+}
+
+}  // namespace
+
+void Course::TurnTo(Way next, std::string reason) {
+  if (next != way) earlier_ways.push_back(std::exchange(way, next));
+  why = std::move(reason);
+}
+
+void Course::Cancel() {
+  cancelled = true;
+  for (Leg& leg : legs) std::swap(leg.from, leg.to);
+}
+
+std::vector<LoadSharing::Share> LoadSharing::Give(const Tablet& tablet, SlotRange slots,
+                                                  Nodes candidates) {
+  std::ranges::stable_sort(candidates, {}, [&](NodeId shard) { return DemandOf(shard).Sum(); });
+  const NodeId idlest = candidates.front();
+  const double cost = CostOf(tablet, slots);
+  const double for_the_next =
+      candidates.size() == 1
+          ? 0
+          : (cost - (DemandOf(candidates[1]).Sum() - DemandOf(idlest).Sum())) / 2;
+  if (for_the_next >= kLoadWorthASplit && context_.map().tablets().size() < kTabletsMax * 7 / 8) {
+    const auto requests = [&](SlotRange range) {
+      const Traffic traffic = context_.load.Of(range).traffic;
+      return traffic.reads + traffic.writes + 1e-3 * static_cast<double>(range.Size());
+    };
+    const double cost_of_a_request = cost / requests(slots);
+    double taken = 0;
+    Slot cut = slots.first;
+    for (; cut < slots.last; ++cut) {
+      const double more = cost_of_a_request * requests({cut, cut});
+      if (taken + more / 2 > for_the_next) break;
+      taken += more;
+    }
+    if (taken >= kLoadWorthASplit) {
+      Charge(candidates[1], taken);
+      Charge(idlest, cost - taken);
+      return {{{slots.first, static_cast<Slot>(cut - 1)}, candidates[1]},
+              {{cut, slots.last}, idlest}};
+    }
+  }
+  Charge(idlest, cost);
+  return {{slots, idlest}};
+}
+
+Demand& LoadSharing::DemandOf(NodeId shard) {
+  const auto [entry, is_new] = demands_.try_emplace(shard);
+  Demand& demand = entry->second;
+  if (!is_new) return demand;
+  const Instant since = context_.clock.Now() - Latencies::kKeptFor;
+  demand.load = context_.latencies.OfShard(shard, since).load;
+  for (const Tablet& tablet : context_.map().tablets()) {
+    if (tablet.move == MoveId{}) continue;
+    const NodeId owner = horizon_ == Horizon::kNow ? tablet.Owner() : FinalMembers(tablet).front();
+    if (owner == shard &&
+        context_.latencies.OfSlots(tablet.slots, {&shard, 1}, since).requests == 0) {
+      demand.added += CostOf(tablet, tablet.slots);
+    }
+  }
+  return demand;
+}
+
+double LoadSharing::CostOf(const Tablet& tablet, SlotRange slots) const {
+  const Instant since = context_.clock.Now() - Latencies::kKeptFor;
+  Nodes holders = NotIn(tablet.members, tablet.donors);
+  holders.insert(holders.end(), tablet.members.begin(), tablet.members.end());
+  double cost = 0;
+  for (const NodeId holder : holders) {
+    const Sample range = context_.latencies.OfSlots(slots, {&holder, 1}, since);
+    if (range.requests == 0) continue;
+    const ShardSample shard = context_.latencies.OfShard(holder, since);
+    cost += shard.load * range.requests / shard.requests.requests;
+  }
+  return cost;
+}
+
+void LoadSharing::Charge(NodeId shard, double cost) {
+  Demand& demand = DemandOf(shard);
+  demand.added += cost;
+  if (demand.Predicted() >= highest_.Predicted()) highest_ = demand;
+}
+
+Nodes CompleteBackups(const Tablet& tablet, const Leg& leg) {
+  return Among(CompleteMembers(tablet), Without(leg.from, leg.from.front()));
+}
+
+std::vector<Tablet> Departures::Add(const Course& course, const Leg& leg, MoveId id) {
+  const Tablet& old = *context_.map().FindTablet(leg.slots.first);
+  std::vector<Tablet> added = ProposeWay(context_, course, leg, old, leg.slots, sharing_);
+  std::vector<Tablet>& pieces = pieces_[old.slots.first];
+  for (Tablet& piece : added) {
+    piece.move = id;
+    pieces.insert(std::ranges::lower_bound(pieces, piece.slots, {}, &Tablet::slots), piece);
+  }
+  return added;
+}
+
+std::vector<Tablet> Departures::Proposals() const {
+  std::vector<Tablet> proposals;
+  for (const auto& [first, pieces] : pieces_) {
+    std::ranges::move(WithRemainders(*context_.map().FindTablet(first), pieces),
+                      std::back_inserter(proposals));
+  }
+  return proposals;
+}
+
+std::vector<Tablet> Steer(const Context& context, const Course& course, const Leg& leg,
+                          const Tablet& tablet, LoadSharing& sharing) {
+  if (!HasEpochsLeft(tablet) || !context.IsSound(tablet) || context.IsUnavailable(tablet))
+    return {};
+  // Once everything is copied, settling takes the step that is left.
+  if (!course.cancelled && Among(tablet.filling, leg.to).empty()) return {};
+
+  const Nodes to = Destination(context, course, leg, tablet);
+  const Seating seating = SeatingOf(context, course, leg, tablet, to);
+  if (IsSameSet(seating.members, tablet.members) && Includes(seating.owners, tablet.Owner())) {
+    const bool is_uncapped = !course.cancelled || tablet.rate_max == 0;
+    if (IsFinal(FinalMembers(tablet), to) && is_uncapped) return {};
+    Tablet same_epoch = tablet;
+    same_epoch.next_members = IsFinal(tablet.members, to) ? Nodes() : to;
+    if (course.cancelled) same_epoch.rate_max = 0;
+    return {same_epoch};
+  }
+  std::vector<Tablet> proposals = ProposeWay(context, course, leg, tablet, tablet.slots, sharing);
+  for (Tablet& proposal : proposals) {
+    proposal.move = tablet.move;
+    if (course.cancelled || tablet.rate_max == 0) continue;
+    // The tablet's cap is shared among the slots and the members that fill from now on.
+    const double share = static_cast<double>(proposal.slots.Size() * tablet.filling.size()) /
+                         static_cast<double>(tablet.slots.Size() * proposal.filling.size());
+    proposal.rate_max = static_cast<uint64_t>(std::clamp(share * tablet.rate_max, 1.0, 1e18));
+  }
+  return proposals;
+}
+
+}  // namespace gimbal::coordination

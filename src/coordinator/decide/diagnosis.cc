@@ -1,0 +1,68 @@
+#include "coordinator/decide/diagnosis.h"
+
+#include <algorithm>
+
+#include "base/marks.h"
+#include "coordinator/decide/holders.h"
+#include "coordinator/decide/proposal.h"
+
+namespace gimbal::coordination {
+namespace {
+
+// For a proposal that stalls with nothing known to be wrong. It doubles with each one in a row,
+// since epochs are finite and each lengthens the history.
+constexpr Duration kStallTimeout = 3s;
+constexpr size_t kDoublingsMax = 8;
+
+}  // namespace
+
+std::string Diagnose(const Context& context, const Tablet& tablet) {
+  if (!HasEpochsLeft(tablet)) return "";
+  const Nodes live = context.Live(tablet.members);
+  if (live.empty()) return "";
+  // As when the power comes back: the rest are about to be found dead too.
+  const auto is_unheard = [&](NodeId node) { return !context.reports.Hears(node.server); };
+  if (live.size() < tablet.members.size() && std::ranges::all_of(live, is_unheard) &&
+      !HoldersOf(context, tablet.slots).empty()) {
+    return "";
+  }
+  for (const NodeId member : tablet.members) {
+    if (!Includes(live, member)) return context.Server(member.server).name + " is down";
+  }
+  if (context.detector.AnyBroken(live)) {
+    Mark("coordinator.broken_link");
+    return "a link is broken among " + context.List(live);
+  }
+  const auto is_cut_off = [&](NodeId node) { return IsCutOffFromThePast(context, tablet, node); };
+  if (is_cut_off(tablet.Owner()) && !std::ranges::all_of(live, is_cut_off)) {
+    Mark("coordinator.owner_cut_off_from_the_past");
+    return context.Server(tablet.Owner().server).name + " cannot reach the earlier members";
+  }
+  return IsOverdue(context, tablet) ? "the change of membership has stalled" : "";
+}
+
+bool IsCutOffFromThePast(const Context& context, const Tablet& tablet, NodeId node) {
+  // Whether broken links, with or without crashes, keep it from that many of them.
+  const auto misses = [&](const Nodes& holders, size_t count) {
+    const Nodes live = context.Live(holders);
+    const size_t broken = std::ranges::count_if(
+        live, [&](NodeId holder) { return context.detector.IsBroken(node.server, holder.server); });
+    return broken > 0 && broken + holders.size() - live.size() >= count;
+  };
+  if (tablet.filling.size() == tablet.members.size() && misses(tablet.donors, kCopies)) return true;
+  return std::ranges::any_of(tablet.history, [&](const Membership& earlier) {
+    return misses(earlier.members, earlier.members.size());
+  });
+}
+
+bool IsOverdue(const Context& context, const Tablet& tablet) {
+  if (tablet.started) return false;
+  const auto earlier = std::ranges::count_if(tablet.history, [&](const Membership& membership) {
+    return membership.slots.Contains(tablet.slots.first);
+  });
+  const size_t doublings = std::clamp<size_t>(earlier, 1, kDoublingsMax) - 1;
+  return context.draft.Age(tablet) > kStallTimeout * (1 << doublings) &&
+         !context.IsStranded(tablet) && context.Willing().size() >= kCopies;
+}
+
+}  // namespace gimbal::coordination

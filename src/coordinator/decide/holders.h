@@ -1,0 +1,35 @@
+#pragma once
+
+// What the live servers have loaded from their disks.
+
+#include <optional>
+#include <vector>
+
+#include "coordinator/decide/context.h"
+
+namespace gimbal::coordination {
+
+struct Holder {
+  NodeId node;
+  // Cut down to the slots that were asked about.
+  Holding holding;
+  WallMs saved_at = 0;
+  bool stopped_cleanly = false;
+};
+
+// Likeliest to be newest first; a node may come more than once. While the map has no tablets, any
+// cluster's disks count.
+std::vector<Holder> HoldersOf(const Context& context, SlotRange slots);
+
+// The shard of that server that has loaded some of the slots.
+std::optional<NodeId> HolderOn(const Context& context, ServerId server, SlotRange slots);
+
+// Adds holders to `members`, as far as they are needed and can be members together.
+Nodes WithHolders(const Context& context, Nodes members, const std::vector<Holder>& holders);
+
+void AddAsDonors(const std::vector<Holder>& holders, Tablet& tablet);
+
+// Whether each slot has a complete copy that may be of that epoch or a later one.
+bool HoldAll(const std::vector<Holder>& holders, SlotRange slots, Epoch epoch);
+
+}  // namespace gimbal::coordination

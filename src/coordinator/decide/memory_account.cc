@@ -1,0 +1,157 @@
+#include "coordinator/decide/memory_account.h"
+
+#include <algorithm>
+#include <iterator>
+#include <ranges>
+
+namespace gimbal::coordination {
+namespace {
+
+// Slots cannot be dealt out exactly, so servers may go this far over the even level.
+constexpr double kUnevenness = 0.05;
+constexpr double kLevelStep = 0.005;
+// A copy is not split into parts smaller than this share of a server's budget.
+constexpr double kPartShareMin = 1.0 / 256;
+
+// A report may be from before a split, so the range that was measured can be larger than `slots`.
+const CopySize* FindContaining(const std::map<Slot, CopySize>& sizes, SlotRange slots) {
+  const auto after = sizes.upper_bound(slots.first);
+  if (after == sizes.begin()) return nullptr;
+  const CopySize& size = std::prev(after)->second;
+  return size.tablet.slots.Contains(slots) ? &size : nullptr;
+}
+
+}  // namespace
+
+MemoryAccount::MemoryAccount(const Context& context) : context_(context) {
+  double held_by_donors = 0;
+  for (const auto& [id, info] : context.map().servers()) {
+    Server& server = servers_[id];
+    server.budget = static_cast<double>(info.memory_budget);
+    const Reports::Server* heard = context.reports.Find(id);
+    if (heard == nullptr || info.state == ServerState::kDown) continue;
+    server.committed = static_cast<double>(heard->memory_committed);
+    for (const Reports::Shard& shard : heard->shards) {
+      for (const CopySize& size : shard.report.copy_sizes) {
+        server.copies[size.tablet.slots.first] = size;
+        if (size.bytes_whole > 0) {
+          measured_[size.tablet.slots.first] = size;
+        } else {
+          held_by_donors += static_cast<double>(size.bytes_held);
+        }
+      }
+    }
+  }
+  for (const Tablet& tablet : context.map().tablets()) Count(tablet, 1);
+
+  // The servers' own figures are the more exact, but they leave out a copy that has no seat.
+  double promised = -held_by_donors;
+  for (const auto& [id, info] : context.map().servers()) {
+    const Server& server = servers_.at(id);
+    if (info.state != ServerState::kDown) promised += server.committed + server.incoming;
+  }
+  bytes_needed_ = std::max<double>(promised, kCopies * context.load.Of(kAllSlots).memory_bytes);
+  const std::vector<double> budgets = Budgets();
+  has_memory_for_all_copies_ = AllCopiesFit(budgets, 1);
+  while (has_memory_for_all_copies_ && repair_level_ < kFullnessToFinish &&
+         !AllCopiesFit(budgets, repair_level_ - kUnevenness)) {
+    repair_level_ = std::min(repair_level_ + kLevelStep, kFullnessToFinish);
+  }
+}
+
+void MemoryAccount::Count(const Tablet& tablet, int sign) {
+  for (const NodeId filler : tablet.filling) {
+    Server& server = servers_.at(filler.server);
+    const double bytes = sign * Lacking(filler.server, tablet.slots);
+    server.incoming += bytes;
+    const CopySize* size = FindContaining(server.copies, tablet.slots);
+    if (size != nullptr && size->lacks_memory) server.awaited += bytes;
+  }
+}
+
+double MemoryAccount::ShareOf(SlotRange part, SlotRange whole) const {
+  if (part == whole) return 1;
+  const auto bytes = static_cast<double>(context_.load.Of(whole).memory_bytes);
+  return bytes > 0 ? static_cast<double>(context_.load.Of(part).memory_bytes) / bytes
+                   : static_cast<double>(part.Size()) / static_cast<double>(whole.Size());
+}
+
+double MemoryAccount::SizeOf(SlotRange slots) const {
+  const CopySize* size = FindContaining(measured_, slots);
+  if (size == nullptr) return static_cast<double>(context_.load.Of(slots).memory_bytes);
+  return static_cast<double>(size->bytes_whole) * ShareOf(slots, size->tablet.slots);
+}
+
+double MemoryAccount::Lacking(ServerId id, SlotRange slots, double size) const {
+  const CopySize* copy = FindContaining(servers_.at(id).copies, slots);
+  if (copy == nullptr) return size;
+  const double held = static_cast<double>(copy->bytes_held) * ShareOf(slots, copy->tablet.slots);
+  return std::max(0.0, size - held);
+}
+
+std::optional<SlotRange> MemoryAccount::FirstHalf(SlotRange slots, ServerId id) const {
+  if (slots.Size() == 1 || SizeOf(slots) < 2 * kPartShareMin * servers_.at(id).budget) {
+    return std::nullopt;
+  }
+  const uint64_t half = context_.load.Of(slots).memory_bytes / 2;
+  Slot last = slots.first;
+  for (uint64_t bytes = 0; last + 1 < slots.last; ++last) {
+    bytes += context_.load.Of({last, last}).memory_bytes;
+    if (bytes >= half) break;
+  }
+  return SlotRange{slots.first, last};
+}
+
+double MemoryAccount::Room(ServerId id) const {
+  const Server& server = servers_.at(id);
+  return kFullnessForAnyCopy * server.budget - server.committed - server.incoming;
+}
+
+bool MemoryAccount::WouldAccept(ServerId id, SlotRange slots, size_t complete_copies) const {
+  const Server& server = servers_.at(id);
+  const double size = SizeOf(slots);
+  const double lacking = Lacking(id, slots, size);
+  const double with_all = server.committed + server.incoming + lacking;
+  const double limit = FullnessForOneCopy(lacking, size, complete_copies);
+  // Fills that wait are overlooked only for a copy that is nearly all there. Other copies would
+  // pile up behind them, if their sizes were a little underestimated.
+  const double overlooked = limit == kFullnessToFinish ? server.awaited : 0;
+  return with_all - overlooked <= std::max(limit, repair_level_) * server.budget;
+}
+
+bool MemoryAccount::FitsAllItsFills(ServerId id) const {
+  const Server& server = servers_.at(id);
+  return server.committed + server.incoming <= kFullnessToFinish * server.budget;
+}
+
+bool MemoryAccount::IsOverfilled(ServerId id) const {
+  const Server& server = servers_.at(id);
+  return server.committed + server.incoming > repair_level_ * server.budget;
+}
+
+std::vector<double> MemoryAccount::Budgets() const {
+  std::vector<double> budgets;
+  for (const auto& [id, info] : context_.map().servers()) {
+    if (info.state == ServerState::kUp) budgets.push_back(servers_.at(id).budget);
+  }
+  std::ranges::sort(budgets);
+  return budgets;
+}
+
+bool MemoryAccount::AllCopiesFit(std::span<const double> budgets, double level) const {
+  // However large a server is, it holds only one of the three copies. The byte allows for rounding.
+  double usable = 1;
+  for (const double budget : budgets) usable += std::min(level * budget, bytes_needed_ / kCopies);
+  return budgets.size() >= kCopies && usable >= bytes_needed_;
+}
+
+size_t MemoryAccount::RepairableCrashes() const {
+  const std::vector<double> budgets = Budgets();
+  const auto crashes = std::views::iota(size_t{1}, budgets.size() + 1);
+  const auto can_repair = [&](size_t lost) {
+    return AllCopiesFit(std::span(budgets).first(budgets.size() - lost), kFullnessForAnyCopy);
+  };
+  return std::ranges::partition_point(crashes, can_repair) - crashes.begin();
+}
+
+}  // namespace gimbal::coordination

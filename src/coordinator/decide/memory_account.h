@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "coordinator/decide/context.h"
+#include "wire/memory_limits.h"
+
+namespace gimbal::coordination {
+
+// Each server's memory, for one round of decisions: what it has committed, and what its fills still
+// need. Every decision that gives a server a copy asks this account whether the copy fits.
+//
+// It starts from the servers' reports, and applies the limits by which they grant reservations
+// (wire/memory_limits.h). A fill counts from the moment that it is decided on. What a server
+// already holds of a tablet, as a donor or a filler, is not counted a second time.
+class MemoryAccount {
+ public:
+  explicit MemoryAccount(const Context& context);
+
+  // Adds the tablet's fills to the account or, with a `sign` of -1, takes them out.
+  void Count(const Tablet& tablet, int sign);
+
+  // The bytes of a complete copy, and how many of those the server would have to be sent.
+  double SizeOf(SlotRange slots) const;
+  double Lacking(ServerId id, SlotRange slots) const { return Lacking(id, slots, SizeOf(slots)); }
+  // The same, for a caller that has the size already.
+  double Lacking(ServerId id, SlotRange slots, double size) const;
+
+  // About half of the data in `slots`, from their beginning; nothing if the part would be too small
+  // to be worth a tablet, for a server like this one.
+  std::optional<SlotRange> FirstHalf(SlotRange slots, ServerId id) const;
+
+  // The bytes that it can be given while keeping its room to serve; negative if it is past that.
+  double Room(ServerId id) const;
+  double RoomAfter(ServerId id, SlotRange slots) const { return Room(id) - Lacking(id, slots); }
+  // Whether it can be sent a copy of a tablet that has so many complete ones: it would reserve the
+  // memory, and give up no more of its room to serve than the cluster's repairs make necessary.
+  bool WouldAccept(ServerId id, SlotRange slots, size_t complete_copies) const;
+  // Whether all that it is filling fits, if with no room to spare.
+  bool FitsAllItsFills(ServerId id) const;
+  // With all that it is filling, it would be fuller than the cluster's repairs make necessary.
+  bool IsOverfilled(ServerId id) const;
+  bool HasAFillThatWaits(ServerId id) const { return servers_.at(id).awaited >= 1; }
+
+  // Whether three copies of everything fit on the servers that are up, with no room to spare.
+  bool HasMemoryForAllCopies() const { return has_memory_for_all_copies_; }
+  // How many of the largest servers could be lost, with three copies of everything still fitting on
+  // the others and leaving them room to serve.
+  size_t RepairableCrashes() const;
+
+ private:
+  // By first slot.
+  using Sizes = std::map<Slot, CopySize>;
+
+  struct Server {
+    double budget = 0;
+    double committed = 0;
+    // What its fills still need, and the part of that which it has not been able to reserve.
+    double incoming = 0;
+    double awaited = 0;
+    Sizes copies;
+  };
+
+  // The share of the data in `whole` that lies in `part`.
+  double ShareOf(SlotRange part, SlotRange whole) const;
+  // The budgets of the servers that are up, smallest first.
+  std::vector<double> Budgets() const;
+  // Whether three copies of everything fit, with none of these servers fuller than `level`.
+  bool AllCopiesFit(std::span<const double> budgets, double level) const;
+
+  const Context& context_;
+  absl::flat_hash_map<ServerId, Server> servers_;
+  // The tablets whose size a filler has reported.
+  Sizes measured_;
+  // Of three copies of everything.
+  double bytes_needed_ = 0;
+  bool has_memory_for_all_copies_ = false;
+  // How full a repair is to make a server: a little more than the level at which three copies of
+  // everything would fit. If there is no such level, servers keep all their room to serve.
+  double repair_level_ = kFullnessForAnyCopy;
+};
+
+}  // namespace gimbal::coordination

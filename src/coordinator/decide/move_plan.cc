@@ -1,0 +1,160 @@
+#include "coordinator/decide/move_plan.h"
+
+#include <algorithm>
+
+#include "coordinator/decide/placement.h"
+#include "coordinator/decide/proposal.h"
+#include "coordinator/decide/refusal.h"
+#include "coordinator/decide/way_review.h"
+
+namespace gimbal::coordination {
+namespace {
+
+size_t DivideUp(size_t a, size_t b) { return (a + b - 1) / b; }
+
+absl::Status CheckTarget(const Context& context, const MoveRequest& request) {
+  if (!request.slots.Valid()) return absl::InvalidArgumentError("slots run from 0 to 16383");
+  if (context.map().tablets().empty()) return Refusal("there are no tablets before `gimbal init`");
+  const ServerInfo* target = context.FindByName(request.to);
+  if (target == nullptr) return Refusal("unknown server {}", request.to);
+  if (target->state != ServerState::kUp) {
+    return Refusal("{} is {}", request.to, NameOf(target->state));
+  }
+  if (context.detector.IsLimping(target->id)) return Refusal("{} is limping", request.to);
+  if (!context.reports.Hears(target->id)) {
+    return absl::UnavailableError(request.to + " is not answering");
+  }
+  if (const size_t up = context.Willing().size(); request.new_backups && up < 2 * kCopies) {
+    return Refusal("--new-backups needs six servers, and {} are up", up);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckTablet(const Context& context, const Tablet& tablet) {
+  const std::string slots = Describe(tablet.slots);
+  if (context.IsUnavailable(tablet)) return Refusal("{} are unavailable", slots);
+  if (!HasEpochsLeft(tablet)) return Refusal("{} have used all their epochs", slots);
+  if (!context.IsSound(tablet)) return absl::UnavailableError(slots + " are not serving");
+  return absl::OkStatus();
+}
+
+class Planner {
+ public:
+  Planner(const Context& context, const MoveRequest& request, MoveId id)
+      : context_(context),
+        request_(request),
+        id_(id),
+        target_(*context.FindByName(request.to)),
+        placement_(context),
+        target_room_(std::max(0.0, placement_.census().memory().Room(target_.id))) {}
+
+  absl::StatusOr<MovePlan> Plan() {
+    size_t replaced = 0;
+    for (const Tablet& old : context_.map().Overlapping(request_.slots)) {
+      if (absl::Status status = CheckTablet(context_, old); !status.ok()) return status;
+      if (old.Owner().server == target_.id && old.IsSettled() && !request_.new_backups) continue;
+      if (absl::Status status = PlanTablet(old); !status.ok()) return status;
+      ++replaced;
+    }
+    if (target_bytes_ > target_room_) {
+      return Refusal("{} is too full: it has memory for {:.1f} MB more, and would get {:.1f} MB",
+                     target_.name, target_room_ / 1e6, target_bytes_ / 1e6);
+    }
+    Course course = PlanCourse(context_, std::move(legs_), request_.way, request_.rate_max);
+    Departures departures(context_);
+    for (const Leg& leg : course.legs) departures.Add(course, leg, id_);
+    std::vector<Tablet> proposals = departures.Proposals();
+    if (context_.map().tablets().size() + proposals.size() - replaced > kTabletsMax) {
+      return Refusal("there would be more than {} tablets", kTabletsMax);
+    }
+    DivideRate(context_.load, request_.rate_max, id_, proposals);
+    return MovePlan{target_.id, std::move(proposals), std::move(course)};
+  }
+
+ private:
+  absl::Status PlanTablet(const Tablet& old) {
+    const SlotRange slots = old.slots.Intersect(request_.slots);
+    const bool has_shard = NodeOn(old.members, target_.id) || NodeOn(old.donors, target_.id);
+    const size_t slots_per_shard = DivideUp(request_.slots.Size(), target_.shards);
+    const size_t parts = has_shard ? 1 : DivideUp(slots.Size(), slots_per_shard);
+
+    for (size_t i = 0; i < parts; ++i) {
+      absl::StatusOr<Tablet> piece = PlanPiece(old, PartOf(slots, i, parts));
+      if (!piece.ok()) return piece.status();
+      placement_.census().Add(*piece);
+      legs_.push_back({piece->slots, ServingMembers(old), piece->members});
+    }
+    return absl::OkStatus();
+  }
+
+  // As it is to end up.
+  absl::StatusOr<Tablet> PlanPiece(const Tablet& old, SlotRange slots) {
+    const NodeId owner = ChooseOwner(old, slots);
+    const std::optional<Nodes> members =
+        request_.new_backups
+            ? placement_.Complete(old, slots, {owner}, Placement::Need::kOptional, old.members)
+            : placement_.HandOver(old, owner);
+    if (!members) return Refusal("no two other servers can take copies of {}", Describe(slots));
+    if (!Includes(old.members, owner)) {
+      target_bytes_ += placement_.census().memory().Lacking(target_.id, slots);
+    }
+
+    Tablet piece = Propose(old, slots, *members);
+    if (context_.detector.AnyBroken(piece.members)) {
+      return Refusal("a link is broken among {}", context_.List(piece.members));
+    }
+    return piece;
+  }
+
+  // The move is spread over the target's shards, whatever else they have: it may be hot.
+  NodeId ChooseOwner(const Tablet& old, SlotRange slots) {
+    NodeId owner = placement_.OwnerShard(target_.id, old);
+    slots_given_.resize(target_.shards);
+    const auto least = std::ranges::min_element(slots_given_);
+    const bool free = !Includes(old.members, owner) && !Includes(old.donors, owner);
+    if (free && *least < slots_given_[owner.shard]) owner.shard = least - slots_given_.begin();
+    slots_given_[owner.shard] += slots.Size();
+    return owner;
+  }
+
+  const Context& context_;
+  const MoveRequest& request_;
+  const MoveId id_;
+  const ServerInfo& target_;
+  Placement placement_;
+  const double target_room_;
+  double target_bytes_ = 0;
+  std::vector<size_t> slots_given_;
+  std::vector<Leg> legs_;
+};
+
+}  // namespace
+
+// In proportion to their sizes, so that the pieces end together. Sizes can be a second old, so a
+// tenth goes by the number of slots.
+void DivideRate(const Load& load, uint64_t rate_max, MoveId id, std::span<Tablet> tablets) {
+  if (rate_max == 0) return;
+  const auto is_filling = [&](const Tablet& one) { return one.move == id && !one.filling.empty(); };
+  const auto bytes_of = [&](const Tablet& piece) {
+    return static_cast<double>(load.Of(piece.slots).key_value_bytes);
+  };
+  double bytes = 0;
+  double slots = 0;
+  for (const Tablet& piece : tablets | std::views::filter(is_filling)) {
+    bytes += bytes_of(piece) * piece.filling.size();
+    slots += piece.slots.Size() * piece.filling.size();
+  }
+  const double by_bytes = bytes > 0 ? 0.9 : 0;
+  for (Tablet& piece : tablets | std::views::filter(is_filling)) {
+    const double share = by_bytes * bytes_of(piece) / std::max(1.0, bytes) +
+                         (1 - by_bytes) * piece.slots.Size() / slots;
+    piece.rate_max = static_cast<uint64_t>(std::clamp(share * rate_max, 1.0, 1e18));
+  }
+}
+
+absl::StatusOr<MovePlan> PlanMove(const Context& context, const MoveRequest& request, MoveId id) {
+  if (absl::Status status = CheckTarget(context, request); !status.ok()) return status;
+  return Planner(context, request, id).Plan();
+}
+
+}  // namespace gimbal::coordination

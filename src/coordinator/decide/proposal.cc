@@ -1,0 +1,108 @@
+#include "coordinator/decide/proposal.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/marks.h"
+
+namespace gimbal::coordination {
+namespace {
+
+Tablet CarryOn(const Tablet& old, SlotRange slots) {
+  Tablet next = Propose(old, slots, old.members);
+  next.move = old.move;
+  next.next_members = old.next_members;
+  if (old.rate_max > 0) {
+    next.rate_max =
+        static_cast<uint64_t>(std::max(1.0, 1.0 * old.rate_max * slots.Size() / old.slots.Size()));
+  }
+  return next;
+}
+
+}  // namespace
+
+std::optional<NodeId> NodeOn(const Nodes& nodes, ServerId server) {
+  const auto found = std::ranges::find(nodes, server, &NodeId::server);
+  return found == nodes.end() ? std::nullopt : std::optional(*found);
+}
+
+Nodes Without(Nodes nodes, NodeId node) {
+  nodes.erase(std::remove(nodes.begin(), nodes.end(), node), nodes.end());
+  return nodes;
+}
+
+Nodes NotIn(const Nodes& others, Nodes nodes) {
+  for (const NodeId other : others) nodes = Without(nodes, other);
+  return nodes;
+}
+
+Nodes OwnedBy(NodeId owner, const Nodes& nodes) {
+  Nodes result = Without(nodes, owner);
+  result.insert(result.begin(), owner);
+  return result;
+}
+
+SlotRange PartOf(SlotRange slots, size_t index, size_t count) {
+  return {static_cast<Slot>(slots.first + slots.Size() * index / count),
+          static_cast<Slot>(slots.first + slots.Size() * (index + 1) / count - 1)};
+}
+
+Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members) {
+  CHECK(HasEpochsLeft(old) && old.slots.Contains(slots));
+  Tablet next{.slots = slots, .epoch = Next(old.epoch), .members = members};
+  next.settled = old.settled;
+  next.accept_loss = old.accept_loss;
+
+  next.history.push_back({old.slots, old.epoch, old.members});
+  for (const Membership& earlier : old.history) {
+    if (Planted("coordinator.forgets_history")) break;
+    if (earlier.slots.Overlaps(slots)) next.history.push_back(earlier);
+  }
+
+  for (const NodeId member : members) {
+    CHECK(std::ranges::count(members, member.server, &NodeId::server) == 1);
+    CHECK(NodeOn(old.members, member.server).value_or(member) == member);
+    if (!Includes(old.members, member) || Includes(old.filling, member)) {
+      next.filling.push_back(member);
+    }
+  }
+
+  if (!Planted("coordinator.forgets_lineage")) next.donors = old.donors;
+  for (const NodeId member : old.members) {
+    if (!Includes(members, member) && !Includes(next.donors, member)) next.donors.push_back(member);
+  }
+  for (const NodeId absentee : old.absentees) {
+    if (!Includes(members, absentee)) next.absentees.push_back(absentee);
+  }
+  return next;
+}
+
+std::vector<Tablet> WithRemainders(const Tablet& old, const std::vector<Tablet>& pieces) {
+  std::vector<Tablet> all;
+  Slot next = old.slots.first;
+  for (const Tablet& piece : pieces) {
+    if (next < piece.slots.first) {
+      all.push_back(CarryOn(old, {next, static_cast<Slot>(piece.slots.first - 1)}));
+    }
+    all.push_back(piece);
+    next = piece.slots.last + 1;
+  }
+  if (next <= old.slots.last) all.push_back(CarryOn(old, {next, old.slots.last}));
+  return all;
+}
+
+Tablet ProposeMerge(std::span<const Tablet> parts) {
+  Tablet merged{.slots = {parts.front().slots.first, parts.back().slots.last},
+                .members = parts.front().members,
+                .settled = kEpochMax};
+  for (const Tablet& part : parts) {
+    CHECK(HasEpochsLeft(part) && part.IsSettled() && part.members == merged.members);
+    merged.epoch = std::max(merged.epoch, Next(part.epoch));
+    merged.settled = std::min(merged.settled, part.settled);
+    merged.history.push_back({part.slots, part.epoch, part.members});
+  }
+  std::ranges::stable_sort(merged.history, std::greater(), &Membership::epoch);
+  return merged;
+}
+
+}  // namespace gimbal::coordination

@@ -1,0 +1,48 @@
+#pragma once
+
+// The only ways in which a tablet gets a new epoch. Each keeps the history and the lineage that the
+// new owner needs to find every acknowledged write.
+
+#include <optional>
+#include <span>
+
+#include "wire/cluster_map.h"
+
+namespace gimbal::coordination {
+
+// Bounds the map, which must fit in one etcd request.
+inline constexpr size_t kTabletsMax = 6144;
+
+// The node that is on that server.
+std::optional<NodeId> NodeOn(const Nodes& nodes, ServerId server);
+Nodes Without(Nodes nodes, NodeId node);
+Nodes NotIn(const Nodes& others, Nodes nodes);
+// Puts `owner` first, adding it if need be.
+Nodes OwnedBy(NodeId owner, const Nodes& nodes);
+
+// Without the extra members of a move that takes two steps. Complete ones come first.
+inline Nodes ServingMembers(const Tablet& tablet) {
+  return {tablet.members.begin(), tablet.members.begin() + kCopies};
+}
+// Once a move has taken its last step.
+inline const Nodes& FinalMembers(const Tablet& tablet) {
+  return tablet.next_members.empty() ? tablet.members : tablet.next_members;
+}
+
+// Part `index` of `count` nearly equal ones; there must be that many slots.
+SlotRange PartOf(SlotRange slots, size_t index, size_t count);
+
+// Epochs are finite. The functions below need this to hold.
+inline bool HasEpochsLeft(const Tablet& tablet) { return tablet.epoch < kEpochMax; }
+
+// The next epoch of some or all of `old`'s slots. It belongs to no move.
+Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members);
+
+// `pieces`, which succeed `old` and are in order, together with proposals that carry the slots
+// between them on as they were.
+std::vector<Tablet> WithRemainders(const Tablet& old, const std::vector<Tablet>& pieces);
+
+// The parts must be adjacent and settled, with the same members.
+Tablet ProposeMerge(std::span<const Tablet> parts);
+
+}  // namespace gimbal::coordination

@@ -1,0 +1,126 @@
+#include "coordinator/decide/recovery.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/keyed_hash.h"
+#include "base/marks.h"
+#include "coordinator/decide/holders.h"
+#include "coordinator/decide/proposal.h"
+#include "coordinator/decide/refusal.h"
+
+namespace gimbal::coordination {
+namespace {
+
+// Far more than a map can have counted, after its last writes to any disk.
+constexpr uint32_t kEpochsSkipped = 1000;
+constexpr size_t kRebuiltTabletsPerServer = 4;
+
+absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet) {
+  Nodes last_holders = tablet.members;
+  for (const Membership& earlier : tablet.history) {
+    last_holders.insert(last_holders.end(), earlier.members.begin(), earlier.members.end());
+  }
+  for (const std::string& name : context.Names(last_holders)) {
+    if (context.reports.Hears(context.FindByName(name)->id)) continue;
+    return Refusal(
+        "{} is not back, and its disk may have the newest state of {}. Start it, or go on without "
+        "it by `gimbal accept-loss`",
+        name, Describe(tablet.slots));
+  }
+  if (HoldAll(HoldersOf(context, tablet.slots), tablet.slots, tablet.settled)) {
+    return absl::OkStatus();
+  }
+  return Refusal(
+      "the disks have only old or partial copies of {}, or none. Bring better ones, or take what "
+      "there is by `gimbal accept-loss`",
+      Describe(tablet.slots));
+}
+
+// Where the holders change, so that each copy can stay where it is; and often enough to share out.
+std::set<Slot> RebuiltTabletEnds(const Context& context, const std::vector<Holder>& holders) {
+  std::set<Slot> ends;
+  const size_t parts =
+      std::min(context.Willing().size() * kRebuiltTabletsPerServer, kTabletsMax / 2);
+  for (size_t i = 0; i < parts; ++i) ends.insert(PartOf(kAllSlots, i, parts).last);
+  for (const Holder& holder : holders) {
+    if (ends.size() < kTabletsMax / 2) ends.insert(holder.holding.slots.last);
+  }
+  return ends;
+}
+
+bool AreOneWholeCluster(const Context& context, const std::vector<Holder>& holders) {
+  std::set<uint64_t> clusters;
+  for (const Holder& holder : holders) {
+    clusters.insert(context.reports.Latest(holder.node)->disk.cluster);
+  }
+  return clusters.size() == 1 && HoldAll(holders, kAllSlots, Epoch{});
+}
+
+// As if `ghost` had had every slot in the epoch `lost`, and an operator had accepted its loss.
+absl::StatusOr<std::vector<Tablet>> RebuildTablets(const Context& context,
+                                                   const std::set<Slot>& ends, NodeId ghost,
+                                                   Epoch lost) {
+  const Placement placement(context);
+  std::vector<Tablet> tablets;
+  for (const Slot last : ends) {
+    const SlotRange slots{static_cast<Slot>(tablets.empty() ? 0 : tablets.back().slots.last + 1),
+                          last};
+    Tablet tablet{.slots = slots,
+                  .epoch = Next(lost),
+                  .history = {{slots, lost, {ghost}}},
+                  .donors = {ghost},
+                  .accept_loss = true};
+    const std::vector<Holder> holders = HoldersOf(context, slots);
+    AddAsDonors(holders, tablet);
+    const auto members = placement.Complete(tablet, slots, WithHolders(context, {}, holders),
+                                            Placement::Need::kVital);
+    if (!members) return absl::UnavailableError("the servers do not all reach each other yet");
+    tablet.members = tablet.filling = OwnedBy((*members)[tablets.size() % kCopies], *members);
+    tablets.push_back(std::move(tablet));
+  }
+  return tablets;
+}
+
+absl::StatusOr<std::vector<SlotRange>> RebuildMap(const Context& context) {
+  const std::vector<Holder> all = HoldersOf(context, kAllSlots);
+  if (!AreOneWholeCluster(context, all) || context.Willing().size() < kCopies) {
+    return Refusal(
+        "etcd has no map, and the disks of the servers that are up do not make up one whole "
+        "cluster");
+  }
+  const Epoch lost{static_cast<uint32_t>(all.front().holding.epoch) + kEpochsSkipped};
+  if (lost >= kEpochMax) return Refusal("the epochs are used up");
+
+  // Stands for the forgotten members, so that no owner takes the slots for new and empty.
+  ServerInfo ghost = context.Server(all.front().node.server);
+  // Clients may see this id, so it must not give the cluster's number away.
+  ghost.id = ServerId{HashWith(StretchSecret(context.map().cluster()), "ghost") | 1};
+  ghost.state = ServerState::kDown;
+  auto tablets = RebuildTablets(context, RebuiltTabletEnds(context, all), {ghost.id}, lost);
+  if (!tablets.ok()) return tablets.status();
+
+  Mark("coordinator.rebuilt_the_map");
+  context.draft.PutServer(ghost);
+  context.draft.PutTablets(*std::move(tablets));
+  context.draft.SetBalancer(true);
+  context.events.Add("loss", "the map is made anew from the servers' disks");
+  return std::vector{kAllSlots};
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<SlotRange>> RecoverFromDisks(const Context& context, Repair& repair) {
+  if (context.map().tablets().empty()) return RebuildMap(context);
+  for (const auto& [id, server] : context.map().servers()) {
+    if (server.state == ServerState::kDown || context.reports.Hears(id)) continue;
+    return Refusal("{} is not back, nor known to be down yet", server.name);
+  }
+  for (const Tablet& tablet : context.map().tablets()) {
+    if (!context.IsUnavailable(tablet)) continue;
+    if (absl::Status enough = CheckDisksSuffice(context, tablet); !enough.ok()) return enough;
+  }
+  return repair.AcceptLoss(kAllSlots);
+}
+
+}  // namespace gimbal::coordination

@@ -1,0 +1,19 @@
+#pragma once
+
+// Going on from the servers' disks after every copy in memory was lost. See docs/disk.md.
+
+#include <absl/status/statusor.h>
+
+#include <vector>
+
+#include "coordinator/decide/context.h"
+#include "coordinator/decide/repair.h"
+
+namespace gimbal::coordination {
+
+// Accepts the loss of the last moments before a crash, and no more: it refuses while a server is
+// away, or unless the disks have all of the unavailable slots. If etcd has lost the map, it makes
+// one from the disks.
+absl::StatusOr<std::vector<SlotRange>> RecoverFromDisks(const Context& context, Repair& repair);
+
+}  // namespace gimbal::coordination

@@ -1,0 +1,248 @@
+#include "coordinator/decide/repair.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "base/marks.h"
+#include "coordinator/decide/diagnosis.h"
+#include "coordinator/decide/holders.h"
+#include "coordinator/decide/proposal.h"
+#include "coordinator/decide/refusal.h"
+#include "coordinator/decide/succession.h"
+
+namespace gimbal::coordination {
+namespace {
+
+// Thousands of events would push their own cause out of the event log.
+constexpr size_t kEventsPerRoundMax = 256;
+
+// The next epoch of some of a tablet's slots, with a server that would accept them for `member`.
+std::optional<Tablet> ProposeWithout(const Context& context, const Placement& placement,
+                                     const Tablet& tablet, SlotRange slots, NodeId member) {
+  const std::optional<Nodes> members =
+      placement.Complete(tablet, slots, KeptWithout(context, placement.census(), tablet, member),
+                         Placement::Need::kRelief, tablet.members);
+  return members ? std::optional(Propose(tablet, slots, *members)) : std::nullopt;
+}
+
+// Gives `slots` of a filler that lacks memory to another server or, if none has room for them all,
+// their first half, or quarter, and so on.
+std::optional<Tablet> ProposeWhatFits(const Context& context, const Placement& placement,
+                                      const Tablet& tablet, SlotRange slots, NodeId filler,
+                                      bool may_split) {
+  const MemoryAccount& memory = placement.census().memory();
+  // If the copy could fit where it is, it goes only to a server that is then left with more room.
+  // Otherwise it might go back and forth for ever.
+  const bool could_stay = memory.FitsAllItsFills(filler.server);
+  for (std::optional<SlotRange> part = slots; part;
+       part = may_split ? memory.FirstHalf(*part, filler.server) : std::nullopt) {
+    std::optional<Tablet> next = ProposeWithout(context, placement, tablet, *part, filler);
+    const auto is_no_better = [&](NodeId recruit) {
+      return could_stay && memory.RoomAfter(recruit.server, *part) <= memory.Room(filler.server);
+    };
+    if (next && std::ranges::none_of(NotIn(tablet.members, next->members), is_no_better))
+      return next;
+  }
+  return std::nullopt;
+}
+
+// Takes parts of the copy off a filler that lacks memory, until the rest fits or nobody has room.
+// Failing any, the filler at least stops being the owner. The census is left as it was.
+std::vector<Tablet> RelieveOfMemory(const Context& context, Placement& placement,
+                                    const Tablet& tablet, NodeId filler) {
+  Census& census = placement.census();
+  const auto may_split = [&](size_t parts) {
+    return census.memory().HasMemoryForAllCopies() && census.memory().IsOverfilled(filler.server) &&
+           context.map().tablets().size() + parts < kTabletsMax * 7 / 8;
+  };
+  std::vector<Tablet> parts;
+  std::optional<Tablet> rest = tablet;
+  while (rest && (parts.empty() || may_split(parts.size()))) {
+    const std::optional<Tablet> part =
+        ProposeWhatFits(context, placement, tablet, rest->slots, filler, may_split(parts.size()));
+    if (!part) break;
+    parts.push_back(*part);
+    census.Remove(*rest);
+    census.Add(*part);
+    if (part->slots == rest->slots) {
+      rest.reset();
+    } else {
+      Mark("coordinator.split_a_copy_to_fit");
+      rest->slots.first = part->slots.last + 1;
+      census.Add(*rest);
+    }
+  }
+  if (!parts.empty()) {
+    if (rest) census.Remove(*rest);
+    for (const Tablet& part : parts) census.Remove(part);
+    census.Add(tablet);
+    return parts;
+  }
+
+  const NodeId heir = KeptWithout(context, census, tablet, filler).front();
+  if (filler != tablet.Owner() || Includes(tablet.filling, heir)) return {};
+  return {Propose(tablet, tablet.slots, OwnedBy(heir, ServingMembers(tablet)))};
+}
+
+}  // namespace
+
+void Repair::Review() {
+  std::vector<std::pair<Tablet, std::string>> cases;
+  for (const Tablet& tablet : context_.map().tablets()) {
+    if (std::string why = Diagnose(context_, tablet); !why.empty()) {
+      cases.emplace_back(tablet, std::move(why));
+    }
+  }
+  if (cases.empty()) return;
+
+  // Those with the fewest copies get the first choice of servers.
+  std::ranges::stable_sort(cases, {}, [&](const auto& entry) {
+    return CountComplete(entry.first, context_.Live(entry.first.members));
+  });
+  Placement placement(context_);
+  for (const auto& [tablet, why] : cases) {
+    if (const std::optional<Nodes> members = ChooseMembers(context_, placement, tablet)) {
+      if (!tablet.started) Mark("coordinator.overtook_proposal");
+      Replace(placement, tablet, {absentees_.ProposeAfterFault(tablet, *members)}, why);
+    }
+  }
+}
+
+void Repair::ReplaceStragglers() {
+  const std::vector<Straggler> stragglers = stragglers_.Find();
+  if (stragglers.empty()) return;
+  Placement placement(context_);
+  for (const auto& [tablet, member, cause] : stragglers) {
+    if (!HasEpochsLeft(tablet) || context_.IsUnavailable(tablet)) continue;
+    const std::string& name = context_.Server(member.server).name;
+    if (cause == Straggler::Cause::kOutOfMemory) {
+      const std::vector<Tablet> parts = RelieveOfMemory(context_, placement, tablet, member);
+      if (parts.empty()) continue;
+      Mark("coordinator.replaced_a_full_member");
+      Replace(placement, tablet, parts, name + " has run out of memory");
+    } else if (const auto next =
+                   ProposeWithout(context_, placement, tablet, tablet.slots, member)) {
+      Mark("coordinator.replaced_an_unheard_member");
+      Replace(placement, tablet, {*next}, name + " cannot be heard to say that it is complete");
+    }
+  }
+}
+
+void Repair::ReplaceLeavers() {
+  const auto is_leaving = [&](ServerId id) {
+    return context_.Server(id).state == ServerState::kDraining && context_.IsLeaving(id);
+  };
+  if (std::ranges::none_of(context_.map().servers() | std::views::keys, is_leaving)) return;
+  // A tablet changes once in a round, so it loses one leaver at a time.
+  std::vector<std::pair<Tablet, NodeId>> cases;
+  for (const Tablet& tablet : context_.map().tablets()) {
+    const auto leaver = std::ranges::find_if(tablet.members, is_leaving, &NodeId::server);
+    if (leaver != tablet.members.end() && HasEpochsLeft(tablet) && context_.IsSound(tablet)) {
+      cases.emplace_back(tablet, *leaver);
+    }
+  }
+  if (cases.empty()) return;
+  Placement placement(context_);
+  for (const auto& [tablet, leaver] : cases) {
+    const std::optional<Nodes> members = placement.Complete(
+        tablet, tablet.slots, KeptWithout(context_, placement.census(), tablet, leaver),
+        Placement::Need::kOptional, tablet.members);
+    if (!members) continue;
+    Replace(placement, tablet, {Propose(tablet, tablet.slots, *members)},
+            context_.Server(leaver.server).name + " is leaving");
+  }
+}
+
+void Repair::ReplaceLimpers() {
+  if (!context_.detector.IsAnyLimping()) return;
+  const auto limps = [&](NodeId node) { return context_.detector.IsLimping(node.server); };
+  std::vector<Tablet> cases;
+  for (const Tablet& tablet : context_.map().tablets()) {
+    if (std::ranges::any_of(tablet.members, limps) && HasEpochsLeft(tablet) &&
+        context_.IsSound(tablet) && !context_.IsUnavailable(tablet)) {
+      cases.push_back(tablet);
+    }
+  }
+  if (cases.empty()) return;
+  Placement placement(context_);
+  for (const Tablet& tablet : cases) {
+    const NodeId limper = *std::ranges::find_if(tablet.members, limps);
+    const Nodes kept = KeptWithout(context_, placement.census(), tablet, limper);
+    std::optional<Nodes> members =
+        placement.Complete(tablet, tablet.slots, kept, Placement::Need::kOptional, tablet.members);
+    if (!members || std::ranges::any_of(NotIn(kept, *members), limps)) {
+      const NodeId heir = kept.front();
+      if (limper != tablet.Owner() || limps(heir) || Includes(tablet.filling, heir)) continue;
+      absentees_.RememberLayout(tablet);
+      members = OwnedBy(heir, tablet.members);
+    }
+    Replace(placement, tablet, {Propose(tablet, tablet.slots, *members)},
+            context_.Server(limper.server).name + " is limping");
+  }
+}
+
+void Repair::UncapMovesFromLeavers() {
+  const auto is_leaving = [&](NodeId donor) { return context_.IsLeaving(donor.server); };
+  std::vector<Tablet> uncapped;
+  for (const Tablet& tablet : context_.map().tablets()) {
+    if (tablet.rate_max == 0 || tablet.AwaitsAnAbsentee() ||
+        std::ranges::none_of(tablet.donors, is_leaving)) {
+      continue;
+    }
+    uncapped.emplace_back(tablet).rate_max = 0;
+    context_.events.Add("move", "{} move without their --max-rate: a donor is waiting to exit",
+                        Describe(tablet.slots));
+  }
+  if (!uncapped.empty()) context_.draft.PutTablets(std::move(uncapped));
+}
+
+absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLoss(SlotRange slots) {
+  std::vector<Tablet> lost;
+  for (const Tablet& tablet : context_.map().Overlapping(slots)) {
+    if (context_.IsUnavailable(tablet) && HasEpochsLeft(tablet)) lost.push_back(tablet);
+  }
+  if (lost.empty()) {
+    return Refusal("none of {} is unavailable", Describe(slots));
+  }
+
+  Placement placement(context_);
+  std::vector<SlotRange> accepted;
+  for (const Tablet& tablet : lost) {
+    const std::optional<Nodes> members = ChooseMembersAfterLoss(context_, placement, tablet);
+    if (!members) continue;
+    Tablet next = Propose(tablet, tablet.slots, *members);
+    next.accept_loss = true;
+    AddAsDonors(HoldersOf(context_, tablet.slots), next);
+    context_.events.Add("loss", "{} go on with what has survived", Describe(tablet.slots));
+    Replace(placement, tablet, {next}, "an operator accepted a loss");
+    accepted.push_back(tablet.slots);
+  }
+  if (accepted.empty()) {
+    return Refusal("a tablet needs three live servers that reach each other");
+  }
+  return accepted;
+}
+
+void Repair::EndRound() {
+  const size_t replaced = std::exchange(replaced_in_round_, 0);
+  if (replaced <= kEventsPerRoundMax) return;
+  context_.events.Add("repair", "{} more tablets change their members too",
+                      replaced - kEventsPerRoundMax);
+}
+
+void Repair::Replace(Placement& placement, const Tablet& old, const std::vector<Tablet>& parts,
+                     std::string_view why) {
+  moves_.Overtake(old, why);
+  placement.census().Remove(old);
+  std::vector<Tablet> pieces = WithRemainders(old, parts);
+  for (const Tablet& piece : pieces) placement.census().Add(piece);
+  context_.draft.PutTablets(std::move(pieces));
+  for (const Tablet& next : parts) {
+    if (++replaced_in_round_ > kEventsPerRoundMax) return;
+    context_.events.Add("repair", "{} go from {} to {}: {}", Describe(next.slots),
+                        context_.List(old.members), context_.List(next.members), why);
+  }
+}
+
+}  // namespace gimbal::coordination

@@ -1,0 +1,128 @@
+#include "coordinator/decide/restarts.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/marks.h"
+#include "coordinator/decide/proposal.h"
+#include "coordinator/decide/refusal.h"
+
+namespace gimbal::coordination {
+namespace {
+
+using Heirs = std::map<NodeId, NodeId>;
+
+std::string WhyCannotSave(const Context& context, ServerId id) {
+  if (!context.reports.Hears(id)) return "is not heard";
+  for (const Reports::Shard& shard : context.reports.Find(id)->shards) {
+    if (shard.report.disk.state == DiskState::kNone) return "has no --data-dir";
+    if (!shard.report.disk.trouble.empty()) return "says that " + shard.report.disk.trouble;
+  }
+  return "";
+}
+
+Heirs FindHeirs(const Context& context) {
+  Heirs heirs;
+  for (const auto& [id, server] : context.reports.servers()) {
+    for (uint16_t shard = 0; shard < server.shards.size(); ++shard) {
+      for (const ServerId earlier : server.shards[shard].report.disk.heir_of) {
+        const ServerInfo* known = context.map().FindServer(earlier);
+        if (known != nullptr && known->state == ServerState::kDown && context.map().IsLive(id)) {
+          heirs[{earlier, shard}] = {id, shard};
+        }
+      }
+    }
+  }
+  return heirs;
+}
+
+bool Substitute(const Heirs& heirs, Nodes& nodes) {
+  bool any = false;
+  for (NodeId& node : nodes) {
+    const auto heir = heirs.find(node);
+    if (heir == heirs.end() || NodeOn(nodes, heir->second.server)) continue;
+    node = heir->second;
+    any = true;
+  }
+  return any;
+}
+
+// Members that are all filling have yet to find out whether their donors have the slots.
+bool IsServed(const Context& context, const Tablet& tablet) {
+  const bool any_complete =
+      tablet.filling.size() < tablet.members.size() || Planted("disk.frees_what_a_recovery_needs");
+  return any_complete && context.IsSound(tablet) && !context.IsUnavailable(tablet) &&
+         std::ranges::all_of(tablet.members,
+                             [&](NodeId member) { return context.reports.Hears(member.server); });
+}
+
+// False too if it has loaded nothing.
+bool AreLoadedCopiesServed(const Context& context, const Reports::Server& server) {
+  const auto is_served = [&](const Tablet& tablet) { return IsServed(context, tablet); };
+  bool holds_any = false;
+  for (const Reports::Shard& shard : server.shards) {
+    for (const Holding& holding : shard.report.disk.holdings) {
+      if (!std::ranges::all_of(context.map().Overlapping(holding.slots), is_served)) return false;
+      holds_any = true;
+    }
+  }
+  return holds_any;
+}
+
+}  // namespace
+
+absl::Status ShutDown(const Context& context, bool force) {
+  std::vector<ServerInfo> running;
+  for (const auto& [id, server] : context.map().servers()) {
+    if (server.state == ServerState::kDown || server.state == ServerState::kStopping) continue;
+    if (const std::string why = WhyCannotSave(context, id); !why.empty() && !force) {
+      return Refusal("{} {}, so its data may not be saved; --force stops it anyway", server.name,
+                     why);
+    }
+    running.push_back(server);
+  }
+  for (ServerInfo& server : running) {
+    server.state = ServerState::kStopping;
+    context.draft.PutServer(server);
+    context.events.Add("server", "{} is stopping: an operator asked", server.name);
+  }
+  return absl::OkStatus();
+}
+
+void SeatHeirs(const Context& context, Moves& moves) {
+  const Heirs heirs = FindHeirs(context);
+  if (heirs.empty()) return;
+  std::vector<Tablet> changed;
+  for (const Tablet& tablet : context.map().tablets()) {
+    Tablet seated = tablet;
+    bool needs_epoch = Substitute(heirs, seated.members);
+    for (Membership& earlier : seated.history) needs_epoch |= Substitute(heirs, earlier.members);
+    Substitute(heirs, seated.filling);
+    Substitute(heirs, seated.absentees);
+    const bool has_new_donor = Substitute(heirs, seated.donors);
+    if (needs_epoch && HasEpochsLeft(tablet)) {
+      Mark("coordinator.seated_an_heir");
+      moves.Overtake(tablet, "a server was restarted");
+      changed.push_back(Propose(seated, tablet.slots, ServingMembers(seated)));
+    } else if (has_new_donor && !needs_epoch) {
+      changed.push_back(std::move(seated));
+    }
+  }
+  if (changed.empty()) return;
+  context.events.Add("repair", "{} tablets take back servers that stopped cleanly", changed.size());
+  context.draft.PutTablets(std::move(changed));
+}
+
+void ReleaseLoadedCopies(const Context& context) {
+  const ClusterMap& map = context.map();
+  if (map.tablets().empty()) return;
+  for (const auto& [id, server] : context.reports.servers()) {
+    if (!map.IsLive(id) || context.Server(id).may_free_loaded) continue;
+    if (!AreLoadedCopiesServed(context, server)) continue;
+    ServerInfo released = context.Server(id);
+    released.may_free_loaded = true;
+    context.draft.PutServer(released);
+  }
+}
+
+}  // namespace gimbal::coordination

@@ -1,0 +1,180 @@
+#include "coordinator/decide/roster.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/marks.h"
+#include "coordinator/decide/proposal.h"
+
+namespace gimbal::coordination {
+namespace {
+
+const std::string kDrainingNote = "draining";
+
+// After a cut, servers come back one by one.
+constexpr Duration kRegroupTime = 500ms;
+
+// Servers take different times to load their disks, and replacing one means copying all its data.
+constexpr Duration kRestartTime = 30s;
+
+constexpr Duration kRemovalInterval = 500ms;
+
+}  // namespace
+
+Roster::Roster(const Context& context, const Notes& notes) : context_(context) {
+  if (const auto note = notes.find(kDrainingNote); note != notes.end()) {
+    const auto ids = FromStored<std::vector<ServerId>>(note->second);
+    if (ids) draining_.insert(ids->begin(), ids->end());
+  }
+}
+
+void Roster::Review() {
+  AwaitTheStopped();
+  EjectTheSilent();
+  AdmitTheHeard();
+  DrainTheLeaving();
+  RemoveTheForgotten();
+}
+
+void Roster::SetDraining(ServerId id, bool draining) {
+  if (draining) {
+    draining_.insert(id);
+  } else {
+    draining_.erase(id);
+  }
+  context_.draft.PutNote(kDrainingNote, ToStored(draining_));
+  if (!context_.map().IsLive(id) || context_.Server(id).state == ServerState::kStopping) return;
+  ServerInfo server = context_.Server(id);
+  server.state = draining ? ServerState::kDraining : ServerState::kUp;
+  context_.draft.PutServer(server);
+}
+
+void Roster::AwaitTheStopped() {
+  awaits_stopped_ = std::ranges::any_of(context_.map().servers(), [](const auto& entry) {
+    return entry.second.state == ServerState::kStopping;
+  });
+  if (!awaits_stopped_ || context_.Willing().empty()) {
+    restarting_since_.reset();
+  } else if (!restarting_since_) {
+    restarting_since_ = context_.clock.Now();
+  }
+}
+
+std::string_view Roster::WhyDown(const ServerInfo& server) const {
+  const Duration unheard = context_.reports.Unheard(server.id);
+  if (server.state == ServerState::kDown || unheard < kUnheard) return "";
+
+  const bool restarted = context_.reports.HasHeardRival(server);
+  if (server.state == ServerState::kStopping && !restarted) {
+    const bool late =
+        restarting_since_ && context_.clock.Now() - *restarting_since_ >= kRestartTime;
+    return late ? "it has not been started again" : "";
+  }
+  const ServerVerdict verdict = context_.detector.VerdictOn(server.id);
+  if (verdict == ServerVerdict::kDown) return "neither its peers nor the coordinator hear it";
+  if (restarted) return "it has been restarted";
+  if (verdict != ServerVerdict::kDownWithoutWitness) return "";
+  Mark("coordinator.ejected_without_witness");
+  return "it has stopped reporting, and no peer vouches for it";
+}
+
+void Roster::EjectTheSilent() {
+  std::vector<std::pair<ServerId, std::string_view>> verdicts;
+  for (const auto& [id, server] : context_.map().servers()) {
+    if (const std::string_view why = WhyDown(server); !why.empty()) verdicts.emplace_back(id, why);
+  }
+  for (const auto& [id, why] : verdicts) Eject(id, why);
+}
+
+void Roster::Eject(ServerId id, std::string_view why) {
+  ServerInfo server = context_.Server(id);
+  server.state = ServerState::kDown;
+  context_.draft.PutServer(server);
+  context_.events.Add("server", "{} is down: {}", server.name, why);
+
+  // The operator weighed one loss. What this server takes with it is another.
+  std::vector<Tablet> lapsed;
+  for (const Tablet& tablet : context_.map().tablets()) {
+    if (!tablet.accept_loss || !(NodeOn(tablet.members, id) || NodeOn(tablet.donors, id))) continue;
+    lapsed.push_back(tablet);
+    lapsed.back().accept_loss = false;
+  }
+  if (!lapsed.empty()) context_.draft.PutTablets(std::move(lapsed));
+}
+
+// Of two live processes with one name, the one that has it keeps it.
+void Roster::AdmitTheHeard() {
+  std::erase_if(refused_, [&](ServerId id) { return context_.reports.Find(id) == nullptr; });
+  for (const auto& [id, server] : context_.reports.servers()) {
+    if (context_.map().IsLive(id) || !context_.reports.Hears(id)) continue;
+    if (IsForeign(server, context_.map())) {
+      if (refused_.insert(id).second) {
+        context_.events.Add("server", "{} is not admitted: it belongs to another cluster",
+                            server.info.name);
+      }
+      continue;
+    }
+    const ServerInfo* holder = context_.FindByName(server.info.name);
+    if (holder == nullptr || holder->state == ServerState::kDown) {
+      Admit(server.info);
+    } else if (context_.reports.HeardAt(holder->id) > server.steady_since + kUnheard &&
+               refused_.insert(id).second) {
+      Mark("coordinator.name_taken");
+      context_.events.Add("server", "{}:{} is not admitted: {}:{} is running under the name {}",
+                          server.info.host, server.info.port, holder->host, holder->port,
+                          holder->name);
+    }
+  }
+}
+
+void Roster::Admit(const ServerInfo& server) {
+  const bool returns = context_.map().FindServer(server.id) != nullptr;
+  if (returns) {
+    Mark("coordinator.server_returned");
+    const size_t down = std::ranges::count_if(context_.map().servers(), [&](const auto& entry) {
+      return entry.second.state == ServerState::kDown &&
+             !context_.reports.HasHeardRival(entry.second);
+    });
+    if (down >= kCopies && 2 * down > context_.reports.CountHeard()) {
+      regrouping_until_ = context_.clock.Now() + kRegroupTime;
+    }
+  }
+  ServerInfo admitted = server;
+  admitted.state = draining_.contains(server.id) ? ServerState::kDraining : ServerState::kUp;
+  context_.draft.PutServer(admitted);
+  context_.events.Add("server", "{} has {}", server.name, returns ? "returned" : "joined");
+}
+
+void Roster::DrainTheLeaving() {
+  for (const auto& [id, server] : context_.reports.servers()) {
+    if (draining_.contains(id) || !context_.IsLeaving(id)) continue;
+    SetDraining(id, true);
+    context_.events.Add("server", "{} is leaving: it has been told to stop", server.info.name);
+  }
+}
+
+void Roster::RemoveTheForgotten() {
+  if (context_.clock.Now() < next_removal_) return;
+  next_removal_ = context_.clock.Now() + kRemovalInterval;
+
+  std::set<ServerId> forgotten;
+  for (const auto& [id, server] : context_.map().servers()) {
+    if (server.state != ServerState::kDown) continue;
+    if (context_.FindByName(server.name)->id != id ||
+        context_.reports.Unheard(id) > kReportsKeptFor) {
+      forgotten.insert(id);
+    }
+  }
+  if (forgotten.empty()) return;
+  // Those in a history are members or donors too.
+  for (const Tablet& tablet : context_.map().tablets()) {
+    for (const NodeId node : tablet.members) forgotten.erase(node.server);
+    for (const NodeId node : tablet.donors) forgotten.erase(node.server);
+  }
+  for (const ServerId id : forgotten) {
+    context_.draft.RemoveServer(id);
+    if (draining_.contains(id)) SetDraining(id, false);
+  }
+}
+
+}  // namespace gimbal::coordination

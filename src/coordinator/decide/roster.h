@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string_view>
+
+#include "coordinator/decide/context.h"
+#include "coordinator/ledger/schema.h"
+
+namespace gimbal::coordination {
+
+// Decides which servers are in the map, and which of them are up. See journal/who-is-down.md.
+class Roster {
+ public:
+  Roster(const Context& context, const Notes& notes);
+
+  void Review();
+
+  // A drain lasts through a pause or a cut, but not through a restart.
+  void SetDraining(ServerId id, bool draining);
+
+  // Many servers were down and are coming back, so the rest may be about to.
+  bool IsRegrouping() const { return awaits_stopped_ || context_.clock.Now() < regrouping_until_; }
+
+ private:
+  void AwaitTheStopped();
+  // Empty if it is not, or not yet, to be declared so.
+  std::string_view WhyDown(const ServerInfo& server) const;
+  void EjectTheSilent();
+  void Eject(ServerId id, std::string_view why);
+  void AdmitTheHeard();
+  void Admit(const ServerInfo& server);
+  void DrainTheLeaving();
+  void RemoveTheForgotten();
+
+  const Context& context_;
+  std::set<ServerId> draining_;
+  // Servers whose refusal is already logged.
+  std::set<ServerId> refused_;
+  Instant regrouping_until_;
+  bool awaits_stopped_ = false;
+  // After a shutdown: when the first server was back.
+  std::optional<Instant> restarting_since_;
+  Instant next_removal_;
+};
+
+}  // namespace gimbal::coordination

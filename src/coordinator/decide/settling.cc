@@ -1,0 +1,104 @@
+#include "coordinator/decide/settling.h"
+
+#include <algorithm>
+
+#include "base/marks.h"
+#include "coordinator/decide/proposal.h"
+
+namespace gimbal::coordination {
+namespace {
+
+bool ReportsComplete(const Context& context, NodeId member, const Tablet& tablet) {
+  const ReplicaStatus* status = context.reports.StatusOf(member, tablet);
+  return status != nullptr && status->slots_incomplete == 0;
+}
+
+// Otherwise a loss of power could find the slots on no disk at all.
+bool AwaitsADisk(const Context& context, const Tablet& tablet) {
+  const auto any = [&](OnDisk state) {
+    return std::ranges::any_of(tablet.members, [&](NodeId member) {
+      const ReplicaStatus* status = context.reports.StatusOf(member, tablet);
+      return status != nullptr && status->on_disk == state;
+    });
+  };
+  return !tablet.donors.empty() && any(OnDisk::kSoon) && !any(OnDisk::kYes) &&
+         !Planted("coordinator.settles_before_saved");
+}
+
+// Donors free their copies on the strength of this, so a member that may be dead does not count.
+bool MaySettle(const Context& context, const Tablet& tablet) {
+  if (Planted("coordinator.settles_before_complete")) return true;
+  if (AwaitsADisk(context, tablet)) return false;
+  return std::ranges::all_of(tablet.members, [&](NodeId member) {
+    return ReportsComplete(context, member, tablet) && context.map().IsLive(member.server) &&
+           context.reports.Hears(member.server);
+  });
+}
+
+Tablet Settled(const Tablet& tablet) {
+  const Tablet settled{.slots = tablet.slots,
+                       .epoch = tablet.epoch,
+                       .members = tablet.members,
+                       .started = true,
+                       .settled = tablet.epoch};
+  if (tablet.next_members.empty() || !HasEpochsLeft(tablet)) return settled;
+  Tablet next = Propose(settled, tablet.slots, tablet.next_members);
+  next.move = tablet.move;
+  return next;
+}
+
+// Tablets that are under repair, and those of them that do not serve yet.
+struct Repairs {
+  explicit Repairs(const ClusterMap& map) {
+    for (const Tablet& tablet : map.tablets()) {
+      if (!tablet.IsUnderRepair()) continue;
+      ++unsettled;
+      unstarted += tablet.started ? 0 : 1;
+    }
+  }
+
+  size_t unsettled = 0;
+  size_t unstarted = 0;
+};
+
+// A line for each stage of a failover, however many tablets it touched.
+void Record(const Context& context, std::vector<Tablet> changed) {
+  const Repairs before(context.map());
+  context.draft.PutTablets(std::move(changed));
+  const Repairs after(context.map());
+  if (before.unstarted > 0 && after.unstarted == 0) {
+    context.events.Add("repair", "every tablet under repair serves again; {} are filling",
+                       after.unsettled);
+  }
+  if (before.unsettled > 0 && after.unsettled == 0) {
+    context.events.Add("repair", "every repaired tablet has three complete copies again");
+  }
+}
+
+}  // namespace
+
+void RecordProgress(const Context& context, Moves& moves, const std::set<Slot>& held_back) {
+  std::vector<Tablet> changed;
+  for (const Tablet& tablet : context.map().tablets()) {
+    if (tablet.IsSettled()) continue;
+    const ReplicaStatus* owner = context.reports.StatusOf(tablet.Owner(), tablet);
+    const bool started = tablet.started || (owner != nullptr && owner->started);
+    if (!started) continue;
+
+    if (MaySettle(context, tablet) && !held_back.contains(tablet.slots.first)) {
+      moves.CloseEpoch(tablet);
+      changed.push_back(Settled(tablet));
+      continue;
+    }
+    Tablet next = tablet;
+    next.started = true;
+    next.history.clear();
+    for (const NodeId member : tablet.filling) {
+      if (ReportsComplete(context, member, tablet)) next.filling = Without(next.filling, member);
+    }
+    if (!tablet.started || next.filling != tablet.filling) changed.push_back(std::move(next));
+  }
+  if (!changed.empty()) Record(context, std::move(changed));
+}
+
+}  // namespace gimbal::coordination

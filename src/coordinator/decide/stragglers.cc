@@ -1,0 +1,74 @@
+#include "coordinator/decide/stragglers.h"
+
+#include <algorithm>
+
+namespace gimbal::coordination {
+namespace {
+
+// The tablet serves meanwhile, so there is time to be sure.
+constexpr Duration kStuckFor = 2s;
+// Sooner than the filler would give up its room to serve (see FillReservations).
+constexpr Duration kOutOfMemoryFor = 1s;
+// How often room is looked for again while there is none.
+constexpr Duration kRetryInterval = 500ms;
+
+}  // namespace
+
+std::vector<Straggler> Stragglers::Find() {
+  WatchFillers();
+  std::vector<Straggler> found;
+  for (const Tablet& tablet : context_.map().tablets()) {
+    if (tablet.IsSettled() || !context_.IsSound(tablet)) continue;
+    if (const std::optional<NodeId> full = FindOutOfMemory(tablet)) {
+      found.push_back({tablet, *full, Straggler::Cause::kOutOfMemory});
+    } else if (const std::optional<NodeId> unheard = FindUnheard(tablet)) {
+      found.push_back({tablet, *unheard, Straggler::Cause::kUnheard});
+    }
+  }
+  return found;
+}
+
+// Only when nothing else is awaited, and another member has been heard all along: the coordinator
+// may be the one that is just coming back.
+std::optional<NodeId> Stragglers::FindUnheard(const Tablet& tablet) const {
+  const Reports& reports = context_.reports;
+  std::optional<NodeId> unheard;
+  bool in_touch = false;
+  for (const NodeId member : tablet.members) {
+    if (reports.Unheard(member.server) >= kStuckFor) {
+      unheard = member;
+    } else if (!reports.Hears(member.server) || Includes(tablet.filling, member)) {
+      return std::nullopt;
+    } else if (context_.clock.Now() - reports.Find(member.server)->steady_since >= kStuckFor) {
+      in_touch = true;
+    }
+  }
+  return in_touch ? unheard : std::nullopt;
+}
+
+void Stragglers::WatchFillers() {
+  const auto before = std::exchange(due_at_, {});
+  for (const auto& [id, server] : context_.reports.servers()) {
+    for (uint16_t shard = 0; shard < server.shards.size(); ++shard) {
+      for (const CopySize& size : server.shards[shard].report.copy_sizes) {
+        if (!size.lacks_memory) continue;
+        const std::pair key(size.tablet, NodeId{id, shard});
+        const auto known = before.find(key);
+        due_at_[key] =
+            known != before.end() ? known->second : context_.clock.Now() + kOutOfMemoryFor;
+      }
+    }
+  }
+}
+
+std::optional<NodeId> Stragglers::FindOutOfMemory(const Tablet& tablet) {
+  for (const NodeId filler : tablet.filling) {
+    const auto due = due_at_.find({{tablet.slots, tablet.epoch}, filler});
+    if (due == due_at_.end() || context_.clock.Now() < due->second) continue;
+    due->second = context_.clock.Now() + kRetryInterval;
+    return filler;
+  }
+  return std::nullopt;
+}
+
+}  // namespace gimbal::coordination

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "coordinator/decide/context.h"
+
+namespace gimbal::coordination {
+
+// A live member of a tablet that serves, which keeps it from ever settling.
+struct Straggler {
+  enum class Cause {
+    // It may be complete, but cannot say so.
+    kUnheard,
+    kOutOfMemory,
+  };
+
+  Tablet tablet;
+  NodeId member;
+  Cause cause;
+};
+
+class Stragglers {
+ public:
+  explicit Stragglers(const Context& context) : context_(context) {}
+
+  // At most one for each tablet. Call it in every round: it times how long fillers lack memory.
+  std::vector<Straggler> Find();
+
+ private:
+  std::optional<NodeId> FindUnheard(const Tablet& tablet) const;
+  std::optional<NodeId> FindOutOfMemory(const Tablet& tablet);
+  void WatchFillers();
+
+  const Context& context_;
+  // The fillers that say they lack memory, and when each is next to count as a straggler.
+  std::map<std::pair<TabletRef, NodeId>, Instant> due_at_;
+};
+
+}  // namespace gimbal::coordination

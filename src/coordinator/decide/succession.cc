@@ -1,0 +1,117 @@
+#include "coordinator/decide/succession.h"
+
+#include <algorithm>
+#include <cmath>
+#include <tuple>
+
+#include "coordinator/decide/diagnosis.h"
+#include "coordinator/decide/holders.h"
+#include "coordinator/decide/proposal.h"
+
+namespace gimbal::coordination {
+namespace {
+
+// So that a recovery keeps the layout, and no server needs room for more than it had.
+Nodes WhereItWas(const Context& context, const Tablet& tablet) {
+  std::vector<Holder> holders = HoldersOf(context, tablet.slots);
+  const std::string& owner = context.Server(tablet.Owner().server).name;
+  std::ranges::stable_partition(holders, [&](const Holder& holder) {
+    return context.Server(holder.node.server).name == owner;
+  });
+  return WithHolders(context, {}, holders);
+}
+
+// Every set of live members that could stay together. The largest need the least copying; then, of
+// a broken link's two ends, the one with more broken links goes.
+std::vector<Nodes> SurvivorsByPreference(const Context& context, const Tablet& tablet) {
+  const Nodes live = context.Live(tablet.members);
+  if (live.empty()) return {Nodes()};
+  std::vector<Nodes> sets;
+  for (size_t mask = 1; mask < size_t{1} << live.size(); ++mask) {
+    Nodes set;
+    for (size_t i = 0; i < live.size(); ++i) {
+      if ((mask >> i & 1) != 0) set.push_back(live[i]);
+    }
+    if (set.size() <= kCopies && !context.detector.AnyBroken(set)) sets.push_back(set);
+  }
+  std::ranges::stable_sort(sets, {}, [&](const Nodes& set) {
+    size_t broken = 0;
+    for (const NodeId node : set) broken += context.detector.CountBroken(node.server);
+    return std::tuple(kCopies - set.size(), broken, kCopies - CountComplete(tablet, set));
+  });
+  return sets;
+}
+
+NodeId ChooseOwner(const Context& context, const Census& census, const Tablet& tablet,
+                   const Nodes& survivors) {
+  const bool stalled = IsOverdue(context, tablet);
+  return *std::ranges::min_element(survivors, {}, [&](NodeId node) {
+    const Share& share = census.Of(node.server);
+    const bool doubtful = !context.reports.Hears(node.server) ||
+                          context.detector.IsAccused(node.server) ||
+                          (stalled && node == tablet.Owner());
+    // An owner that serves stays, even if it is filling: clients need not be redirected.
+    const bool serving = tablet.started && node == tablet.Owner();
+    return std::tuple(IsCutOffFromThePast(context, tablet, node), doubtful,
+                      context.detector.IsLimping(node.server), !serving,
+                      Includes(tablet.filling, node), node != tablet.Owner(),
+                      std::round(share.requests), share.slots_owned);
+  });
+}
+
+std::optional<Nodes> ChooseMembersExcept(const Context& context, const Placement& placement,
+                                         const Tablet& tablet, const Nodes& not_recruited) {
+  for (const Nodes& survivors : SurvivorsByPreference(context, tablet)) {
+    const Nodes kept =
+        survivors.empty()
+            ? survivors
+            : OwnedBy(ChooseOwner(context, placement.census(), tablet, survivors), survivors);
+    auto members =
+        placement.Complete(tablet, tablet.slots, kept.empty() ? WhereItWas(context, tablet) : kept,
+                           Placement::Need::kVital, not_recruited);
+    if (members) return members;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+size_t CountComplete(const Tablet& tablet, const Nodes& nodes) {
+  return std::ranges::count_if(nodes, [&](NodeId node) { return !Includes(tablet.filling, node); });
+}
+
+// A server that is leaving may exit before it hears of its new seat. That would be one failure
+// more, so it is recruited only when nobody else can be.
+std::optional<Nodes> ChooseMembers(const Context& context, const Placement& placement,
+                                   const Tablet& tablet) {
+  if (!placement.leavers().empty()) {
+    Nodes not_recruited = placement.leavers();
+    not_recruited.insert(not_recruited.end(), tablet.members.begin(), tablet.members.end());
+    if (auto members = ChooseMembersExcept(context, placement, tablet, not_recruited)) {
+      return members;
+    }
+  }
+  return ChooseMembersExcept(context, placement, tablet, tablet.members);
+}
+
+std::optional<Nodes> ChooseMembersAfterLoss(const Context& context, const Placement& placement,
+                                            const Tablet& tablet) {
+  Nodes holders = WhereItWas(context, tablet);
+  if (tablet.started || context.map().CountCompleteCopies(tablet) > 0 || holders.empty()) {
+    return ChooseMembers(context, placement, tablet);
+  }
+  for (NodeId& holder : holders) holder = NodeOn(tablet.members, holder.server).value_or(holder);
+  holders = OwnedBy(ChooseOwner(context, placement.census(), tablet, holders), holders);
+  const auto members = placement.Complete(tablet, tablet.slots, holders, Placement::Need::kVital);
+  return members ? members : ChooseMembers(context, placement, tablet);
+}
+
+Nodes KeptWithout(const Context& context, const Census& census, const Tablet& tablet,
+                  NodeId member) {
+  Nodes kept = Without(tablet.members, member);
+  kept = OwnedBy(ChooseOwner(context, census, tablet, kept), kept);
+  kept.resize(std::min(kept.size(), kCopies));
+  return kept;
+}
+
+}  // namespace gimbal::coordination

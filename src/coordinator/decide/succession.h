@@ -1,0 +1,28 @@
+#pragma once
+
+// Which of a tablet's members go on after a fault, and which of them is to own it.
+
+#include <optional>
+
+#include "coordinator/decide/context.h"
+#include "coordinator/decide/placement.h"
+
+namespace gimbal::coordination {
+
+size_t CountComplete(const Tablet& tablet, const Nodes& nodes);
+
+// The best survivors, owner first, and then recruits; nothing if no three reach each other.
+std::optional<Nodes> ChooseMembers(const Context& context, const Placement& placement,
+                                   const Tablet& tablet);
+
+// The same when a loss is accepted. While servers came back one by one, repair may have proposed
+// members that hold nothing. The servers whose disks have the tablet are preferred to those, since
+// any other would need room for it beside all that it has loaded.
+std::optional<Nodes> ChooseMembersAfterLoss(const Context& context, const Placement& placement,
+                                            const Tablet& tablet);
+
+// Those that go on without `member`, owner first.
+Nodes KeptWithout(const Context& context, const Census& census, const Tablet& tablet,
+                  NodeId member);
+
+}  // namespace gimbal::coordination

@@ -1,0 +1,60 @@
+#include "coordinator/decide/upkeep.h"
+
+#include <algorithm>
+
+#include "base/marks.h"
+#include "coordinator/decide/proposal.h"
+#include "wire/log_messages.h"
+
+namespace gimbal::coordination {
+namespace {
+
+// Tablets that have just changed are the likeliest to change again.
+constexpr Duration kRestBeforeMerge = 10s;
+// Each merge pauses its slots for a few round trips.
+constexpr size_t kMergesAtOnceMax = 4;
+
+}  // namespace
+
+void RenewWornTablets(const Context& context) {
+  std::vector<Tablet> renewed;
+  for (const Tablet& tablet : context.map().tablets()) {
+    const ReplicaStatus* status = context.reports.StatusOf(tablet.Owner(), tablet);
+    if (status == nullptr || !status->worn || !context.IsAtRest(tablet)) continue;
+    Mark("coordinator.renewed_epoch");
+    renewed.push_back(Propose(tablet, tablet.slots, tablet.members));
+  }
+  if (!renewed.empty()) context.draft.PutTablets(std::move(renewed));
+}
+
+// A server keeps several tablets, so that its failure is repaired by several others.
+size_t MergedSlotsMax(const Context& context) {
+  return kSlotCount / std::max(kCopies, context.Willing().size()) / 2;
+}
+
+void MergeTablets(const Context& context) {
+  const std::span<const Tablet> tablets = context.map().tablets();
+  const size_t slots_max = MergedSlotsMax(context);
+  const auto may_merge = [&](const Tablet& tablet) {
+    return context.IsAtRest(tablet) && context.draft.Age(tablet) >= kRestBeforeMerge;
+  };
+
+  std::vector<Tablet> merged;
+  for (size_t first = 0, end = 1; end < tablets.size(); first = end++) {
+    while (end < tablets.size() && end - first < kTabletsPerMergeMax &&
+           tablets[end].members == tablets[first].members &&
+           size_t{tablets[end].slots.last} - tablets[first].slots.first < slots_max &&
+           may_merge(tablets[first]) && may_merge(tablets[end])) {
+      ++end;
+    }
+    if (end - first == 1) continue;
+    Mark("coordinator.merged");
+    merged.push_back(ProposeMerge(tablets.subspan(first, end - first)));
+    context.events.Add("balancer", "{} become one tablet: they are on the same shards",
+                       Describe(merged.back().slots));
+    if (merged.size() == kMergesAtOnceMax) break;
+  }
+  if (!merged.empty()) context.draft.PutTablets(std::move(merged));
+}
+
+}  // namespace gimbal::coordination

@@ -1,0 +1,32 @@
+#include "coordinator/ledger/changes.h"
+
+namespace gimbal::coordination {
+
+void Changes::Add(const MapUpdate& update) {
+  any_ = true;
+  for (const ServerInfo& server : update.servers) servers_.insert(server.id);
+  servers_.insert(update.servers_removed.begin(), update.servers_removed.end());
+  for (const Tablet& tablet : update.tablets) ranges_.insert(tablet.slots);
+}
+
+MapUpdate Changes::ToUpdate(const ClusterMap& map, MapVersion from, MapVersion to) const {
+  MapUpdate update{.cluster = map.cluster(), .from = from, .to = to};
+  update.balancer_on = map.balancer_on();
+  for (const ServerId id : servers_) {
+    if (const ServerInfo* server = map.FindServer(id)) {
+      update.servers.push_back(*server);
+    } else {
+      update.servers_removed.push_back(id);
+    }
+  }
+  for (const SlotRange range : ranges_) {
+    for (const Tablet& tablet : map.Overlapping(range)) {
+      if (update.tablets.empty() || update.tablets.back().slots.last < tablet.slots.first) {
+        update.tablets.push_back(tablet);
+      }
+    }
+  }
+  return update;
+}
+
+}  // namespace gimbal::coordination

@@ -1,0 +1,174 @@
+#include "coordinator/ledger/election.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <utility>
+
+#include "base/marks.h"
+
+namespace gimbal::coordination {
+namespace {
+
+constexpr Duration kReadInterval = 50ms;
+// Five missed beats. It also gives a new coordinator time to hear the servers before it judges
+// them.
+constexpr Duration kTakeOverAfter = 500ms;
+// A holder that reaches under half as many servers is not merely busy, and a repair may be waiting.
+constexpr Duration kTakeOverFromTheDeafAfter = 250ms;
+
+constexpr std::string_view kUnreachable = "etcd cannot be reached";
+constexpr std::string_view kUnreadable = "what etcd holds cannot be understood";
+
+// The margin keeps two busy coordinators of a large cluster from trading places.
+bool ReachesFarther(size_t ours, size_t theirs) { return ours > theirs + theirs / 20; }
+
+// `found` is in the order of its keys.
+std::optional<MapUpdate> ReadUpdate(const Keys& keys, const std::vector<KeyValue>& found,
+                                    const KeyValue& stored) {
+  if (stored.value.size() != sizeof(PartedSnapshot)) return FromStored<MapUpdate>(stored.value);
+  const uint32_t parts = FromStored<PartedSnapshot>(stored.value)->parts;
+  const MapVersion version = std::strtoull(&stored.key[keys.MapPrefix().size()], nullptr, 10);
+  std::string joined;
+  for (uint32_t index = 0; index < parts; ++index) {
+    const std::string key = keys.PartKey(version, index);
+    const auto part = std::ranges::lower_bound(found, key, {}, &KeyValue::key);
+    if (part == found.end() || part->key != key) return std::nullopt;
+    joined += part->value;
+  }
+  return FromStored<MapUpdate>(joined);
+}
+
+std::optional<Recorded> Assemble(const Keys& keys, const std::vector<KeyValue>& found) {
+  Recorded recorded;
+  const std::string note_prefix = keys.NoteKey("");
+  for (const KeyValue& stored : found) {
+    const auto& [key, value] = stored;
+    if (key == keys.HeadKey()) {
+      recorded.head = FromStored<Head>(value).value_or(Head{});
+    } else if (key.starts_with(note_prefix)) {
+      recorded.notes[key.substr(note_prefix.size())] = value;
+    } else if (key.starts_with(keys.MapPrefix())) {
+      std::optional<MapUpdate> update = ReadUpdate(keys, found, stored);
+      if (!update || !recorded.map.Apply(*update)) return std::nullopt;
+      recorded.updates.push_back(*std::move(update));
+    }
+  }
+  if (recorded.map.version() != recorded.head.map_version) return std::nullopt;
+  return recorded;
+}
+
+}  // namespace
+
+Election::Election(const CoordinatorConfig& config, const Clock& clock, MetaStore& store,
+                   EventLog& events)
+    : config_(config), keys_{config.key_prefix}, clock_(clock), store_(store), events_(events) {}
+
+std::optional<Recorded> Election::Advance(size_t reach) {
+  reach_ = reach;
+  if (won_) return std::exchange(won_, std::nullopt);
+  if (calling_ || clock_.Now() < next_read_) return std::nullopt;
+
+  calling_ = true;
+  next_read_ = clock_.Now() + kReadInterval;
+  store_.Read(keys_.HeadKey(), [this](const auto& found) { OnHead(found); });
+  return std::nullopt;
+}
+
+Leader Election::rival() const {
+  if (!read_at_ || head_.resigned || head_.holder == config_.seed ||
+      unchanged_for_ >= kTakeOverAfter) {
+    return {};
+  }
+  return {head_.name, head_.address};
+}
+
+void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
+  calling_ = false;
+  if (!found) {
+    read_at_.reset();
+    return SetObstacle(std::string(kUnreachable));
+  }
+  if (obstacle_ == kUnreachable) obstacle_.clear();
+
+  const std::string bytes = found->empty() ? "" : found->front().value;
+  if (const auto format = FromStored<uint32_t>(bytes); format && !WorksWithFormat(*format)) {
+    read_at_.reset();
+    return SetObstacle("refusing what etcd holds: " + WhyFormatIsRefused(*format));
+  }
+  const std::optional<Head> head = bytes.empty() ? Head{} : FromStored<Head>(bytes);
+  if (!head) return SetObstacle(std::string(kUnreadable));
+
+  // While etcd was away the holder could not beat, so that time is not held against it.
+  const Instant now = clock_.Now();
+  const Duration watched = std::min(now - read_at_.value_or(now), 3 * kReadInterval);
+  read_at_ = now;
+  watched_for_ += watched;
+  unchanged_for_ = bytes == head_bytes_ ? unchanged_for_ + watched : 0ms;
+  const bool outreached = head->term == head_.term && ReachesFarther(reach_, head->reach);
+  outreached_for_ = outreached ? outreached_for_ + watched : 0ms;
+  head_bytes_ = bytes;
+  head_ = *head;
+
+  const Duration outreach_patience =
+      2 * head_.reach < reach_ ? kTakeOverFromTheDeafAfter : kTakeOverAfter;
+  if (IsUnusedClaim(head_)) {
+    Load();
+  } else if (head_.term > 0 && head_.holder == config_.seed) {
+    Claim("nobody else has");
+  } else if (head_.resigned && watched_for_ >= kTakeOverAfter) {
+    Claim(head_.name + " has resigned");
+  } else if (unchanged_for_ >= kTakeOverAfter) {
+    Claim(head_.term == 0 ? "it is the first" : head_.name + " has stopped beating");
+  } else if (watched_for_ >= kTakeOverAfter && outreached_for_ >= outreach_patience) {
+    Mark("coordinator.took_over_from_a_deaf_one");
+    Claim(fmt::format("{} reaches {} servers and it hears {}", head_.name, head_.reach, reach_));
+  }
+}
+
+// A claim whose outcome is unknown is recognised when the head is next read.
+void Election::Claim(std::string_view why) {
+  const Head claim{.term = std::max(head_.term, last_term_led_) + 1,
+                   .holder = config_.seed,
+                   .name = config_.name,
+                   .address = config_.address,
+                   .map_version = head_.map_version,
+                   .reach = reach_};
+  events_.Add("election", "{} claims term {}: {}", claim.name, claim.term, why);
+  calling_ = true;
+  store_.Commit(
+      {.guard = {keys_.HeadKey(), head_bytes_}, .puts = {{keys_.HeadKey(), ToStored(claim)}}},
+      [this](TxnOutcome outcome) {
+        calling_ = false;
+        if (outcome == TxnOutcome::kCommitted) Load();
+      });
+}
+
+void Election::Load() {
+  calling_ = true;
+  store_.ReadLarge(keys_.prefix, [this](const auto& found) { OnLoaded(found); });
+}
+
+void Election::OnLoaded(const std::optional<std::vector<KeyValue>>& found) {
+  calling_ = false;
+  if (!found) return;
+  std::optional<Recorded> recorded = Assemble(keys_, *found);
+  if (!recorded) return SetObstacle(std::string(kUnreadable));
+  obstacle_.clear();
+  if (!IsUnusedClaim(recorded->head)) return;
+
+  last_term_led_ = recorded->head.term;
+  read_at_.reset();
+  won_ = std::move(recorded);
+}
+
+// A term is never led twice: two different transactions could then write the same head.
+bool Election::IsUnusedClaim(const Head& head) const {
+  return head.holder == config_.seed && head.term > last_term_led_;
+}
+
+void Election::SetObstacle(std::string obstacle) {
+  if (obstacle != obstacle_) events_.Add("election", "{}", obstacle);
+  obstacle_ = std::move(obstacle);
+}
+
+}  // namespace gimbal::coordination

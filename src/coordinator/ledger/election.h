@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "coordinator/coordinator.h"
+#include "coordinator/event_log.h"
+#include "coordinator/ledger/schema.h"
+#include "coordinator/meta_store.h"
+
+namespace gimbal::coordination {
+
+// What a standby does: it watches the head, claims it when the holder has stopped beating or
+// reaches fewer servers than it does itself, and then reads what is recorded.
+class Election {
+ public:
+  Election(const CoordinatorConfig& config, const Clock& clock, MetaStore& store, EventLog& events);
+
+  // Returns the recorded state once this coordinator has won a term; the store is then idle, and
+  // stays so until the next call. `reach` is how many servers it hears.
+  std::optional<Recorded> Advance(size_t reach);
+
+  // Another coordinator that was lately seen beating.
+  Leader rival() const;
+  // Why no term can be won at present; empty if nothing is wrong.
+  const std::string& obstacle() const { return obstacle_; }
+
+ private:
+  void OnHead(const std::optional<std::vector<KeyValue>>& found);
+  void Claim(std::string_view why);
+  void Load();
+  void OnLoaded(const std::optional<std::vector<KeyValue>>& found);
+  bool IsUnusedClaim(const Head& head) const;
+  void SetObstacle(std::string obstacle);
+
+  const CoordinatorConfig& config_;
+  const Keys keys_;
+  const Clock& clock_;
+  MetaStore& store_;
+  EventLog& events_;
+
+  bool calling_ = false;
+  size_t reach_ = 0;
+  Instant next_read_;
+  // Of the last read, if that succeeded.
+  std::optional<Instant> read_at_;
+  std::string head_bytes_;
+  Head head_;
+  Duration watched_for_{};
+  Duration unchanged_for_{};
+  Duration outreached_for_{};
+  uint64_t last_term_led_ = 0;
+  std::optional<Recorded> won_;
+  std::string obstacle_;
+};
+
+}  // namespace gimbal::coordination

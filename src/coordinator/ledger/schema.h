@@ -1,0 +1,92 @@
+#pragma once
+
+// How the coordinators' state is laid out in the MetaStore. See journal/one-head-key.md.
+
+#include <fmt/format.h>
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/fields.h"
+#include "wire/cluster_map.h"
+#include "wire/codec.h"
+#include "wire/format.h"
+
+namespace gimbal::coordination {
+
+// Every transaction compares the head and replaces it by a value that it never had before. That
+// fences a deposed coordinator, and a transaction that arrives late.
+struct Head {
+  // Of the holder, and first in every format.
+  uint32_t format = OwnFormat();
+  uint64_t term = 0;
+  // Counts the term's transactions; 0 is the claim.
+  uint64_t beat = 0;
+  // One run of one coordinator.
+  uint64_t holder = 0;
+  std::string name;
+  std::string address;
+  MapVersion map_version = 0;
+  // How many servers the holder is in touch with.
+  uint64_t reach = 0;
+  // The holder will write no more, so nobody need wait to be sure of that.
+  bool resigned = false;
+  GIMBAL_FIELDS(format, term, beat, holder, name, address, map_version, reach, resigned)
+};
+
+// A snapshot that is too large for one transaction is first written in parts, under keys of their
+// own. This then takes its place among the updates. No update is as short as this, so a coordinator
+// of format 2 refuses it.
+struct PartedSnapshot {
+  uint32_t parts = 0;
+  GIMBAL_FIELDS(parts)
+};
+
+// State that only coordinators need, by name.
+using Notes = std::map<std::string, std::string>;
+
+// All that is recorded, as of one moment.
+struct Recorded {
+  Head head;
+  ClusterMap map;
+  // What the map was built from: a snapshot, then deltas.
+  std::vector<MapUpdate> updates;
+  Notes notes;
+};
+
+struct Keys {
+  std::string prefix;
+
+  std::string HeadKey() const { return prefix + "head"; }
+  std::string MapPrefix() const { return prefix + "map/"; }
+  std::string MapKey(MapVersion version) const {
+    return fmt::format("{}{:020}", MapPrefix(), version);
+  }
+  std::string PartKey(MapVersion version, uint32_t index) const {
+    return fmt::format("{}part/{:020}/{:010}", prefix, version, index);
+  }
+  std::string NoteKey(std::string_view name) const {
+    return fmt::format("{}note/{}", prefix, name);
+  }
+};
+
+template <typename T>
+std::string ToStored(const T& value) {
+  std::string bytes;
+  Encode(value, bytes);
+  return bytes;
+}
+
+// Bytes may be left over: the next format can add fields.
+template <typename T>
+std::optional<T> FromStored(std::string_view bytes) {
+  T value{};
+  if (!Decode(bytes, value)) return std::nullopt;
+  return value;
+}
+
+}  // namespace gimbal::coordination

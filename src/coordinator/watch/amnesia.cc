@@ -1,0 +1,47 @@
+#include "coordinator/watch/amnesia.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/marks.h"
+
+namespace gimbal::coordination {
+namespace {
+
+constexpr std::string_view kWayBack =
+    "Nothing is changed meanwhile; see \"etcd has lost its data\" in docs/operations.md";
+
+bool IsAheadOf(const Reports::Server& server, const ClusterMap& map) {
+  return server.map_version > map.version() ||
+         std::ranges::any_of(server.shards, [&](const Reports::Shard& shard) {
+           return shard.report.disk.cluster == map.cluster() && IsAheadOf(shard.report.disk, map);
+         });
+}
+
+}  // namespace
+
+std::string FindAmnesia(const Reports& reports, const ClusterMap& map) {
+  if (Planted("coordinator.trusts_a_rolled_back_store")) return "";
+  for (const auto& [id, server] : reports.servers()) {
+    if (IsForeign(server, map)) {
+      // Once there are tablets it is only a stray, which must not stop their repair.
+      if (!map.tablets().empty() || !reports.Hears(id)) continue;
+      Mark("coordinator.store_emptied");
+      return fmt::format(
+          "{} belongs to a cluster that etcd does not know: etcd has been emptied, or is the wrong "
+          "one. {}",
+          server.info.name, kWayBack);
+    }
+    if (IsAheadOf(server, map) && !reports.HasHeardRival(server.info)) {
+      Mark("coordinator.store_behind");
+      return fmt::format(
+          "{} has a newer map than this coordinator found in etcd, which may have been rolled "
+          "back. {}",
+          server.info.name, kWayBack);
+    }
+  }
+  return "";
+}
+
+}  // namespace gimbal::coordination

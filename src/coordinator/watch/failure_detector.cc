@@ -1,0 +1,304 @@
+#include "coordinator/watch/failure_detector.h"
+
+#include <algorithm>
+
+#include "base/marks.h"
+
+namespace gimbal::coordination {
+namespace {
+
+// A delay of half a timeout is a near miss. One that no grace would have covered is an outage, and
+// teaches nothing.
+constexpr Duration kHeldUpMin = kUnheard / 2;
+constexpr Duration kHeldUpMax = kUnheard + kDisruptionGrace;
+constexpr Duration kLongSilence = 2 * kUnheard;
+
+// For how long each kind of evidence counts.
+constexpr Duration kHeldUpCountsFor = 10min;
+constexpr Duration kLongSilenceCountsFor = 2500ms;
+constexpr Duration kBrokenLinkCountsFor = 10s;
+constexpr Duration kLimpCountsFor = 1h;
+
+bool IsFilling(const Reports::Server& server) {
+  return std::ranges::any_of(server.shards, [](const Reports::Shard& shard) {
+    return std::ranges::any_of(shard.report.copy_sizes, [](const CopySize& size) {
+      return size.bytes_whole > 0 && !size.lacks_memory;
+    });
+  });
+}
+
+std::set<ServerId> AwaitedByRepairs(const ClusterMap& map) {
+  std::set<ServerId> awaited;
+  for (const Tablet& tablet : map.tablets()) {
+    if (tablet.started || !tablet.IsUnderRepair()) continue;
+    for (const NodeId member : tablet.members) awaited.insert(member.server);
+  }
+  return awaited;
+}
+
+}  // namespace
+
+void FailureDetector::Take(NodeId from, const Report& report) {
+  NoteHeldUp(from.server, reports_.Find(from.server)->shards[from.shard].held_up);
+
+  const Instant now = clock_.Now();
+  std::map<ServerId, Complaint> renewed;
+  for (const ServerId accused : report.silent) renewed[accused] = {now, now};
+  if (const auto old = complaints_.extract(from)) {
+    for (const auto& [accused, complaint] : old.mapped()) {
+      if (const auto found = renewed.find(accused); found != renewed.end()) {
+        found->second = {complaint.first_at, now, complaint.mutual};
+      } else if (complaint.mutual && reports_.Hears(accused)) {
+        NoteHeldUp(from.server, kSuspicion + now - complaint.first_at);
+      }
+    }
+  }
+  if (!renewed.empty()) complaints_[from] = std::move(renewed);
+}
+
+void FailureDetector::NoteHeldUp(ServerId server, Duration held_up) {
+  // A lost zone that comes back after it was declared down says nothing of congestion.
+  if (held_up >= kLongSilence && silent_servers_.contains(server)) {
+    long_silence_at_[server] = clock_.Now();
+  }
+  if (held_up < kHeldUpMin || held_up > kHeldUpMax) return;
+  Mark("coordinator.doubts_the_network");
+  held_up_at_ = clock_.Now();
+  // The event is repeated only for a delay that is clearly longer.
+  if (held_up < held_up_longest_ + kReportInterval) return;
+  held_up_longest_ = held_up;
+  events_.Add("network",
+              "the network was silent for {} ms, so silence is now given {} ms longer to end",
+              held_up / 1ms, std::max(network_.grace_min, kUnsteadyGrace) / 1ms);
+}
+
+void FailureDetector::Review(const ClusterMap& map) {
+  MatchComplaints();
+  SilentServers servers = FindSilentServers(map);
+  SilentLinks links = FindSilentLinks();
+  ReviewNetwork(map, servers, links);
+  ReviewServers(std::move(servers));
+  ReviewLinks(map, std::move(links));
+  if (clock_.Now() >= period_ends_at_) ReviewSpeeds();
+}
+
+void FailureDetector::MatchComplaints() {
+  std::erase_if(complaints_, [&](const auto& entry) {
+    return clock_.Now() - entry.second.begin()->second.last_at >= kUnheard;
+  });
+  accused_.clear();
+  std::set<Link> made;
+  for (const auto& [accuser, complaints] : complaints_) {
+    for (const auto& [accused, complaint] : complaints) {
+      accused_.insert(accused);
+      if (accused != accuser.server) made.emplace(accuser.server, accused);
+    }
+  }
+  for (auto& [accuser, complaints] : complaints_) {
+    for (auto& [accused, complaint] : complaints) {
+      complaint.mutual |= made.contains({accused, accuser.server});
+    }
+  }
+}
+
+FailureDetector::SilentServers FailureDetector::FindSilentServers(const ClusterMap& map) const {
+  SilentServers silent;
+  for (const auto& [id, server] : map.servers()) {
+    const Duration unheard = reports_.Unheard(id);
+    if (server.state == ServerState::kDown || unheard < kLate) continue;
+    silent[id] = {.unheard = unheard,
+                  .accused = IsAccused(id),
+                  .has_witness = false,
+                  .hung_up = reports_.HasHungUp(id)};
+  }
+  if (silent.empty()) return silent;
+  const auto is_heard = [&](NodeId node) { return reports_.Hears(node.server); };
+  for (const Tablet& tablet : map.tablets()) {
+    for (const NodeId member : tablet.members) {
+      const auto found = silent.find(member.server);
+      if (found == silent.end() || found->second.has_witness) continue;
+      found->second.has_witness = std::ranges::any_of(tablet.members, is_heard);
+    }
+  }
+  return silent;
+}
+
+FailureDetector::SilentLinks FailureDetector::FindSilentLinks() const {
+  SilentLinks silent;
+  for (const auto& [shard, complaints] : complaints_) {
+    const ServerId accuser = shard.server;
+    for (const auto& [accused, complaint] : complaints) {
+      if (accuser == accused || !reports_.Hears(accuser) || !reports_.Hears(accused)) continue;
+      const Instant from = std::max({complaint.first_at, reports_.Find(accuser)->steady_since,
+                                     reports_.Find(accused)->steady_since});
+      const Instant until = std::min(complaint.last_at, reports_.HeardAt(accused));
+      if (until <= from) continue;
+      silent.emplace(std::minmax(accuser, accused),
+                     LinkEvidence{until - from, from - complaint.first_at});
+    }
+  }
+  return silent;
+}
+
+// One faulty server explains any number of its own links, but not two with no end in common.
+size_t FailureDetector::CountFaults(const SilentServers& servers, const SilentLinks& links) const {
+  std::set<ServerId> ends;
+  for (const auto& [link, evidence] : links) {
+    if (!broken_.contains(link) && !ends.contains(link.first) && !ends.contains(link.second)) {
+      ends.insert({link.first, link.second});
+    }
+  }
+  return ends.size() / 2 + std::ranges::count_if(servers, [](const auto& entry) {
+           const ServerEvidence& server = entry.second;
+           return server.accused && server.unheard >= kUnheard && !server.hung_up;
+         });
+}
+
+// Servers that have been declared down count too, or congestion could take them one by one.
+size_t FailureDetector::CountLongSilences() {
+  const Instant now = clock_.Now();
+  for (const auto& [id, server] : reports_.servers()) {
+    const Instant began_at = reports_.HeardAt(id) + kLongSilence;
+    if (began_at <= now && now - began_at < kLongSilenceCountsFor && !reports_.HasHungUp(id)) {
+      long_silence_at_[id] = began_at;
+    }
+  }
+  std::erase_if(long_silence_at_,
+                [&](const auto& entry) { return now - entry.second >= kLongSilenceCountsFor; });
+  return long_silence_at_.size();
+}
+
+void FailureDetector::ReviewNetwork(const ClusterMap& map, const SilentServers& servers,
+                                    const SilentLinks& links) {
+  const Instant now = clock_.Now();
+  if (held_up_at_ && now - *held_up_at_ >= kHeldUpCountsFor) {
+    held_up_at_.reset();
+    held_up_longest_ = {};
+    events_.Add("network", "the network has been steady for {} minutes", kHeldUpCountsFor / 1min);
+  }
+  NetworkEvidence evidence{.faults = CountFaults(servers, links),
+                           .long_silences = CountLongSilences(),
+                           .held_up_messages = held_up_at_.has_value()};
+  for (const auto& [id, server] : map.servers()) {
+    if (server.state == ServerState::kDown) continue;
+    ++evidence.servers;
+    if (reports_.Hears(id)) ++evidence.heard;
+  }
+  for (const auto& [id, server] : servers) {
+    if (!server.hung_up && server.unheard < kHeldUpMax) ++evidence.late;
+  }
+
+  if (2 * evidence.heard <= evidence.servers) {
+    hears_most_since_.reset();
+  } else if (!hears_most_since_) {
+    hears_most_since_ = now;
+  }
+  network_.hears_most_for =
+      hears_most_since_ ? std::optional(now - *hears_most_since_) : std::nullopt;
+  network_.servers = evidence.servers;
+
+  const bool was_congested = network_.state == NetworkState::kCongested;
+  network_.state = JudgeNetwork(evidence);
+  if (was_congested == (network_.state == NetworkState::kCongested)) return;
+  events_.Add("network", "{}",
+              was_congested ? "the network is no longer congested"
+                            : "the network is congested, so silent servers are not replaced");
+}
+
+void FailureDetector::ReviewServers(SilentServers servers) {
+  for (auto& [id, evidence] : servers) {
+    const auto before = silent_servers_.find(id);
+    evidence.in_disruption = network_.state >= NetworkState::kDisrupted ||
+                             (before != silent_servers_.end() && before->second.in_disruption);
+  }
+  silent_servers_ = std::move(servers);
+}
+
+void FailureDetector::ReviewLinks(const ClusterMap& map, SilentLinks links) {
+  const Instant now = clock_.Now();
+  std::erase_if(broken_at_,
+                [&](const auto& entry) { return now - entry.second > kBrokenLinkCountsFor; });
+  const std::set<Link> was_broken = std::exchange(broken_, {});
+  const std::set<Link> was_in_disruption = std::exchange(links_in_disruption_, {});
+  const std::set<ServerId> awaited = links.empty() ? std::set<ServerId>() : AwaitedByRepairs(map);
+  for (auto& [link, evidence] : links) {
+    evidence.in_disruption =
+        network_.state >= NetworkState::kDisrupted || was_in_disruption.contains(link);
+    evidence.was_broken = was_broken.contains(link);
+    evidence.delays_a_repair = awaited.contains(link.first) || awaited.contains(link.second);
+    if (evidence.in_disruption) links_in_disruption_.insert(link);
+    if (!IsLinkBroken(evidence, network_)) continue;
+    broken_.insert(link);
+    broken_at_[link.first] = broken_at_[link.second] = now;
+  }
+}
+
+void FailureDetector::ReviewSpeeds() {
+  period_ends_at_ = clock_.Now() + kSpeedPeriod;
+  std::erase_if(speeds_, [&](const auto& entry) {
+    const bool is_gone = reports_.Find(entry.first) == nullptr || reports_.HasHungUp(entry.first);
+    if (is_gone) limping_.erase(entry.first);
+    return is_gone;
+  });
+  std::map<ServerId, SpeedEvidence> period = link_quality_.EndPeriod();
+  std::erase_if(period, [&](const auto& entry) { return reports_.Find(entry.first) == nullptr; });
+  answering_slowly_.clear();
+  size_t suspects = 0;
+  for (auto& [id, latest] : period) {
+    if (HasSlowRoundTrips(latest, IsLimping(id))) answering_slowly_.insert(id);
+    latest.filling = IsFilling(*reports_.Find(id));
+    const Speed speed = JudgeSpeed(latest, IsLimping(id));
+    LimpEvidence& evidence = speeds_[id].evidence;
+    if (speed != Speed::kExcused) {
+      evidence.slow_periods = evidence.slow_periods << 1 | (speed == Speed::kSlow ? 1 : 0);
+    }
+    if (IsSuspectedOfLimping(evidence)) ++suspects;
+  }
+  for (const auto& [id, latest] : period) ReviewLimp(id, latest, suspects, period.size());
+}
+
+void FailureDetector::ReviewLimp(ServerId id, const SpeedEvidence& latest, size_t suspects,
+                                 size_t servers) {
+  auto& [evidence, changed_at] = speeds_.at(id);
+  const Duration unchanged_for = clock_.Now() - changed_at;
+  if (IsLimping(id)) evidence.limping_for = unchanged_for;
+  if (JudgeLimping(evidence, suspects, servers) == IsLimping(id)) return;
+
+  changed_at = clock_.Now();
+  const std::string& name = reports_.Find(id)->info.name;
+  if (limping_.erase(id) > 0) {
+    Mark("coordinator.limp_ended");
+    evidence.limping_for.reset();
+    return events_.Add("server", "{} is no longer limping", name);
+  }
+  Mark("coordinator.found_a_limp");
+  limping_.insert(id);
+  evidence.limps = unchanged_for < kLimpCountsFor ? evidence.limps + 1 : 1;
+  events_.Add("server",
+              "{} is limping: a round trip takes {:.1f} ms and {:.1f}% of packets are lost, "
+              "against {:.1f} ms and {:.1f}% for the others",
+              name, 1e3 * Seconds(latest.round_trip), 100 * latest.loss,
+              1e3 * Seconds(latest.typical_round_trip), 100 * latest.typical_loss);
+}
+
+ServerVerdict FailureDetector::VerdictOn(ServerId id) const {
+  const auto found = silent_servers_.find(id);
+  return found == silent_servers_.end() ? ServerVerdict::kUp : JudgeServer(found->second, network_);
+}
+
+bool FailureDetector::AnyBroken(const Nodes& nodes) const {
+  if (broken_.empty()) return false;
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    for (size_t j = 0; j < i; ++j) {
+      if (IsBroken(nodes[i].server, nodes[j].server)) return true;
+    }
+  }
+  return false;
+}
+
+size_t FailureDetector::CountBroken(ServerId id) const {
+  return std::ranges::count_if(
+      broken_, [&](const auto& link) { return link.first == id || link.second == id; });
+}
+
+}  // namespace gimbal::coordination

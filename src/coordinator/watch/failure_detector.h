@@ -1,0 +1,107 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "base/time.h"
+#include "coordinator/event_log.h"
+#include "coordinator/watch/link_quality.h"
+#include "coordinator/watch/reports.h"
+#include "coordinator/watch/verdict.h"
+#include "wire/cluster_map.h"
+
+namespace gimbal::coordination {
+
+// Gathers the evidence about servers, links and the network, and keeps the verdicts on them.
+//
+// - It holds no timeout of its own: the rules are in verdict.h.
+// - Its answers change only in Review(), so one round of decisions sees one set of verdicts.
+// - Standbys run it too, with an empty map, so that they can act as they take over.
+class FailureDetector {
+ public:
+  FailureDetector(const Clock& clock, const Reports& reports, EventLog& events, Duration grace_min)
+      : clock_(clock), reports_(reports), events_(events), network_{.grace_min = grace_min} {}
+
+  // Call it with each report that Reports has taken.
+  void Take(NodeId from, const Report& report);
+  void Take(NodeId from, const LinkReport& report) { link_quality_.Take(from.server, report); }
+  void Review(const ClusterMap& map);
+
+  NetworkState network() const { return network_.state; }
+  ServerVerdict VerdictOn(ServerId id) const;
+  // A shard has lately called it silent.
+  bool IsAccused(ServerId id) const { return accused_.contains(id); }
+  // It is up, but has been much slower than the others, and is not yet known to be well again.
+  bool IsLimping(ServerId id) const { return limping_.contains(id); }
+  bool IsAnyLimping() const { return !limping_.empty(); }
+  // Its round trips were slow in the latest period, which may be no more than a hiccup.
+  bool AnswersSlowly(ServerId id) const { return answering_slowly_.contains(id); }
+  // It has, or lately had, a broken link, so it may well have others that nobody has tried.
+  bool IsShaky(ServerId id) const { return broken_at_.contains(id); }
+
+  bool IsBroken(ServerId a, ServerId b) const { return broken_.contains(std::minmax(a, b)); }
+  bool AnyBroken(const Nodes& nodes) const;
+  size_t CountBroken(ServerId id) const;
+
+ private:
+  using Link = std::pair<ServerId, ServerId>;
+
+  struct Complaint {
+    Instant first_at;
+    Instant last_at;
+    // The accused has complained of the accuser too, which a server that was paused does not.
+    bool mutual = false;
+  };
+
+  struct SpeedHistory {
+    LimpEvidence evidence;
+    // When it last began or ceased to limp.
+    Instant changed_at;
+  };
+
+  // A link has an entry for each shard that complains of it.
+  using SilentLinks = std::multimap<Link, LinkEvidence>;
+  using SilentServers = std::map<ServerId, ServerEvidence>;
+
+  void NoteHeldUp(ServerId server, Duration held_up);
+  void MatchComplaints();
+  SilentServers FindSilentServers(const ClusterMap& map) const;
+  SilentLinks FindSilentLinks() const;
+  size_t CountFaults(const SilentServers& servers, const SilentLinks& links) const;
+  size_t CountLongSilences();
+  void ReviewNetwork(const ClusterMap& map, const SilentServers& servers, const SilentLinks& links);
+  void ReviewServers(SilentServers servers);
+  void ReviewLinks(const ClusterMap& map, SilentLinks links);
+  void ReviewSpeeds();
+  void ReviewLimp(ServerId id, const SpeedEvidence& latest, size_t suspects, size_t servers);
+
+  const Clock& clock_;
+  const Reports& reports_;
+  EventLog& events_;
+
+  std::map<NodeId, std::map<ServerId, Complaint>> complaints_;
+  std::set<ServerId> accused_;
+  // When the network last held up a running server's messages, and the longest that it has lately.
+  std::optional<Instant> held_up_at_;
+  Duration held_up_longest_{};
+  // When each server's latest long silence began or ended.
+  std::map<ServerId, Instant> long_silence_at_;
+  std::optional<Instant> hears_most_since_;
+  // Those that were silent at the last review.
+  SilentServers silent_servers_;
+  std::set<Link> links_in_disruption_;
+  LinkQuality link_quality_;
+  Instant period_ends_at_;
+  std::map<ServerId, SpeedHistory> speeds_;
+
+  Network network_;
+  std::set<Link> broken_;
+  std::map<ServerId, Instant> broken_at_;
+  std::set<ServerId> answering_slowly_;
+  std::set<ServerId> limping_;
+};
+
+}  // namespace gimbal::coordination

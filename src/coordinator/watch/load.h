@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "coordinator/admin.h"
+#include "wire/cluster_map.h"
+#include "wire/report_messages.h"
+
+namespace gimbal::coordination {
+
+// Of one copy of some slots.
+struct Usage {
+  Traffic traffic;
+  uint64_t records = 0;
+  uint64_t key_value_bytes = 0;
+  // What a new copy would need: without the garbage, which comes and goes.
+  uint64_t memory_bytes = 0;
+  // Requests a second, less the writes that add a record. Those are mostly a bulk load's, which has
+  // gone on to other slots before a move could help.
+  double recurring_requests = 0;
+  // By how much `memory_bytes` rose each second, between the last two reports.
+  double growth = 0;
+};
+
+// Each slot's size and smoothed request rate, as its owners have reported them.
+class Load {
+ public:
+  // `map` may be old or empty.
+  void Take(NodeId from, const LoadReport& report, const ClusterMap& map);
+
+  Usage Of(SlotRange slots) const;
+
+ private:
+  // A second.
+  struct Writes {
+    double inserts = 0;
+    double overwrites = 0;
+  };
+  struct Reported {
+    Usage usage;
+    Writes writes;
+    std::optional<NodeId> by;
+  };
+
+  void TakeTraffic(const SlotLoad& load, uint64_t added, double seconds, double weight,
+                   Reported& slot);
+
+  // Empty until the first report.
+  std::vector<Reported> slots_;
+  Writes all_writes_;
+};
+
+}  // namespace gimbal::coordination

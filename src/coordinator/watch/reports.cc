@@ -1,0 +1,129 @@
+#include "coordinator/watch/reports.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace gimbal::coordination {
+namespace {
+
+// Bounds the memory that one report can claim.
+constexpr size_t kShardsMax = 1024;
+
+Duration Bounded(Duration claimed) { return std::clamp(claimed, Duration{}, kReportsKeptFor); }
+
+}  // namespace
+
+bool Reports::Take(NodeId from, const Report& report) {
+  if (from.server != report.server.id || report.server.shards > kShardsMax) return false;
+  Server& server = servers_[from.server];
+  if (server.shards.empty()) {
+    server.info = report.server;
+    server.shards.resize(report.server.shards);
+  }
+  if (from.shard >= server.shards.size()) return false;
+  Shard& shard = server.shards[from.shard];
+  if (shard.any && report.sequence <= shard.report.sequence) return false;
+
+  const Instant now = clock_.Now();
+  if (!shard.any || now - shard.heard_at >= kUnheard) server.steady_since = now;
+  if (shard.any) shard.held_up = now - shard.heard_at - Bounded(report.interval);
+  shard.report = report;
+  std::ranges::sort(shard.report.replicas, {}, &ReplicaStatus::tablet);
+  shard.heard_at = now;
+  shard.any = true;
+  shard.hung_up_at.reset();
+  if (report.scanned && std::exchange(scanned_until_, now + kUnheard) <= now) scanned_since_ = now;
+  server.memory_used = report.memory_used;
+  server.memory_committed =
+      report.memory_committed > 0 ? report.memory_committed : report.memory_used;
+  if (report.map_version > server.map_version) {
+    server.cluster = report.cluster;
+    server.map_version = report.map_version;
+  }
+  return true;
+}
+
+void Reports::NoteHangUp(NodeId from) {
+  const auto server = servers_.find(from.server);
+  if (server == servers_.end() || from.shard >= server->second.shards.size()) return;
+  server->second.shards[from.shard].hung_up_at = clock_.Now();
+}
+
+void Reports::ForgetTheLongGone() {
+  std::erase_if(servers_, [&](const auto& entry) {
+    return std::ranges::all_of(entry.second.shards, [&](const Shard& shard) {
+      return clock_.Now() - shard.heard_at > kReportsKeptFor;
+    });
+  });
+}
+
+const Reports::Server* Reports::Find(ServerId id) const {
+  const auto found = servers_.find(id);
+  return found == servers_.end() ? nullptr : &found->second;
+}
+
+const Report* Reports::Latest(NodeId shard) const {
+  const Server* server = Find(shard.server);
+  if (server == nullptr || shard.shard >= server->shards.size()) return nullptr;
+  const Shard& found = server->shards[shard.shard];
+  return found.any ? &found.report : nullptr;
+}
+
+const ReplicaStatus* Reports::StatusOf(NodeId member, const Tablet& tablet) const {
+  const Report* report = Latest(member);
+  if (report == nullptr) return nullptr;
+  const TabletRef ref{tablet.slots, tablet.epoch};
+  const auto found = std::ranges::lower_bound(report->replicas, ref, {}, &ReplicaStatus::tablet);
+  return found != report->replicas.end() && found->tablet == ref ? &*found : nullptr;
+}
+
+bool Reports::LacksMemory(NodeId member, const Tablet& tablet) const {
+  const Report* report = Latest(member);
+  return report != nullptr && std::ranges::any_of(report->copy_sizes, [&](const CopySize& size) {
+           return size.lacks_memory && size.tablet == TabletRef{tablet.slots, tablet.epoch};
+         });
+}
+
+Instant Reports::HeardAt(ServerId id) const {
+  const Server* server = Find(id);
+  if (server == nullptr) return Instant{};
+  return std::ranges::min_element(server->shards, {}, &Shard::heard_at)->heard_at;
+}
+
+bool Reports::Hears(ServerId id) const {
+  const Server* server = Find(id);
+  return server != nullptr && Hears(*server);
+}
+
+bool Reports::Hears(const Server& server) const {
+  const Instant now = clock_.Now();
+  return std::ranges::all_of(server.shards, [&](const Shard& shard) {
+    return shard.any && now - shard.heard_at < kUnheard;
+  });
+}
+
+// A running shard that has given up on a connection dials again for its next report.
+bool Reports::HasHungUp(ServerId id, Duration for_at_least) const {
+  const Server* server = Find(id);
+  return server != nullptr && std::ranges::all_of(server->shards, [&](const Shard& shard) {
+           return shard.hung_up_at && clock_.Now() - *shard.hung_up_at >= for_at_least;
+         });
+}
+
+size_t Reports::CountHeard() const {
+  return std::ranges::count_if(servers_, [&](const auto& entry) { return Hears(entry.second); });
+}
+
+std::optional<Duration> Reports::ScannedFor() const {
+  const Instant now = clock_.Now();
+  return now < scanned_until_ ? std::optional(now - scanned_since_) : std::nullopt;
+}
+
+bool Reports::HasHeardRival(const ServerInfo& server) const {
+  return std::ranges::any_of(servers_, [&](const auto& entry) {
+    const auto& [id, other] = entry;
+    return id != server.id && other.info.name == server.name && Hears(other);
+  });
+}
+
+}  // namespace gimbal::coordination

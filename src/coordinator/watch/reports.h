@@ -1,0 +1,89 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "wire/report_messages.h"
+#include "wire/timing.h"
+
+namespace gimbal::coordination {
+
+// A report is missing, and the next is due.
+inline constexpr Duration kLate = 2 * kReportInterval;
+// Two reports in a row are missing, and the third is due.
+inline constexpr Duration kUnheard = 3 * kReportInterval;
+// A server that never comes back is remembered, and listed as down, for this long.
+inline constexpr Duration kReportsKeptFor = 1h;
+
+// The latest report of every shard. Standbys keep these too, so that they can act as they take
+// over.
+class Reports {
+ public:
+  struct Shard {
+    Report report;
+    Instant heard_at;
+    // How much longer this report took to arrive than the one before it.
+    Duration held_up{};
+    bool any = false;
+    // When it closed its connection, if it has not reported since.
+    std::optional<Instant> hung_up_at;
+  };
+
+  struct Server {
+    ServerInfo info;
+    std::vector<Shard> shards;
+    // No shard has gone unheard since.
+    Instant steady_since;
+    // From the newest report of any shard.
+    uint64_t memory_used = 0;
+    uint64_t memory_committed = 0;
+    // From the shard whose map is newest.
+    uint64_t cluster = 0;
+    MapVersion map_version = 0;
+  };
+
+  explicit Reports(const Clock& clock) : clock_(clock) {}
+
+  // False if the report is overtaken or makes no sense.
+  bool Take(NodeId from, const Report& report);
+  void NoteHangUp(NodeId from);
+  void ForgetTheLongGone();
+
+  const std::map<ServerId, Server>& servers() const { return servers_; }
+  const Server* Find(ServerId id) const;
+  const Report* Latest(NodeId shard) const;
+  // Nothing unless the member has spoken of exactly this epoch.
+  const ReplicaStatus* StatusOf(NodeId member, const Tablet& tablet) const;
+  // It says that it cannot go on filling this epoch of the tablet.
+  bool LacksMemory(NodeId member, const Tablet& tablet) const;
+
+  // Of its most silent shard: one that is stuck counts against the server. For a server never
+  // heard, this coordinator's start.
+  Instant HeardAt(ServerId id) const;
+  Duration Unheard(ServerId id) const { return clock_.Now() - HeardAt(id); }
+  bool Hears(ServerId id) const;
+  // Its process has ended: it closed its connections, which no network does, and has not come back.
+  bool HasHungUp(ServerId id, Duration for_at_least = kLate) const;
+  size_t CountHeard() const;
+  // For how long some shard or other has been saying that it is scanned, if one still does.
+  std::optional<Duration> ScannedFor() const;
+  // Another incarnation with that name is heard.
+  bool HasHeardRival(const ServerInfo& server) const;
+
+ private:
+  bool Hears(const Server& server) const;
+
+  const Clock& clock_;
+  std::map<ServerId, Server> servers_;
+  Instant scanned_since_;
+  Instant scanned_until_ = Instant::min();
+};
+
+// It has the map of another cluster.
+inline bool IsForeign(const Reports::Server& server, const ClusterMap& map) {
+  return server.map_version > 0 && server.cluster != map.cluster();
+}
+
+}  // namespace gimbal::coordination

@@ -1,0 +1,130 @@
+#include "coordinator/watch/verdict.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "coordinator/watch/reports.h"
+
+namespace gimbal::coordination {
+namespace {
+
+// The promises are made for this many faults at once.
+constexpr size_t kFaultsMax = kCopies - 1;
+// So many silent servers are a lost zone, or a network that is full.
+constexpr size_t kCrowd = 10;
+constexpr Duration kCongestionGrace = 30s;
+
+// The timeout of a server that has no witness, and of every server while most are unheard.
+constexpr Duration kUnwitnessedTimeout = 1s;
+// After the coordinator was cut off, its connections come back one by one.
+constexpr Duration kReconnectTime = 2s;
+
+// A crash, a pause, and the complaints of a server that has just woken are all over sooner.
+constexpr Duration kLinkTimeout = 180ms;
+// A link that is only short of room lets a ping through sooner.
+constexpr Duration kLinkTimeoutInDisruption = 5s;
+// The more links there are, the likelier that a silent one has only stalled. No crash is found by
+// its links, so this grace takes nothing from the 2 s.
+constexpr Duration kLinkGracePerServer = 50ms;
+constexpr Duration kLinkGraceMax = 700ms;
+constexpr size_t kServersWithoutLinkGrace = 16;
+
+// A server is slow if a figure is this many times the typical one, plus a margin for noise.
+constexpr int kSlowFactor = 3;
+constexpr Duration kRoundTripMargin = 8ms;
+constexpr double kLossMargin = 0.004;
+constexpr double kBytesPerSecondMargin = 10e6;
+
+// It limps once it has been slow in six periods of seven, which a host that steals its CPU for a
+// second or two does not cause. It is well after 30 periods in which it was not slow at all.
+constexpr uint32_t kRecentPeriods = (1 << 7) - 1;
+constexpr int kSlowPeriodsToLimp = 6;
+constexpr uint32_t kProbationPeriods = (1 << 30) - 1;
+// A capped link or CPU looks well while it is idle, so each relapse costs four times as long.
+constexpr Duration kLimpTimeMin = 15s;
+constexpr int kRelapsesCountedMax = 4;
+// If more than one server in this many is slow, the cause is more likely one that they all share.
+constexpr size_t kServersPerLimper = 4;
+
+Duration ServerGrace(bool in_disruption, const Network& network) {
+  if (network.state == NetworkState::kCongested) return kCongestionGrace;
+  if (in_disruption) return kDisruptionGrace;
+  return network.state == NetworkState::kSteady ? 0ms : kUnsteadyGrace;
+}
+
+Duration LinkGrace(const Network& network) {
+  const size_t beyond = network.servers - std::min(network.servers, kServersWithoutLinkGrace);
+  const Duration for_size = std::min<Duration>(kLinkGracePerServer * beyond, kLinkGraceMax);
+  // A silent link is noticed one report later than a silent server.
+  const Duration for_state =
+      network.state == NetworkState::kSteady ? 0ms : kUnsteadyGrace - kReportInterval;
+  return std::max({network.grace_min, for_size, for_state});
+}
+
+}  // namespace
+
+NetworkState JudgeNetwork(const NetworkEvidence& evidence) {
+  // If most servers are unheard, the rest could not take their place anyway.
+  const size_t unheard = evidence.servers - evidence.heard;
+  if (evidence.long_silences >= kCrowd || unheard >= std::max(kCrowd, evidence.heard)) {
+    return NetworkState::kCongested;
+  }
+  if (evidence.faults > kFaultsMax) return NetworkState::kDisrupted;
+  if (evidence.late > kFaultsMax || evidence.held_up_messages) return NetworkState::kUnsteady;
+  return NetworkState::kSteady;
+}
+
+ServerVerdict JudgeServer(const ServerEvidence& evidence, const Network& network) {
+  const Duration grace = std::max(network.grace_min, ServerGrace(evidence.in_disruption, network));
+  if (evidence.unheard < kUnheard + (evidence.hung_up ? 0ms : grace)) return ServerVerdict::kUp;
+  if (evidence.accused && network.hears_most_for) return ServerVerdict::kDown;
+  if (evidence.unheard < kUnwitnessedTimeout) return ServerVerdict::kUp;
+  if (evidence.accused) return ServerVerdict::kDown;
+  if (evidence.has_witness) return ServerVerdict::kUp;
+  return network.hears_most_for >= kReconnectTime ? ServerVerdict::kDownWithoutWitness
+                                                  : ServerVerdict::kMissing;
+}
+
+bool IsLinkBroken(const LinkEvidence& evidence, const Network& network) {
+  const Duration grace = LinkGrace(network);
+  // The time in which an end was unheard uses up some of the grace, and leaves some to redial.
+  const Duration silent = evidence.silent + std::min(evidence.silent_before, grace / 2);
+  if (evidence.was_broken) return silent >= kLinkTimeout;
+  if (network.state == NetworkState::kCongested) return silent >= kCongestionGrace;
+  if (evidence.in_disruption) return silent >= std::max(kLinkTimeoutInDisruption, grace);
+  // A repair has had its grace, and a second one would take it past 2 s.
+  return silent >= kLinkTimeout + (evidence.delays_a_repair ? 0ms : grace);
+}
+
+bool HasSlowRoundTrips(const SpeedEvidence& evidence, bool limping) {
+  const Duration margin = limping ? kRoundTripMargin / 2 : kRoundTripMargin;
+  return evidence.round_trip > kSlowFactor * evidence.typical_round_trip + margin;
+}
+
+Speed JudgeSpeed(const SpeedEvidence& evidence, bool limping) {
+  const double loss = limping ? evidence.loss : evidence.sure_loss;
+  if (!HasSlowRoundTrips(evidence, limping) &&
+      loss <= kSlowFactor * evidence.typical_loss + kLossMargin) {
+    return Speed::kNormal;
+  }
+  const bool flooded = evidence.bytes_per_second >
+                       kSlowFactor * evidence.typical_bytes_per_second + kBytesPerSecondMargin;
+  return flooded || evidence.filling ? Speed::kExcused : Speed::kSlow;
+}
+
+bool IsSuspectedOfLimping(const LimpEvidence& evidence) {
+  return evidence.limping_for ||
+         std::popcount(evidence.slow_periods & kRecentPeriods) >= kSlowPeriodsToLimp / 2;
+}
+
+bool JudgeLimping(const LimpEvidence& evidence, size_t suspects, size_t servers) {
+  if (!evidence.limping_for) {
+    return std::popcount(evidence.slow_periods & kRecentPeriods) >= kSlowPeriodsToLimp &&
+           suspects <= std::max<size_t>(1, servers / kServersPerLimper);
+  }
+  const int relapses = std::clamp(evidence.limps - 1, 0, kRelapsesCountedMax);
+  return (evidence.slow_periods & kProbationPeriods) != 0 ||
+         *evidence.limping_for < kLimpTimeMin * (1 << 2 * relapses);
+}
+
+}  // namespace gimbal::coordination

@@ -1,0 +1,138 @@
+#pragma once
+
+// The failure detector's rules: pure functions from evidence, and one state of the network, to a
+// verdict. FailureDetector gathers what they need. See journal/one-failure-detector.md.
+//
+// Timeouts do not add up: the longest that applies is used. Whatever two faults can explain gets at
+// most kUnsteadyGrace, which keeps a recovery within 2 s in a cluster of any size.
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "base/time.h"
+
+namespace gimbal::coordination {
+
+// The rest of the 2 s is for a coordinator that has crashed too, for promises to run out, and for
+// clients to find the new owner.
+inline constexpr Duration kUnsteadyGrace = 400ms;
+// Connections recover one by one, so servers that fell silent together get this long.
+inline constexpr Duration kDisruptionGrace = 1s;
+
+// From best to worst.
+enum class NetworkState : uint8_t {
+  kSteady,
+  // It has lately held up the messages of a running server, or seems to be doing so now.
+  kUnsteady,
+  // More is silent than two faults could explain.
+  kDisrupted,
+  // A crowd of servers is falling silent or coming back. Repairs would only add to the traffic.
+  kCongested,
+};
+
+struct NetworkEvidence {
+  // The servers that are not down, and how many of them the coordinator hears.
+  size_t servers = 0;
+  size_t heard = 0;
+  // Those whose reports have just become late, though their processes have not ended.
+  size_t late = 0;
+  // The fewest faulty servers that could explain the silences that peers complain of.
+  size_t faults = 0;
+  // Servers whose long silence has begun or ended in the last few seconds.
+  size_t long_silences = 0;
+  // In the last few minutes a running server's messages were held up, and then arrived.
+  bool held_up_messages = false;
+};
+
+NetworkState JudgeNetwork(const NetworkEvidence& evidence);
+
+// What every verdict on a server or a link takes into account.
+struct Network {
+  NetworkState state = NetworkState::kSteady;
+  size_t servers = 0;
+  // For how long this coordinator has heard most servers, if it does.
+  std::optional<Duration> hears_most_for;
+  // The operator's --grace-ms.
+  Duration grace_min{};
+};
+
+struct ServerEvidence {
+  Duration unheard{};
+  // A peer gets no answer to its pings.
+  bool accused = false;
+  // It shares a tablet with a server that is heard, and that would accuse it if it were down.
+  bool has_witness = true;
+  // Its kernel has closed its connections, which no network does.
+  bool hung_up = false;
+  // The network has been disrupted or congested at some time in this silence.
+  bool in_disruption = false;
+};
+
+enum class ServerVerdict : uint8_t {
+  kUp,
+  // There is no sign of it, but it may be this coordinator that is cut off.
+  kMissing,
+  kDown,
+  kDownWithoutWitness,
+};
+
+ServerVerdict JudgeServer(const ServerEvidence& evidence, const Network& network);
+
+// One end of the link complains of the other, and both report.
+struct LinkEvidence {
+  // For how long both ends have reported through the complaint, and how long it had lasted before.
+  Duration silent{};
+  Duration silent_before{};
+  bool in_disruption = false;
+  bool was_broken = false;
+  // A tablet that does not serve is waiting for one of the ends.
+  bool delays_a_repair = false;
+};
+
+bool IsLinkBroken(const LinkEvidence& evidence, const Network& network);
+
+// A server's speed is judged once in this time.
+inline constexpr Duration kSpeedPeriod = 500ms;
+
+// What most of a server's links were like in one period, and what is typical of the cluster.
+struct SpeedEvidence {
+  // The mean round trip of a ping. It includes any time for which the server was denied its CPU.
+  Duration round_trip{};
+  Duration typical_round_trip{};
+  // The share of TCP's segments that were lost; and the same without one on each link, which on a
+  // quiet link may be chance.
+  double loss = 0;
+  double sure_loss = 0;
+  double typical_loss = 0;
+  double bytes_per_second = 0;
+  double typical_bytes_per_second = 0;
+  bool filling = false;
+};
+
+enum class Speed : uint8_t {
+  kNormal,
+  kSlow,
+  // It is slow, but has far more to do than the others, so they might do no better.
+  kExcused,
+};
+
+// A server that is limping is held to a stricter standard, so that it does not flap.
+bool HasSlowRoundTrips(const SpeedEvidence& evidence, bool limping);
+Speed JudgeSpeed(const SpeedEvidence& evidence, bool limping);
+
+struct LimpEvidence {
+  // A bit for each period that was not excused, set if the server was slow. The latest is lowest.
+  uint32_t slow_periods = 0;
+  // For how long it has been limping, if it is.
+  std::optional<Duration> limping_for;
+  // How often it has begun to limp lately, this time included.
+  int limps = 0;
+};
+
+// It is limping, or on its way to it.
+bool IsSuspectedOfLimping(const LimpEvidence& evidence);
+// `suspects` is how many of the `servers` are suspected.
+bool JudgeLimping(const LimpEvidence& evidence, size_t suspects, size_t servers);
+
+}  // namespace gimbal::coordination

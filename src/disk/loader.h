@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "disk/folder.h"
+#include "disk/log_format.h"
+#include "store/store.h"
+#include "tablet/slots/copy.h"
+
+namespace gimbal {
+
+// What a shard's folder held.
+struct Loaded {
+  // In the order of their images. Each is a state that the copy truly had, whatever the damage;
+  // `saved.run` is 0 if the stream after its image is not whole.
+  std::vector<std::unique_ptr<Copy>> copies;
+  // Of the last sound block, but `position` is past everything in the folder. Zero for no stream.
+  BlockHead end;
+  // Whether the stream can go on from there with nothing left out.
+  bool ends_soundly = false;
+  // The incarnations whose exact last state this is.
+  std::vector<ServerId> heir_of;
+  // One for each damaged or foreign file.
+  std::vector<std::string> complaints;
+  // False if the data needs more memory than the server has. Then all the rest is empty.
+  bool fits = true;
+};
+
+// Reads the owner's stream, in one pass. It changes no file, and is safe on any bytes. ONCE records
+// that have expired by `now` are left out.
+Loaded LoadFolder(Folder& folder, const StreamOwner& owner, Store& store, WallMs now = 0);
+
+}  // namespace gimbal

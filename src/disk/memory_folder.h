@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <map>
+#include <string>
+
+#include "disk/folder.h"
+
+namespace gimbal {
+
+// A folder for the simulator, the fuzzer and the tests, who may do anything to its files.
+class MemoryFolder : public Folder {
+ public:
+  struct File {
+    std::string bytes;
+    size_t synced = 0;
+  };
+  static constexpr uint64_t kNever = std::numeric_limits<uint64_t>::max();
+
+  std::map<std::string, File> files;
+  // Counts down with each change; at 0 they all fail.
+  uint64_t changes_left = kNever;
+
+  std::string PathOf(const std::string& name) const override { return "memory/" + name; }
+
+  absl::StatusOr<std::vector<std::string>> List() override {
+    std::vector<std::string> names;
+    for (const auto& [name, file] : files) names.push_back(name);
+    return names;
+  }
+  void ReadEach(std::span<const std::string> names, Visit visit) override {
+    for (const std::string& name : names) {
+      File& file = files[name];
+      file.synced = file.bytes.size();
+      visit(name, std::string_view(file.bytes));
+    }
+  }
+  absl::Status Create(const std::string& name) override {
+    return Change([&] { files[open_ = name] = {}; });
+  }
+  absl::Status Append(std::span<const std::string_view> pieces) override {
+    absl::Status status;
+    for (const auto piece : pieces) status.Update(Change([&] { files[open_].bytes += piece; }));
+    return status;
+  }
+  absl::Status Sync() override {
+    return Change([&] { files[open_].synced = files[open_].bytes.size(); });
+  }
+  absl::Status Remove(const std::string& name) override {
+    return Change([&] { files.erase(name); });
+  }
+  absl::Status SetAside(const std::string& name) override { return Remove(name); }
+
+ private:
+  template <typename Effect>
+  absl::Status Change(Effect effect) {
+    if (changes_left == 0) return absl::UnavailableError(PathOf(open_) + ": no space left");
+    --changes_left;
+    effect();
+    return absl::OkStatus();
+  }
+
+  std::string open_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,220 @@
+#include "disk/replay.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/marks.h"
+#include "base/prefetch.h"
+#include "store/record/record_layout.h"
+#include "wire/codec.h"
+
+namespace gimbal {
+namespace {
+
+// A count is only a hint, and must not be able to claim much memory.
+constexpr uint32_t kRecordsExpectedMax = 1 << 20;
+
+// Items are decoded in groups, so that their cache misses overlap.
+constexpr size_t kItemsAhead = 32;
+
+bool Is(const Copy* copy, const CopyName& name) {
+  return copy != nullptr && CopyName{copy->slot, copy->id} == name;
+}
+
+}  // namespace
+
+bool Replay::Take(std::string_view items, StreamPosition position) {
+  const StreamPosition end = position + items.size();
+  bool sound = true;
+  while (sound && !items.empty()) {
+    ahead_.clear();
+    while (sound && !items.empty() && ahead_.size() < kItemsAhead) {
+      sound = Decode(items, ahead_.emplace_back(end - items.size(), Item{}).second);
+      if (!sound) ahead_.pop_back();
+    }
+    sound = ReplayAhead() && sound;
+  }
+  if (!sound) {
+    closed_.reset();
+    Gap();
+    return false;
+  }
+  // The rest of the upkeep can wait until the shard serves, and much of it will be undone by then.
+  while (store_.HasUrgentWork()) store_.Work();
+  return true;
+}
+
+// Entries come in no order of slots, and alone each would miss the cache several times in a row.
+void Replay::PrefetchAhead() const {
+  const auto each_entry = [this](auto visit) {
+    for (const auto& [position, item] : ahead_) {
+      if (const auto* applied = std::get_if<item::Applied>(&item)) visit(*applied);
+    }
+  };
+  each_entry([this](const item::Applied& applied) {
+    for (const auto& copy : slots_[applied.copy.slot]) PrefetchLines(copy.get(), 2);
+  });
+  std::array<SlotStore::Probe, kItemsAhead> probes{};
+  size_t count = 0;
+  each_entry([&](const item::Applied& applied) {
+    const Copy* copy = Following(applied.copy);
+    if (copy == nullptr || applied.records.empty()) return;
+    const Record first = EncodedRecord(applied.records.data()).Decode();
+    probes.at(count++) = {copy->records.get(), IndexHashOf(store_.secret(), first.key)};
+  });
+  SlotStore::Prefetch(std::span(probes).first(count), SlotStore::Purpose::kMerge);
+}
+
+bool Replay::ReplayAhead() {
+  PrefetchAhead();
+  return std::ranges::all_of(ahead_, [this](const auto& next) {
+    item_position_ = next.first;
+    closed_.reset();
+    return std::visit([this](const auto& body) { return this->On(body); }, next.second);
+  });
+}
+
+void Replay::Gap() {
+  if (Planted("disk.replays_across_a_gap")) return;
+  ++run_;
+  sweep_.reset();
+  redundant_sweep_.reset();
+  closed_.reset();
+}
+
+Copy* Replay::Following(const CopyName& name) const {
+  for (const auto& copy : slots_[name.slot]) {
+    if (copy->id == name.id && copy->saved.run == run_) return copy.get();
+  }
+  return nullptr;
+}
+
+Copy* Replay::BeingSwept(const CopyName& name) const {
+  return Is(sweep_.get(), name) ? sweep_.get() : nullptr;
+}
+
+void Replay::Remove(const CopyName& name) {
+  Copies& copies = slots_[name.slot];
+  const auto found = std::ranges::find(copies, name.id, [](const auto& copy) { return copy->id; });
+  if (found != copies.end()) copies.erase(found);
+}
+
+void Replay::Finish(std::unique_ptr<Copy> copy) {
+  Remove({copy->slot, copy->id});
+  slots_[copy->slot].push_back(std::move(copy));
+}
+
+void Replay::Restore(std::string_view run, Copy& copy) const {
+  std::string_view rest = run;
+  while (const std::optional<Record> record = TakeRecord(rest)) {
+    if (record->key.space != KeySpace::kOnce || !record->ExpiredAt(now_)) continue;
+    copy.records->Restore(run.substr(0, run.size() - rest.size() - EncodedSize(*record)));
+    run = rest;
+  }
+  copy.records->Restore(run);
+}
+
+bool Replay::On(const item::Image& image) {
+  if (image.swept) {
+    sweep_.reset();
+    redundant_sweep_.reset();
+    if (Copy* same = Following(image.copy); same != nullptr && same->IsComplete()) {
+      same->installed = image.installed;
+      same->through = image.through;
+      redundant_sweep_ = {image.copy, item_position_};
+      return true;
+    }
+  }
+  auto copy = std::make_unique<Copy>();
+  copy->slot = image.copy.slot;
+  copy->id = image.copy.id;
+  copy->installed = image.installed;
+  copy->since = image.since;
+  copy->through = image.through;
+  copy->saved = {.run = run_, .image_at = item_position_};
+  copy->records = store_.Create();
+  copy->records->KeepTombstones(!copy->IsComplete());
+  if (image.swept) {
+    copy->records->Expect(std::min(image.record_count, kRecordsExpectedMax));
+    sweep_ = std::move(copy);
+  } else {
+    Finish(std::move(copy));
+  }
+  return true;
+}
+
+bool Replay::On(const item::Swept& swept) {
+  if (redundant_sweep_ && swept.last) {
+    const auto [name, image_at] = *std::exchange(redundant_sweep_, std::nullopt);
+    if (Copy* copy = Following(name)) copy->saved.image_at = image_at;
+  }
+  if (sweep_ == nullptr) return true;
+  if (!sweep_->records->MergeBulk(swept.records)) return false;
+  if (swept.last) Finish(std::move(sweep_));
+  return true;
+}
+
+bool Replay::On(const item::Applied& applied) {
+  for (Copy* copy : {Following(applied.copy), BeingSwept(applied.copy)}) {
+    if (copy == nullptr) continue;
+    Restore(applied.records, *copy);
+    copy->through = std::max(copy->through, applied.version);
+  }
+  return true;
+}
+
+bool Replay::On(const item::Advanced& advanced) {
+  for (Copy* copy : {Following(advanced.copy), BeingSwept(advanced.copy)}) {
+    if (copy == nullptr) continue;
+    copy->installed = advanced.installed;
+    copy->through = advanced.through;
+  }
+  return true;
+}
+
+bool Replay::On(const item::Dropped& dropped) {
+  if (BeingSwept(dropped.copy) != nullptr) sweep_.reset();
+  Remove(dropped.copy);
+  return true;
+}
+
+bool Replay::On(const item::Closed& closed) {
+  const auto is_behind = [&](const std::unique_ptr<Copy>& copy) { return copy->saved.run != run_; };
+  size_t following = 0;
+  for (const Copies& copies : slots_) {
+    following += copies.size() - std::ranges::count_if(copies, is_behind);
+  }
+  if (following != closed.copies && !Planted("disk.trusts_any_closed_stream")) return true;
+  // These were dropped during a gap.
+  for (Copies& copies : slots_) {
+    copies.erase(std::remove_if(copies.begin(), copies.end(), is_behind), copies.end());
+  }
+  closed_ = closed;
+  return true;
+}
+
+void Replay::RestoreTails() {
+  for (item::PendingEntry& pending : closed_->pending) {
+    Copy* copy = Following({pending.entry.slot, pending.copy});
+    if (copy != nullptr) copy->pending.push_back(std::move(pending.entry));
+  }
+  for (const CopyName& name : closed_->lacking_tails) {
+    if (Copy* copy = Following(name)) copy->lacks_tail = true;
+  }
+}
+
+std::vector<std::unique_ptr<Copy>> Replay::TakeCopies() {
+  if (closed_) RestoreTails();
+  std::vector<std::unique_ptr<Copy>> all;
+  for (Copies& copies : slots_) std::ranges::move(copies, std::back_inserter(all));
+  for (const auto& copy : all) {
+    copy->records->EndRestoring();
+    if (copy->saved.run != run_) copy->saved.run = 0;
+    if (!closed_) copy->lacks_tail = true;
+  }
+  std::ranges::sort(all, {}, [](const auto& copy) { return copy->saved.image_at; });
+  return all;
+}
+
+}  // namespace gimbal

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "disk/log_format.h"
+#include "store/store.h"
+#include "tablet/slots/copy.h"
+
+namespace gimbal {
+
+// Rebuilds copies from the items of a stream, which may begin anywhere and have gaps.
+class Replay {
+ public:
+  // ONCE records that have expired by `now` are left out, since their erasure is not logged.
+  Replay(Store& store, WallMs now) : store_(store), now_(now), slots_(kSlotCount) {}
+
+  // False if they are malformed, which is a gap.
+  bool Take(std::string_view items, StreamPosition position);
+
+  // Something is missing here, so the copies stay as they are until they are swept again.
+  void Gap();
+
+  // Empty unless the last item closed the stream, and no copy is missing or behind.
+  std::vector<ServerId> HeirOf() const { return closed_.value_or(item::Closed{}).incarnations; }
+  std::vector<std::unique_ptr<Copy>> TakeCopies();
+
+ private:
+  using Copies = absl::InlinedVector<std::unique_ptr<Copy>, 1>;
+
+  void PrefetchAhead() const;
+  bool ReplayAhead();
+
+  bool On(const item::Image& image);
+  bool On(const item::Swept& swept);
+  bool On(const item::Applied& applied);
+  bool On(const item::Advanced& advanced);
+  bool On(const item::Dropped& dropped);
+  bool On(const item::Closed& closed);
+
+  // The copy's finished image, if that has missed nothing.
+  Copy* Following(const CopyName& name) const;
+  Copy* BeingSwept(const CopyName& name) const;
+  void Restore(std::string_view run, Copy& copy) const;
+  void Remove(const CopyName& name);
+  void RestoreTails();
+  void Finish(std::unique_ptr<Copy> copy);
+
+  Store& store_;
+  WallMs now_;
+  std::vector<Copies> slots_;
+  std::vector<std::pair<StreamPosition, Item>> ahead_;
+  // The image that is being read is one of these two. A complete copy that has missed nothing
+  // already equals its next image, so only the place of that is noted, and no memory is needed.
+  std::unique_ptr<Copy> sweep_;
+  std::optional<std::pair<CopyName, StreamPosition>> redundant_sweep_;
+  StreamPosition item_position_ = 0;
+  // Counts the gaps, from 1.
+  uint64_t run_ = 1;
+  std::optional<item::Closed> closed_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,180 @@
+#include "disk/saver.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/marks.h"
+#include "tablet/log/replica.h"
+
+namespace gimbal {
+namespace {
+
+constexpr size_t kSliceBytes = 32 * 1024;
+constexpr size_t kImageBytes = 64;
+constexpr int64_t kCreditMax = 4 * 1024 * 1024;
+constexpr StreamPosition kNever = std::numeric_limits<StreamPosition>::max();
+
+CopyName NameOf(const Copy& copy) { return {copy.slot, copy.id}; }
+
+}  // namespace
+
+Saver::Saver(Context& context, SlotTable& slots, StreamWriter& stream, const DiskLimits& limits,
+             const std::vector<Copy*>& images)
+    : context_(context),
+      slots_(slots),
+      stream_(stream),
+      limits_(limits),
+      complete_from_(kSlotCount, kNever) {
+  for (Copy* copy : images) {
+    if (copy->saved.run != 0) copy->saved.run = stream_.run();
+    images_.push_back({NameOf(*copy), copy->saved.image_at, copy->saved.run});
+    if (copy->IsComplete() && slots_[copy->slot].copy.get() == copy) complete_from_[copy->slot] = 0;
+  }
+  ForgetReplacedImages();
+}
+
+Copy* Saver::Find(const CopyName& name) const {
+  Copy* copy = slots_[name.slot].copy.get();
+  while (copy != nullptr && copy->id != name.id) copy = copy->older.get();
+  return copy;
+}
+
+bool Saver::Follows(const Copy& copy) const {
+  const uint64_t run = stream_.run();
+  return run != 0 && (copy.saved.run == run ||
+                      (sweep_ && sweep_->image.run == run && sweep_->image.copy.id == copy.id));
+}
+
+void Saver::AddImage(const Copy& copy, bool swept) {
+  images_.push_back({NameOf(copy), stream_.position(), stream_.run()});
+  const SlotState& state = slots_[copy.slot];
+  stream_.Add(item::Image{.copy = NameOf(copy),
+                          .installed = copy.installed,
+                          .since = copy.since,
+                          .through = state.CommitOf(copy),
+                          .record_count = static_cast<uint32_t>(copy.records->IndexSize()),
+                          .swept = swept});
+}
+
+void Saver::OnStarted(Copy& copy) {
+  complete_from_[copy.slot] = kNever;
+  if (stream_.run() == 0) {
+    copy.saved = {.run = 0, .image_at = stream_.position()};
+    images_.push_back({NameOf(copy), copy.saved.image_at, 0});
+    return;
+  }
+  AddImage(copy, false);
+  FinishImage(copy, images_.back());
+}
+
+void Saver::OnApplied(const Copy& copy, const Entry& entry) {
+  if (!Follows(copy)) return;
+  const StreamPosition before = stream_.position();
+  stream_.Add(item::Applied{NameOf(copy), entry.version, entry.records});
+  credit_ = std::min<int64_t>(credit_ + (stream_.position() - before), kCreditMax);
+}
+
+void Saver::OnAdvanced(const Copy& copy) {
+  if (Follows(copy)) stream_.Add(item::Advanced{NameOf(copy), copy.installed, copy.through});
+}
+
+void Saver::OnCompleted(const Copy& copy) {
+  if (!Planted("disk.forgets_pulled_records")) completed_.push_back(NameOf(copy));
+}
+
+void Saver::OnDropped(const Copy& copy) {
+  if (stream_.run() != 0) stream_.Add(item::Dropped{NameOf(copy)});
+  ForgetReplacedImages();
+}
+
+void Saver::Allow(size_t bytes) { allowance_ = static_cast<int64_t>(bytes); }
+
+// Between runs every copy is behind, even one whose saved run is 0 too.
+bool Saver::IsCatchingUp() const {
+  if (images_.empty()) return false;
+  return stream_.run() == 0 || Find(images_.front().copy)->saved.run != stream_.run();
+}
+
+bool Saver::WantsToSweep() const {
+  if (stream_.run() == 0) return false;
+  // Even if the shard has no copy left, since only Work() takes dropped copies off this list.
+  if (!completed_.empty()) return true;
+  if (images_.empty()) return false;
+  if (sweep_ || IsCatchingUp()) return true;
+  // Under steady writes the stream settles at twice what it holds. The second limit is for data
+  // that has gone away.
+  const size_t held = context_.store.LiveBytes() + images_.size() * kImageBytes;
+  const size_t excess = StreamBytes() - std::min(StreamBytes(), limits_.slack_bytes);
+  return excess > (credit_ > 0 ? held + held / 4 : 3 * held);
+}
+
+// Sweeps leave most of the backlog for entries.
+bool Saver::HasWork() const {
+  return allowance_ > 0 && stream_.Backlog() <= limits_.backlog_bytes / 4 && WantsToSweep();
+}
+
+void Saver::BeginSweep(const Copy& copy) {
+  AddImage(copy, true);
+  sweep_ = {images_.back(), copy.since};
+}
+
+void Saver::Work() {
+  if (!sweep_) {
+    const Copy* next = Find(completed_.empty() ? images_.front().copy : completed_.front());
+    if (next == nullptr) return completed_.pop_front();
+    BeginSweep(*next);
+  }
+  Copy* copy = Find(sweep_->image.copy);
+  // A copy that became complete has let go of tombstones that the image would need.
+  if (copy == nullptr || sweep_->image.run != stream_.run() || copy->since != sweep_->since) {
+    Mark("disk.abandoned_a_sweep");
+    sweep_.reset();
+    return;
+  }
+  scratch_.clear();
+  const bool last = copy->records->Export(sweep_->cursor, kSliceBytes, {}, scratch_);
+  stream_.Add(item::Swept{last, scratch_});
+  const auto cost = static_cast<int64_t>(scratch_.size() + kImageBytes);
+  allowance_ -= cost;
+  credit_ = std::max(credit_ - cost, -kCreditMax);
+  if (!last) return;
+
+  const Sweep sweep = *std::exchange(sweep_, std::nullopt);
+  if (!completed_.empty() && completed_.front() == NameOf(*copy)) completed_.pop_front();
+  FinishImage(*copy, sweep.image);
+  if (copy->IsComplete()) slots_.FreeOlderThan(*copy);
+}
+
+void Saver::FinishImage(Copy& copy, Image image) {
+  copy.saved = {.run = image.run, .image_at = image.at};
+  if (copy.IsComplete() && slots_[copy.slot].copy.get() == &copy) {
+    complete_from_[copy.slot] = std::min(complete_from_[copy.slot], stream_.position());
+  }
+  ForgetReplacedImages();
+}
+
+bool Saver::IsReplaced(const Image& image) const {
+  const Copy* copy = Find(image.copy);
+  return copy == nullptr || copy->saved.image_at > image.at ||
+         (copy->saved.image_at == image.at && copy->saved.run != image.run);
+}
+
+void Saver::ForgetReplacedImages() {
+  while (!images_.empty() && IsReplaced(images_.front())) images_.pop_front();
+  keeps_everything_ = keeps_everything_ && IsCatchingUp();
+  if (!keeps_everything_) needed_from_ = images_.empty() ? stream_.position() : images_.front().at;
+  stream_.SetNeededFrom(keeps_everything_ ? 0 : needed_from_);
+}
+
+void Saver::OnBlocksLost() {
+  keeps_everything_ = !Planted("disk.removes_files_after_a_failure");
+  std::ranges::fill(complete_from_, kNever);
+  ForgetReplacedImages();
+}
+
+bool Saver::HasSaved(SlotRange slots) const {
+  return std::ranges::all_of(slots.Each(),
+                             [&](Slot slot) { return complete_from_[slot] <= stream_.done(); });
+}
+
+}  // namespace gimbal

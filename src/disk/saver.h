@@ -1,0 +1,91 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "disk/stream_writer.h"
+#include "tablet/slots/slot_table.h"
+#include "wire/disk_status.h"
+
+namespace gimbal {
+
+// Keeps a shard's stream in step with its copies: it logs what happens to them, and sweeps them in
+// background slices, oldest image first, so that the start of the stream can go.
+class Saver final : public CopyWatcher {
+ public:
+  // The table's copies are the loaded ones, in `images`' order.
+  Saver(Context& context, SlotTable& slots, StreamWriter& stream, const DiskLimits& limits,
+        const std::vector<Copy*>& images);
+
+  void OnStarted(Copy& copy) override;
+  void OnApplied(const Copy& copy, const Entry& entry) override;
+  void OnAdvanced(const Copy& copy) override;
+  void OnCompleted(const Copy& copy) override;
+  void OnDropped(const Copy& copy) override;
+
+  // Lets the sweep go on for that many bytes.
+  void Allow(size_t bytes);
+  // Whether a sweep is due, allowed or not.
+  bool WantsToSweep() const;
+  bool HasWork() const;
+  void Work();
+
+  // Blocks were lost, and with them perhaps the ends of sweeps that were counted on.
+  void OnBlocksLost();
+
+  // Some copy is missing writes on disk, and has to be swept again.
+  bool IsCatchingUp() const;
+  // The stream has every copy as it is in memory.
+  bool IsExact() const { return stream_.run() != 0 && !IsCatchingUp() && completed_.empty(); }
+  // Whether complete copies of them all are synced.
+  bool HasSaved(SlotRange slots) const;
+  size_t StreamBytes() const { return stream_.position() - needed_from_; }
+
+ private:
+  struct Image {
+    CopyName copy;
+    StreamPosition at;
+    // A stream that has fallen behind stands still, so the position alone does not tell an image
+    // that was never written from the one that makes up for it.
+    uint64_t run;
+  };
+  struct Sweep {
+    Image image;
+    Version since;
+    LogCursor cursor{};
+  };
+
+  Copy* Find(const CopyName& name) const;
+  // Whether the stream has followed the copy since its image began.
+  bool Follows(const Copy& copy) const;
+  void AddImage(const Copy& copy, bool swept);
+  void BeginSweep(const Copy& copy);
+  void FinishImage(Copy& copy, Image image);
+  bool IsReplaced(const Image& image) const;
+  void ForgetReplacedImages();
+
+  Context& context_;
+  SlotTable& slots_;
+  StreamWriter& stream_;
+  const DiskLimits limits_;
+
+  // Oldest first; at least one for each copy, and the first is some copy's latest.
+  std::deque<Image> images_;
+  // Copies that have become complete since their image. Pulled records are not logged.
+  std::deque<CopyName> completed_;
+  std::optional<Sweep> sweep_;
+  // By slot: where the stream first has a complete image of the newest copy.
+  std::vector<StreamPosition> complete_from_;
+  StreamPosition needed_from_ = 0;
+  // From a loss of blocks until every copy has been swept again.
+  bool keeps_everything_ = false;
+
+  // Each logged byte earns a byte of sweeping.
+  int64_t credit_ = 0;
+  int64_t allowance_ = 0;
+  std::string scratch_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,102 @@
+#include "disk/scribe.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+#include "disk/checked_frame.h"
+
+namespace gimbal {
+namespace {
+
+// This thread may share a core with a shard, and keeps it from one wait for the disk to the next.
+// So a write is of one block, some tens of microseconds, and only a backlog makes it larger.
+constexpr size_t kWritesPerSync = 16;
+
+}  // namespace
+
+void Scribe::WriteQueued() {
+  std::vector<LogBlock> blocks = queue_.Take();
+  if (blocks.empty()) return;
+  progress_.done = blocks.back().End();
+  std::erase_if(blocks,
+                [&](const LogBlock& block) { return block.head.run == progress_.failed_run; });
+  if (!blocks.empty()) {
+    const absl::Status written = Write(blocks);
+    progress_.failure = std::string(written.message());
+    if (!written.ok()) {
+      Mark("disk.write_failed");
+      progress_.failed_run = blocks.back().head.run;
+      // After a failed sync nothing can be known of the file.
+      open_ = false;
+    }
+  }
+  queue_.Finish(std::move(blocks), progress_);
+}
+
+absl::Status Scribe::Write(std::span<const LogBlock> blocks) {
+  const size_t at_once = (blocks.size() + kWritesPerSync - 1) / kWritesPerSync;
+  for (std::span rest = blocks; !rest.empty();) {
+    absl::Status status = Fits(rest.front()) ? absl::OkStatus() : BeginFile(rest.front().head);
+    size_t count = 1;
+    while (count < std::min(at_once, rest.size()) && Fits(rest[count])) ++count;
+    if (status.ok()) status = Append(rest.first(count));
+    if (!status.ok()) return status;
+    rest = rest.subspan(count);
+  }
+  if (!Planted("disk.never_syncs")) {
+    if (absl::Status synced = folder_.Sync(); !synced.ok()) return synced;
+  }
+  return RemoveBefore(blocks.back().needed_from);
+}
+
+bool Scribe::Fits(const LogBlock& block) const {
+  return open_ && block.head.stream == files_.back().stream &&
+         block.head.position - files_.back().position < file_bytes_;
+}
+
+absl::Status Scribe::Append(std::span<const LogBlock> blocks) {
+  std::deque<std::string> heads;
+  std::vector<std::string_view> pieces;
+  for (const LogBlock& block : blocks) {
+    pieces.emplace_back(heads.emplace_back(FrameHead(FileKind::kLog, block.payload)));
+    pieces.emplace_back(block.payload);
+  }
+  return folder_.Append(pieces);
+}
+
+absl::Status Scribe::BeginFile(const BlockHead& head) {
+  const bool goes_on = open_ && head.stream == files_.back().stream;
+  absl::Status status = open_ ? folder_.Sync() : absl::OkStatus();
+  if (status.ok() && !goes_on) status = TakeOverFolder(head);
+  if (!status.ok()) return status;
+  files_.push_back({head.owner.server, head.stream, head.position});
+  open_ = true;
+  return folder_.Create(files_.back().ToString());
+}
+
+absl::Status Scribe::TakeOverFolder(const BlockHead& head) {
+  const auto names = folder_.List();
+  if (!names.ok()) return names.status();
+  files_.clear();
+  for (const std::string& name : *names) {
+    const auto file = LogFileName::Parse(name);
+    if (file && file->IsOf(head.owner.server, head.stream)) {
+      files_.push_back(*file);
+    } else if (absl::Status aside = folder_.SetAside(name); !aside.ok()) {
+      return aside;
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Scribe::RemoveBefore(StreamPosition position) {
+  while (files_.size() > 1 && files_[1].position <= position) {
+    Mark("disk.removed_a_file");
+    if (absl::Status gone = folder_.Remove(files_.front().ToString()); !gone.ok()) return gone;
+    files_.pop_front();
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace gimbal

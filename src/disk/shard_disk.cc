@@ -1,0 +1,210 @@
+#include "disk/shard_disk.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "base/marks.h"
+#include "wire/timing.h"
+
+namespace gimbal {
+namespace {
+
+constexpr Duration kFlushInterval = 100ms;
+
+// A sweep gets this much in each of its beats: 200 MB/s, or 25 while a move or repair needs the
+// core.
+constexpr Duration kSweepBeat = 2ms;
+constexpr size_t kSweepBytesPerBeat = 400 * 1000;
+constexpr size_t kSweepBytesPerBeatWhileFilling = 50 * 1000;
+
+constexpr Duration kClosingPatience = 20s;
+constexpr int kClosingFailuresMax = 3;
+
+// These keep a report small.
+constexpr size_t kComplaintsMax = 8;
+constexpr size_t kAncestorsMax = 8;
+constexpr size_t kAncestorsWithoutMapMax = 2 * kAncestorsMax;
+
+Loaded Load(const Context& context, const std::string& server, Folder& folder) {
+  const StreamOwner owner{server, context.self.shard};
+  Loaded loaded = LoadFolder(folder, owner, context.store, context.clock.WallNow());
+  loaded.end.owner = owner;
+  if (!loaded.ends_soundly) loaded.end.run = 0;
+  if (loaded.complaints.size() > kComplaintsMax) loaded.complaints.resize(kComplaintsMax);
+  return loaded;
+}
+
+std::vector<Copy*> PutInTable(const Context& context, Loaded& loaded, SlotTable& slots) {
+  // The last incarnation may have given promises just before it stopped. It cannot be sealed, so
+  // one in its name makes the next epoch wait them all out.
+  const auto promises = std::make_shared<GivenPromises>();
+  if (!loaded.heir_of.empty()) {
+    promises->push_back({{loaded.heir_of.front(), context.self.shard},
+                         context.clock.Now() + kPromise + kPromiseMargin});
+  }
+  std::vector<Copy*> images;
+  for (auto& copy : loaded.copies) {
+    copy->promises = promises;
+    images.push_back(copy.get());
+    slots.AddLoaded(std::move(copy));
+  }
+  return images;
+}
+
+std::vector<Holding> ListHoldings(const SlotTable& slots) {
+  std::vector<Holding> holdings;
+  for (const Slot slot : kAllSlots.Each()) {
+    Holding held{.slots = {slot, slot}};
+    for (const Copy* copy = slots[slot].copy.get(); copy != nullptr; copy = copy->older.get()) {
+      if (!copy->loaded) continue;
+      held.epoch = std::max(held.epoch, copy->installed);
+      held.complete |= copy->IsComplete();
+    }
+    if (held.epoch == Epoch{}) continue;
+    Holding* last = holdings.empty() ? nullptr : &holdings.back();
+    if (last != nullptr && last->slots.last + 1 == slot && last->epoch == held.epoch &&
+        last->complete == held.complete) {
+      last->slots.last = slot;
+    } else {
+      holdings.push_back(held);
+    }
+  }
+  return holdings;
+}
+
+}  // namespace
+
+ShardDisk::ShardDisk(Context& context, Tablets& tablets, const std::string& server,
+                     const Setup& setup)
+    : ShardDisk(context, tablets, setup, Load(context, server, setup.folder)) {}
+
+ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loaded loaded)
+    : context_(context),
+      tablets_(tablets),
+      path_(setup.folder.PathOf("")),
+      status_{.complaints = loaded.complaints,
+              .cluster = loaded.end.cluster,
+              .map_version = loaded.end.map_version,
+              .saved_at = loaded.end.written_at,
+              .records_loaded = context.store.RecordCount(),
+              .heir_of = loaded.heir_of},
+      stream_(context, setup.queue, setup.limits, loaded.end),
+      saver_(context, tablets.slots(), stream_, setup.limits,
+             PutInTable(context, loaded, tablets.slots())),
+      fits_(loaded.fits),
+      awaits_map_(!loaded.copies.empty() || !fits_),
+      next_beat_(context.clock.Now()),
+      flushed_at_(next_beat_) {
+  tablets.slots().SetWatcher(&saver_);
+}
+
+void ShardDisk::OnMapChanged() {
+  const ClusterMap& map = context_.map;
+  if (!awaits_map_ || !fits_ || map.tablets().empty()) return;
+  // A map that was rebuilt from the disks has another cluster's number, but names them as donors.
+  const bool wanted = std::ranges::any_of(
+      map.tablets(), [&](const Tablet& tablet) { return Includes(tablet.donors, context_.self); });
+  if (map.cluster() != status_.cluster && !wanted) {
+    DisownLoadedCopies();
+  } else if (IsAheadOf(Status(), map)) {
+    return;
+  }
+  status_.cluster = map.cluster();
+  status_.map_version = 0;
+  awaits_map_ = false;
+}
+
+void ShardDisk::DisownLoadedCopies() {
+  Mark("disk.was_another_clusters");
+  status_.complaints.push_back(path_ + " has files of another cluster, which are set aside");
+  status_.heir_of.clear();
+  stream_.BeginNewStream();
+  tablets_.slots().FreeAllLoaded();
+}
+
+void ShardDisk::Advance(Instant now) {
+  if (now < next_beat_) return;
+  const StreamPosition done = stream_.done();
+  if (stream_.Poll(now)) {
+    saver_.OnBlocksLost();
+    closed_at_.reset();
+    ++failures_while_closing_;
+  } else if (stream_.done() > done) {
+    progressed_at_ = now;
+  }
+  if (closing_ && IsWriting() && saver_.IsExact()) WriteClosed(kAncestorsMax);
+  if (IsWriting()) stream_.RetryIfFailing();
+  if (now - flushed_at_ >= kFlushInterval || closing_) {
+    stream_.Flush();
+    flushed_at_ = now;
+  }
+  // Only sweeping makes room while old copies are being replaced, and a fill that waits for memory
+  // may wait long.
+  const bool yields =
+      tablets_.fills().AnyIncomplete() && context_.pool.Room() > 0 && context_.pool.Awaited() == 0;
+  saver_.Allow(yields ? kSweepBytesPerBeatWhileFilling : kSweepBytesPerBeat);
+  const bool busy = closing_ || (IsWriting() && saver_.WantsToSweep());
+  next_beat_ = busy ? now + kSweepBeat : flushed_at_ + kFlushInterval;
+}
+
+void ShardDisk::Close() {
+  closing_ = true;
+  failures_while_closing_ = 0;
+  progressed_at_ = next_beat_ = context_.clock.Now();
+  if (!awaits_map_) return;
+  // Nothing has changed since the load. But a map that has not come yet may already have this
+  // incarnation in its ancestor's place, so the next must be the heir of both.
+  closed_at_ = 0;
+  if (status_.heir_of.empty() || status_.heir_of.size() >= kAncestorsWithoutMapMax ||
+      Planted("disk.forgets_a_short_life")) {
+    return;
+  }
+  stream_.KeepLoadedStamp();
+  WriteClosed(kAncestorsWithoutMapMax);
+}
+
+bool ShardDisk::HasGivenUp() const {
+  return failures_while_closing_ >= kClosingFailuresMax ||
+         context_.clock.Now() - progressed_at_ > kClosingPatience;
+}
+
+void ShardDisk::WriteClosed(size_t ancestors_max) {
+  item::Closed closed{.incarnations = status_.heir_of};
+  closed.incarnations.insert(closed.incarnations.begin(), context_.self.server);
+  closed.incarnations.resize(std::min(closed.incarnations.size(), ancestors_max));
+  for (const Slot slot : kAllSlots.Each()) {
+    const Copy* copy = tablets_.slots()[slot].copy.get();
+    for (; copy != nullptr; copy = copy->older.get()) {
+      ++closed.copies;
+      if (copy->lacks_tail) closed.lacking_tails.push_back({slot, copy->id});
+      for (const Entry& entry : copy->pending) closed.pending.push_back({copy->id, entry});
+    }
+  }
+  stream_.Add(std::move(closed));
+  closed_at_ = stream_.position();
+}
+
+std::string ShardDisk::Trouble() const {
+  std::string trouble = stream_.Trouble(context_.clock.Now());
+  if (trouble.empty() && IsWriting() && saver_.IsCatchingUp()) return "the disk is catching up";
+  return trouble;
+}
+
+DiskStatus ShardDisk::Status() {
+  const size_t loaded = tablets_.slots().loaded_count();
+  if (std::exchange(copies_listed_, loaded) != loaded) {
+    status_.holdings = ListHoldings(tablets_.slots());
+  }
+  status_.trouble = Trouble();
+  status_.state = IsClosed() ? DiskState::kClosed : DiskState::kOpen;
+  status_.bytes = saver_.StreamBytes();
+  return status_;
+}
+
+OnDisk ShardDisk::StateOf(SlotRange slots) const {
+  if (!stream_.Trouble(context_.clock.Now()).empty()) return OnDisk::kNo;
+  return saver_.HasSaved(slots) ? OnDisk::kYes : OnDisk::kSoon;
+}
+
+}  // namespace gimbal

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "disk/loader.h"
+#include "disk/saver.h"
+#include "tablet/tablets.h"
+#include "wire/disk_status.h"
+
+namespace gimbal {
+
+// A shard's disk, on the shard's thread: it loads the folder into sealed copies, keeps the stream
+// going, closes it, and says how all that stands. Only the constructor touches the folder.
+class ShardDisk {
+ public:
+  struct Setup {
+    Folder& folder;
+    BlockQueue& queue;
+    DiskLimits limits;
+  };
+
+  ShardDisk(Context& context, Tablets& tablets, const std::string& server, const Setup& setup);
+
+  // Until the map shows that the loaded copies belong to this cluster and are not from its future,
+  // the shard must take no part in the protocol, and the folder is left as it is.
+  bool AwaitsMap() const { return awaits_map_; }
+  void OnMapChanged();
+  // False if the folder holds more than the server has memory for. Then nothing has been loaded,
+  // and the shard awaits a map for ever.
+  bool FitsInMemory() const { return fits_; }
+
+  void Advance(Instant now);
+  Instant NextDeadline() const { return next_beat_; }
+  bool HasWork() const { return IsWriting() && saver_.HasWork(); }
+  void Work() { saver_.Work(); }
+
+  // The shard has been sealed for good: saves what is missing, and marks the stream as exact.
+  void Close();
+  bool IsClosed() const { return closed_at_ && stream_.done() >= *closed_at_; }
+  // It is neither failing nor far behind, so Close() can be expected to save everything.
+  bool IsWorking() const { return stream_.Trouble(context_.clock.Now()).empty(); }
+  // The disk has hung, or failed again and again, since Close().
+  bool HasGivenUp() const;
+
+  DiskStatus Status();
+  OnDisk StateOf(SlotRange slots) const;
+
+ private:
+  ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loaded loaded);
+
+  bool IsWriting() const { return !awaits_map_ && !closed_at_; }
+  std::string Trouble() const;
+  void DisownLoadedCopies();
+  void WriteClosed(size_t ancestors_max);
+
+  Context& context_;
+  Tablets& tablets_;
+  const std::string path_;
+  // What is known of the load; the rest is filled in when it is asked for.
+  DiskStatus status_;
+  StreamWriter stream_;
+  Saver saver_;
+  bool fits_;
+  bool awaits_map_;
+  size_t copies_listed_ = 0;
+
+  Instant next_beat_;
+  Instant flushed_at_;
+  Instant progressed_at_;
+  int failures_while_closing_ = 0;
+  bool closing_ = false;
+  std::optional<StreamPosition> closed_at_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <string>
+
+#include "base/prefetch.h"
+#include "disk/block_queue.h"
+#include "disk/log_format.h"
+#include "tablet/context.h"
+#include "wire/codec.h"
+
+namespace gimbal {
+
+struct DiskLimits {
+  size_t block_bytes = 256 * 1024;
+  // With this much not yet on disk, items are left out rather than queued.
+  size_t backlog_bytes = 64 * 1024 * 1024;
+  // The stream may be this long however little it holds, so that small stores are seldom swept.
+  size_t slack_bytes = 32 * 1024 * 1024;
+};
+
+// The shard's end of its stream: it gathers items into blocks for the scribe, and never waits. If
+// the disk fails or falls too far behind, the run ends, and a new one begins when the disk is idle.
+class StreamWriter {
+ public:
+  // `end` is where the stream stands; its run is 0 if something is missing there.
+  StreamWriter(const Context& context, BlockQueue& queue, const DiskLimits& limits, BlockHead end);
+
+  // 0 between runs.
+  uint64_t run() const { return run_; }
+  StreamPosition position() const { return next_.position + payload_.size(); }
+  // Everything before this is synced or given up, as of the last Poll().
+  StreamPosition done() const { return done_; }
+  size_t Backlog() const { return position() - done_; }
+
+  // Only during a run, which it may end.
+  void Add(const Item& item) {
+    if (payload_.empty()) BeginBlock();
+    Encode(item, payload_);
+    if (payload_.size() >= limits_.block_bytes) Flush();
+    // A block is not in the cache, and what follows a store that misses is soon held up by it.
+    PrefetchLines(payload_.data() + payload_.size(), 2 * kLinesPerRecord);
+  }
+  // Lets the scribe remove what is before that, once all that was added so far is safe.
+  void SetNeededFrom(StreamPosition position) { needed_from_ = position; }
+  void Flush();
+
+  // Learns how the scribe is doing. Returns true if blocks that were handed over have been lost.
+  bool Poll(Instant now);
+  // Only a write can show that a failing disk works again, so this makes an empty one if need be.
+  void RetryIfFailing();
+  // Empty unless the disk is failing or slow.
+  std::string Trouble(Instant now) const;
+
+  // The files so far belong to another cluster.
+  void BeginNewStream();
+  // Blocks go on naming the cluster, map and time of the last one that was loaded.
+  void KeepLoadedStamp() { keeps_stamp_ = true; }
+
+ private:
+  struct Handed {
+    StreamPosition end;
+    Instant at;
+  };
+
+  void BeginBlock();
+  uint64_t NewId();
+
+  const Context& context_;
+  BlockQueue& queue_;
+  const DiskLimits limits_;
+  // Of the block being gathered.
+  BlockHead next_;
+  bool keeps_stamp_ = false;
+  std::string payload_;
+  StreamPosition needed_from_ = 0;
+
+  uint64_t ids_made_ = 0;
+  uint64_t run_;
+  Instant next_run_at_;
+  StreamPosition done_;
+  uint64_t failed_run_ = 0;
+  std::string failure_;
+  // The blocks of the backlog.
+  std::deque<Handed> handed_;
+};
+
+}  // namespace gimbal

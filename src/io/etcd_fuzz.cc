@@ -1,0 +1,23 @@
+// Any bytes as an answer from etcd, and whatever values they hold as what coordinators store.
+
+#include <nlohmann/json.hpp>
+
+#include "coordinator/decide/moves.h"
+#include "coordinator/ledger/schema.h"
+#include "io/etcd/etcd_replies.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace gimbal;
+  const auto reply = ParseEtcdReply({reinterpret_cast<const char*>(data), size});
+  if (!reply) return 0;
+  int64_t revision = 0;
+  OutcomeInEtcdReply(*reply, revision);
+  ClusterMap map;
+  for (const KeyValue& pair : PairsInEtcdReply(*reply).value_or(std::vector<KeyValue>())) {
+    coordination::FromStored<coordination::Head>(pair.value);
+    coordination::FromStored<coordination::Moves::Record>(pair.value);
+    coordination::FromStored<std::vector<ServerId>>(pair.value);
+    if (const auto update = coordination::FromStored<MapUpdate>(pair.value)) map.Apply(*update);
+  }
+  return 0;
+}

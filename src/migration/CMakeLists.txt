@@ -1,1 +1,0 @@
-gimbal_layer(migration gimbal_replication gimbal_scheduler)

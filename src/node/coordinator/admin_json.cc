@@ -1,0 +1,169 @@
+#include "node/coordinator/admin_json.h"
+
+#include <stdexcept>
+
+#include "io/net/address.h"
+
+namespace gimbal {
+
+void to_json(Json& json, const SlotRange& slots) { json = Json::array({slots.first, slots.last}); }
+
+void from_json(const Json& json, SlotRange& slots) {
+  const auto [first, last] = json.get<std::pair<uint64_t, uint64_t>>();
+  if (first > last || last >= kSlotCount) {
+    throw std::invalid_argument("slots must be [first, last], from 0 to 16383");
+  }
+  slots = {static_cast<Slot>(first), static_cast<Slot>(last)};
+}
+
+void to_json(Json& json, const ServerDisk& disk) {
+  json = {{"present", disk.present},
+          {"bytes", disk.bytes},
+          {"stopping", disk.stopping},
+          {"closed", disk.closed},
+          {"records_loaded", disk.records_loaded},
+          {"saved_at_ms", disk.saved_at},
+          {"stopped_cleanly", disk.stopped_cleanly},
+          {"alarms", disk.alarms}};
+}
+
+void to_json(Json& json, const DiskCopy& copy) {
+  json = {{"server", copy.server},
+          {"slots", copy.holding.slots},
+          {"epoch", copy.holding.epoch},
+          {"complete", copy.holding.complete},
+          {"saved_at_ms", copy.saved_at}};
+}
+
+void to_json(Json& json, const ServerStatus& server) {
+  const ServerInfo& info = server.info;
+  json = {{"name", info.name},
+          {"address", Endpoint{info.host, info.port}.ToString()},
+          {"state", NameOf(info.state)},
+          {"limping", server.limping},
+          {"zone", info.zone},
+          {"threads", info.shards},
+          {"records", server.records},
+          {"memory_used", server.memory_used},
+          {"memory_budget", info.memory_budget},
+          {"slots_owned", server.slots_owned},
+          {"copies", server.copies},
+          {"disk", server.disk},
+          {"reads_per_second", server.traffic.reads},
+          {"writes_per_second", server.traffic.writes}};
+}
+
+void to_json(Json& json, const TabletStatus& tablet) {
+  json = {{"slots", tablet.slots},
+          {"epoch", tablet.epoch},
+          {"owner", tablet.owner},
+          {"backups", tablet.backups},
+          {"filling", tablet.filling},
+          {"lacking_memory", tablet.lacking_memory},
+          {"donors", tablet.donors},
+          {"state", NameOf(tablet.state)},
+          {"started", tablet.started},
+          {"copies_missing", tablet.copies_missing},
+          {"progress", tablet.progress},
+          {"disks", tablet.disks},
+          {"records", tablet.records},
+          {"bytes", tablet.key_value_bytes},
+          {"reads_per_second", tablet.traffic.reads},
+          {"writes_per_second", tablet.traffic.writes}};
+}
+
+void to_json(Json& json, const ClusterStatus& cluster) {
+  json = {{"healthy", cluster.healthy},
+          {"coordinator", cluster.coordinator},
+          {"map_version", cluster.map_version},
+          {"balancer", cluster.balancer_on},
+          {"repairable_crashes", cluster.repairable_crashes},
+          {"servers", cluster.servers},
+          {"tablets", cluster.tablets}};
+}
+
+Way WayNamed(std::string_view name) {
+  for (const Way way : {Way::kAuto, Way::kOwnershipFirst, Way::kThroughBackups, Way::kCopyFirst}) {
+    if (name == NameOf(way)) return way;
+  }
+  throw std::invalid_argument("a way is auto, ownership-first, through-backups or copy-first");
+}
+
+void to_json(Json& json, const MoveRequest& request) {
+  json = {{"slots", request.slots},
+          {"to", request.to},
+          {"new_backups", request.new_backups},
+          {"way", NameOf(request.way)},
+          {"copy_first", request.way == Way::kCopyFirst},
+          {"max_rate", request.rate_max}};
+}
+
+void from_json(const Json& json, MoveRequest& request) {
+  request = {.slots = json.at("slots"),
+             .to = json.at("to"),
+             .new_backups = json.value("new_backups", false),
+             .way = WayNamed(json.value("way", "auto")),
+             .rate_max = json.value("max_rate", uint64_t{0})};
+  if (!json.value("copy_first", false)) return;
+  if (request.way != Way::kAuto && request.way != Way::kCopyFirst) {
+    throw std::invalid_argument("copy_first contradicts the way");
+  }
+  request.way = Way::kCopyFirst;
+}
+
+// Why the move ended early; or else why it took its way, and anything notable about its end.
+static std::string WhyOf(const MoveStatus& move) {
+  const bool ended_early =
+      move.state == MoveState::kOvertaken || move.state == MoveState::kCancelled;
+  if (ended_early || move.why_this_way.empty()) return move.why;
+  return move.why_this_way + (move.why.empty() ? "" : "; ") + move.why;
+}
+
+void to_json(Json& json, const MoveLatency& p99) {
+  json = {
+      {"before", p99.before / 1.0us}, {"during", p99.during / 1.0us}, {"after", p99.after / 1.0us}};
+}
+
+void to_json(Json& json, const MoveStatus& move) {
+  json = {{"id", move.id}};
+  json.update(Json(move.request));
+  json.update({{"state", NameOf(move.state)},
+               {"way", NameOf(move.way)},
+               {"why", WhyOf(move)},
+               {"changes_of_way", move.changes_of_way},
+               {"copy_seconds", move.copy_time / 1.0s},
+               {"p99_us", move.p99},
+               {"handed_over", move.handed_over},
+               {"bytes", move.filled.bytes},
+               {"bytes_total", move.bytes_total},
+               {"records", move.filled.records},
+               {"handover_ms", move.handover / 1.0ms},
+               {"seconds", move.elapsed / 1.0s},
+               {"priority_pulls", move.filled.priority_pulls},
+               {"priority_keys", move.filled.priority_keys}});
+}
+
+void to_json(Json& json, const PlannedMove& move) {
+  json = {{"slots", move.slots},
+          {"from", move.from},
+          {"to", move.to},
+          {"bytes", move.bytes},
+          {"reason", move.reason}};
+}
+
+void to_json(Json& json, const LatencySecond& second) {
+  const auto quantile = [&](double fraction) { return second.latency.Quantile(fraction) / 1.0us; };
+  json = {{"at_ms", second.at},           {"requests", second.latency.Count()},
+          {"p50_us", quantile(0.5)},      {"p99_us", quantile(0.99)},
+          {"p999_us", quantile(0.999)},   {"moving", second.moving},
+          {"repairing", second.repairing}};
+}
+
+void to_json(Json& json, const Event& event) {
+  json = {{"sequence", event.sequence},
+          {"at_ms", event.at},
+          {"kind", event.kind},
+          {"text", event.text}};
+}
+
+}  // namespace gimbal

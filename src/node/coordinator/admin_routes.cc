@@ -1,0 +1,153 @@
+#include "node/coordinator/admin_routes.h"
+
+#include "io/net/address.h"
+
+namespace gimbal {
+namespace {
+
+using Call = AdminRoute::Call;
+
+Admin::Done ReplyWith(const Call& call, Json answer) {
+  return [reply = call.reply, answer = std::move(answer)](const absl::Status& status) {
+    status.ok() ? reply(answer) : reply(status);
+  };
+}
+
+template <typename T>
+Admin::Reply<T> ReplyAs(const Call& call, const char* name) {
+  return [reply = call.reply, name](const absl::StatusOr<T>& result) {
+    result.ok() ? reply(Json::object({{name, *result}})) : reply(result.status());
+  };
+}
+
+void GetActive(const Call& call) {
+  const Leader leader = call.coordinator.leader();
+  call.reply(Json{{"coordinator", leader.name}, {"address", leader.address}});
+}
+
+void GetStatus(const Call& call) { call.reply(Json(call.admin.Status())); }
+
+void GetEvents(const Call& call) {
+  call.reply(Json::object({{"events", call.coordinator.EventsAfter(0)}}));
+}
+
+void GetLatency(const Call& call) {
+  call.reply(Json::object({{"seconds", call.coordinator.RecentLatency()}}));
+}
+
+// In the form of Prometheus's HTTP service discovery.
+void GetTargets(const Call& call) {
+  Json groups = Json::array();
+  for (const ServerStatus& server : call.admin.Status().servers) {
+    const ServerInfo& info = server.info;
+    groups.push_back({{"targets", Json::array({Endpoint{info.host, info.HttpPort()}.ToString()})},
+                      {"labels", {{"server", info.name}, {"zone", info.zone}}}});
+  }
+  call.reply(groups);
+}
+
+void GetMoves(const Call& call) { call.reply(Json::object({{"moves", call.admin.Moves()}})); }
+
+void GetMove(const Call& call) {
+  const auto move = call.admin.MoveProgress(call.arguments.at("id"));
+  move.ok() ? call.reply(Json(*move)) : call.reply(move.status());
+}
+
+void Init(const Call& call) {
+  call.admin.Init(call.arguments.at("servers"), ReplyWith(call, Json::object()));
+}
+
+void StartMove(const Call& call) {
+  call.admin.StartMove(call.arguments.get<MoveRequest>(), ReplyAs<MoveId>(call, "id"));
+}
+
+void CancelMove(const Call& call) {
+  const MoveId id = call.arguments.at("id");
+  call.admin.CancelMove(id, ReplyWith(call, Json::object({{"id", id}})));
+}
+
+void SetWay(const Call& call) {
+  const MoveId id = call.arguments.at("id");
+  const Way way = WayNamed(call.arguments.at("way").get<std::string>());
+  call.admin.SetWay(id, way, ReplyWith(call, {{"id", id}, {"way", NameOf(way)}}));
+}
+
+void Drain(const Call& call) {
+  const std::string server = call.arguments.at("server");
+  const bool cancel = call.arguments.value("cancel", false);
+  Admin::Done done = ReplyWith(call, {{"server", server}, {"draining", !cancel}});
+  cancel ? call.admin.CancelDrain(server, std::move(done))
+         : call.admin.Drain(server, std::move(done));
+}
+
+void Rebalance(const Call& call) {
+  call.admin.Rebalance(call.arguments.value("dry_run", false),
+                       ReplyAs<std::vector<PlannedMove>>(call, "moves"));
+}
+
+void SetBalancer(const Call& call) {
+  const bool on = call.arguments.at("on");
+  call.admin.SetBalancer(on, ReplyWith(call, Json::object({{"balancer", on}})));
+}
+
+void AcceptLoss(const Call& call) {
+  call.admin.AcceptLoss(call.arguments.at("slots"), ReplyAs<std::vector<SlotRange>>(call, "slots"));
+}
+
+void Recover(const Call& call) {
+  call.admin.Recover(ReplyAs<std::vector<SlotRange>>(call, "slots"));
+}
+
+void ShutDown(const Call& call) {
+  call.admin.ShutDown(call.arguments.value("force", false), ReplyWith(call, Json::object()));
+}
+
+using enum AdminRoute::Method;
+
+constexpr AdminRoute kRoutes[] = {
+    {kGet, "/v1/active", GetActive},
+    {kGet, "/v1/status", GetStatus},
+    {kGet, "/v1/events", GetEvents},
+    {kGet, "/v1/latency", GetLatency},
+    {kGet, "/v1/targets", GetTargets},
+    {kGet, "/v1/moves", GetMoves},
+    {kGet, R"(/v1/moves/(\d{1,20}))", GetMove},
+    {kPost, "/v1/init", Init},
+    {kPost, "/v1/moves", StartMove},
+    {kPost, "/v1/drain", Drain},
+    {kPost, "/v1/rebalance", Rebalance},
+    {kPost, "/v1/balancer", SetBalancer},
+    {kPost, "/v1/accept-loss", AcceptLoss},
+    {kPost, "/v1/recover", Recover},
+    {kPost, "/v1/shutdown", ShutDown},
+    {kPost, R"(/v1/moves/(\d{1,20})/cancel)", CancelMove},
+    {kPost, R"(/v1/moves/(\d{1,20})/way)", SetWay},
+};
+
+}  // namespace
+
+std::span<const AdminRoute> AdminRoutes() { return kRoutes; }
+
+void AdminRoute::Run(const Call& call) const try {
+  handle(call);
+} catch (const std::exception& error) {
+  call.reply(absl::InvalidArgumentError(error.what()));
+}
+
+Json ParseArguments(const std::string& body) {
+  // Every number in the API is a count, and the library would cast any real to one unchecked.
+  bool in_range = true;
+  const auto keep = [&](int depth, Json::parse_event_t, Json& value) {
+    if (value.is_number_float()) {
+      const auto real = value.get<double>();
+      in_range = in_range && real >= 0 && real < 0x1p63;
+      value = static_cast<uint64_t>(in_range ? real : 0);
+    }
+    return depth < 8;
+  };
+  Json arguments = Json::parse(body, keep, /*allow_exceptions=*/false);
+  if (!in_range) arguments = Json::value_t::discarded;
+  return arguments;
+}
+
+}  // namespace gimbal

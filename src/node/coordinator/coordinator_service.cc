@@ -1,0 +1,137 @@
+#include "node/coordinator/coordinator_service.h"
+
+#include <httplib.h>
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "node/coordinator/admin_routes.h"
+#include "node/coordinator/coordinator_thread.h"
+#include "node/http/http_status.h"
+#include "node/monitor/coordinator_checkup.h"
+#include "node/monitor/dashboard.h"
+
+namespace gimbal {
+namespace {
+
+constexpr size_t kHttpThreads = 16;
+
+// Longer than a coordinator that cannot record a change stays active.
+constexpr Duration kAnswerWaitMax = 5s;
+
+struct Answer {
+  static Answer Refusal(const absl::Status& why) {
+    return {HttpStatusOf(why), Json::object({{"error", std::string(why.message())}})};
+  }
+
+  int status = kHttpOk;
+  Json body;
+};
+
+Answer PointToActive(const Leader& leader, const absl::Status& why_not_here) {
+  Answer answer = Answer::Refusal(why_not_here);
+  if (!leader.is_self && !leader.address.empty()) {
+    answer.status = kHttpRedirect;
+    answer.body["active"] = leader.address;
+  }
+  return answer;
+}
+
+void Dispatch(Coordinator& coordinator, const AdminRoute& route, const Json& arguments,
+              const std::shared_ptr<std::promise<Answer>>& answer) {
+  const auto admin = coordinator.admin();
+  if (!admin.ok()) return answer->set_value(PointToActive(coordinator.leader(), admin.status()));
+  const auto reply = [answer](absl::StatusOr<Json> body) {
+    answer->set_value(body.ok() ? Answer{.body = *std::move(body)}
+                                : Answer::Refusal(body.status()));
+  };
+  route.Run({coordinator, **admin, arguments, reply});
+}
+
+Answer Ask(CoordinatorThread& thread, const AdminRoute& route, const httplib::Request& request) {
+  Json arguments = Json::object();
+  if (route.method == AdminRoute::Method::kPost) {
+    // Insisting on the type keeps a web page from posting here through the operator's browser.
+    const bool typed = request.get_header_value("Content-Type").starts_with("application/json");
+    arguments = ParseArguments(request.body);
+    if (!typed || !arguments.is_object()) {
+      return Answer::Refusal(absl::InvalidArgumentError("send a JSON object, as application/json"));
+    }
+  }
+  if (request.matches.size() > 1) {
+    arguments["id"] = std::strtoull(request.matches.str(1).c_str(), nullptr, 10);
+  }
+  auto answer = std::make_shared<std::promise<Answer>>();
+  std::future<Answer> future = answer->get_future();
+  thread.Post([&route, arguments, answer](Coordinator& coordinator) {
+    Dispatch(coordinator, route, arguments, answer);
+  });
+  if (future.wait_for(kAnswerWaitMax) == std::future_status::ready) return future.get();
+  return Answer::Refusal(absl::UnavailableError("the change is not recorded yet, but may be"));
+}
+
+void Respond(const Answer& answer, const std::string& scheme, const httplib::Request& request,
+             httplib::Response& response) {
+  response.status = answer.status;
+  if (answer.status == kHttpRedirect) {
+    response.set_header("Location",
+                        scheme + "://" + answer.body.value("active", "") + request.path);
+  }
+  response.set_content(answer.body.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n",
+                       "application/json");
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<CoordinatorService>> CoordinatorService::Start(
+    const CoordinatorOptions& options) {
+  const Identity& identity = options.identity;
+  if (absl::Status valid = identity.Check(kCoordinatorPortCount); !valid.ok()) return valid;
+  RaiseDescriptorLimit();
+  auto peers = Socket::Listen(identity.Bound(CoordinatorPeerPort(identity.port)));
+  if (!peers.ok()) return peers.status();
+  auto http = HttpServer::Listen(identity, identity.port, kHttpThreads);
+  if (!http.ok()) return http.status();
+  spdlog::info("coordinator listening at {}:{}", identity.host, identity.port);
+  return std::make_unique<CoordinatorService>(options, *std::move(peers), *std::move(http));
+}
+
+CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket peer_listener,
+                                       std::unique_ptr<HttpServer> http)
+    : credentials_(options.identity.credentials), etcd_(options.etcd), http_(std::move(http)) {
+  const Identity& identity = options.identity;
+  const CoordinatorConfig config{.name = identity.name,
+                                 .address = Endpoint{identity.host, identity.port}.ToString(),
+                                 .seed = DrawIncarnation(),
+                                 .grace = options.grace};
+  coordinator_ = std::make_unique<CoordinatorThread>(config, std::move(peer_listener),
+                                                     identity.credentials.ForPeers(), options.etcd);
+  for (const AdminRoute& route : AdminRoutes()) {
+    const auto handler = [this, &route](const httplib::Request& request,
+                                        httplib::Response& response) {
+      Respond(Ask(*coordinator_, route, request), http_->scheme(), request, response);
+    };
+    route.method == AdminRoute::Method::kGet ? http_->routes().Get(route.path_pattern, handler)
+                                             : http_->routes().Post(route.path_pattern, handler);
+  }
+  AddMonitorRoutes(
+      *http_, [this, name = identity.name] { return CheckUpCoordinator(name, *coordinator_); });
+  AddDashboardRoutes(*http_);
+  http_->Start();
+}
+
+absl::Status CoordinatorService::ReloadCredentials() {
+  const TlsContext trial(etcd_.tls.value_or(TlsFiles()));
+  if (!trial.error().empty()) return absl::InvalidArgumentError(trial.error());
+  if (absl::Status reloaded = credentials_.Reload(); !reloaded.ok()) return reloaded;
+  if (etcd_.tls) ++*etcd_.tls_version;
+  return absl::OkStatus();
+}
+
+void CoordinatorService::Leave() { coordinator_->Post(&Coordinator::Resign); }
+
+bool CoordinatorService::HasLeft() const { return coordinator_->HasResigned(); }
+
+CoordinatorService::~CoordinatorService() = default;
+
+}  // namespace gimbal

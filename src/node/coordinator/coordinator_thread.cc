@@ -1,0 +1,40 @@
+#include "node/coordinator/coordinator_thread.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+namespace gimbal {
+
+CoordinatorThread::CoordinatorThread(const CoordinatorConfig& config, Socket peer_listener,
+                                     PeerSecurity security, const EtcdCluster& etcd)
+    : mesh_(loop_, NodeId::Coordinator(0), std::move(peer_listener), *this, std::move(security)),
+      store_(loop_, etcd),
+      coordinator_(config, clock_, mesh_, store_),
+      thread_(&CoordinatorThread::Run, this) {}
+
+CoordinatorThread::~CoordinatorThread() {
+  loop_.Post([this] { stopping_ = true; });
+  thread_.join();
+}
+
+void CoordinatorThread::Post(std::function<void(Coordinator&)> task) {
+  loop_.Post([this, task = std::move(task)] { task(coordinator_); });
+}
+
+void CoordinatorThread::Run() {
+  pthread_setname_np(pthread_self(), "coordinator");
+  uint64_t logged = 0;
+  while (!stopping_) {
+    loop_.Poll(coordinator_.NextDeadline());
+    coordinator_.EndTurn();
+    mesh_.Flush();
+    mesh_.Tidy();
+    has_resigned_ = coordinator_.HasResigned();
+    for (const Event& event : coordinator_.EventsAfter(logged)) {
+      spdlog::info("{}: {}", event.kind, event.text);
+      logged = event.sequence;
+    }
+  }
+}
+
+}  // namespace gimbal

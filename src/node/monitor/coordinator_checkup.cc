@@ -1,0 +1,130 @@
+#include "node/monitor/coordinator_checkup.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <future>
+#include <optional>
+
+namespace gimbal {
+namespace {
+
+// Copied on the coordinator's thread, and written out on another.
+struct Snapshot {
+  absl::StatusOr<std::string> readiness;
+  std::optional<ClusterStatus> cluster;
+  std::vector<MoveStatus> moves;
+};
+
+Snapshot TakeSnapshot(Coordinator& coordinator) {
+  const auto admin = coordinator.admin();
+  if (admin.ok()) return {"active", (*admin)->Status(), (*admin)->Moves()};
+  const Leader leader = coordinator.leader();
+  if (leader.is_self || leader.name.empty()) return {admin.status()};
+  return {fmt::format("standing by for {} at {}", leader.name, leader.address)};
+}
+
+void AddServers(Metrics& out, const std::vector<ServerStatus>& servers) {
+  for (const ServerStatus& server : servers) {
+    const auto add = [&](const char* name, const char* help, auto value) {
+      out.Add(name, help, value, {{"server", server.info.name}});
+    };
+    add("server_up", "1 unless the server is down.", server.info.state != ServerState::kDown);
+    add("server_draining", "1 if it is draining.", server.info.state == ServerState::kDraining);
+    add("server_limping", "1 if it is much slower than the others.", server.limping);
+    add("server_slots_owned", "Slots that it owns.", server.slots_owned);
+    add("server_disk_bytes", "The size of its --data-dir.", server.disk.bytes);
+    add("server_disk_alarms", "Troubles with its disk.", server.disk.alarms.size());
+  }
+}
+
+void AddTablets(Metrics& out, const std::vector<TabletStatus>& tablets) {
+  using enum TabletState;
+  for (const TabletState state : {kOk, kMoving, kRepairing, kUnavailable}) {
+    out.Add("tablets", "Tablets, by state.",
+            std::ranges::count(tablets, state, &TabletStatus::state),
+            {{"state", std::string(NameOf(state))}});
+  }
+  uint32_t missing = 0;
+  uint32_t worst = 0;
+  for (const TabletStatus& tablet : tablets) {
+    missing += tablet.copies_missing;
+    worst = std::max(worst, tablet.copies_missing);
+  }
+  out.Add("copies_missing", "Complete copies that tablets lack, in all.", missing);
+  out.Add("copies_missing_max", "The most copies that any one tablet lacks.", worst);
+}
+
+// Summed, because a series for each move would pile up without end.
+void AddMoves(Metrics& out, const std::vector<MoveStatus>& moves) {
+  uint64_t running = 0;
+  uint64_t copied = 0;
+  uint64_t expected = 0;
+  for (const MoveStatus& move : moves) {
+    if (move.state != MoveState::kRunning) continue;
+    ++running;
+    copied += move.filled.bytes;
+    expected += move.bytes_total;
+  }
+  out.Add("moves_running", "Operators' moves in flight.", running);
+  out.Add("moves_copied_bytes", "What they have copied.", copied);
+  out.Add("moves_expected_bytes", "What they are expected to copy in all.", expected);
+}
+
+void AddWays(Metrics& out, const std::vector<MoveStatus>& moves) {
+  for (const Way way : {Way::kOwnershipFirst, Way::kThroughBackups, Way::kCopyFirst}) {
+    const auto runs_so = [&](const MoveStatus& move) {
+      return move.state == MoveState::kRunning && move.way == way;
+    };
+    out.Add("moves_by_way", "Operators' moves in flight, by their way.",
+            std::ranges::count_if(moves, runs_so), {{"way", std::string(NameOf(way))}});
+  }
+}
+
+// A move's labels replace those of the one before, so the series do not pile up.
+void AddLastMove(Metrics& out, const MoveStatus& move) {
+  out.Add("last_move_info", "The id of the newest move of an operator.",
+          static_cast<uint64_t>(move.id),
+          {{"way", std::string(NameOf(move.way))},
+           {"why", move.why_this_way},
+           {"state", std::string(NameOf(move.state))}});
+  out.Add("last_move_changes_of_way", "How often it has changed its way.", move.changes_of_way);
+  out.Add("last_move_copy_seconds", "For how long it has copied.", move.copy_time);
+  for (const auto& [period, p99] : {std::pair("before", move.p99.before),
+                                    {"during", move.p99.during},
+                                    {"after", move.p99.after}}) {
+    out.Add("last_move_p99_seconds", "The p99 of its range's requests.", p99, {{"period", period}});
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<Checkup> CheckUpCoordinator(const std::string& name, CoordinatorThread& thread) {
+  auto task = std::make_shared<std::packaged_task<Snapshot(Coordinator&)>>(TakeSnapshot);
+  std::future<Snapshot> answer = task->get_future();
+  thread.Post([task](Coordinator& coordinator) { (*task)(coordinator); });
+  if (answer.wait_for(kCheckupWaitMax) != std::future_status::ready) {
+    return absl::UnavailableError("the coordinator's thread does not answer");
+  }
+  const Snapshot snapshot = answer.get();
+
+  Checkup checkup{snapshot.readiness, snapshot.readiness, {"coordinator", name}};
+  Metrics& out = checkup.metrics;
+  out.Add("coordinator_active", "1 if it is the one in charge.", snapshot.cluster.has_value());
+  if (const auto& cluster = snapshot.cluster) {
+    out.Add("cluster_healthy", "1 if every tablet has three complete copies.", cluster->healthy);
+    out.Add("cluster_map_version", "The latest version of the map.", cluster->map_version);
+    out.Add("balancer_on", "1 if the balancer is on.", cluster->balancer_on);
+    out.Add("repairable_crashes", "How many more crashes there is the memory to repair.",
+            cluster->repairable_crashes);
+    AddServers(out, cluster->servers);
+    AddTablets(out, cluster->tablets);
+    AddMoves(out, snapshot.moves);
+    AddWays(out, snapshot.moves);
+    AddLastMove(out, snapshot.moves.empty() ? MoveStatus{.state = MoveState::kDone}
+                                            : snapshot.moves.back());
+  }
+  return checkup;
+}
+
+}  // namespace gimbal

@@ -1,0 +1,71 @@
+#include "node/server/bulk_port.h"
+
+#include <utility>
+
+namespace gimbal {
+namespace {
+
+// Even an idle relay has connections to time out.
+constexpr Duration kStepInterval = 1s;
+
+}  // namespace
+
+BulkPort::BulkPort(EventLoop& loop, BulkRelay& relay, uint16_t shard)
+    : relay_(relay), dock_(relay.DockOf(shard)) {
+  dock_.inbound.WakeUp(loop);
+  if (relay.has_own_thread()) return;
+  // It stays ready until the relay is stepped, which waits for the shard to be idle.
+  loop.Watch(relay.fd(), relay_watcher_, {.read = true}, Priority::kBackground);
+}
+
+Parcel* BulkPort::Address(NodeId to, const Endpoint& port) {
+  Parcel* parcel = dock_.outbound.Borrow();
+  if (parcel == nullptr) return nullptr;
+  parcel->peer = to;
+  parcel->peer_port = port;
+  parcel->pin.reset();
+  return parcel;
+}
+
+void BulkPort::Send(NodeId to, const Endpoint& port, const Message& message) {
+  Parcel* parcel = Address(to, port);
+  if (parcel == nullptr) return;
+  parcel->Pack(message);
+  dock_.outbound.Send(parcel);
+}
+
+void BulkPort::SendChunk(NodeId to, const Endpoint& port, ListedChunk&& listed, Store& store) {
+  if (!relay_.has_own_thread() || !store.CanShare()) {
+    return Send(to, port, listed.Gather(gathered_));
+  }
+  Parcel* parcel = Address(to, port);
+  if (parcel == nullptr) return;
+  parcel->pin = store.PinRecords(listed.records);
+  parcel->chunk = std::move(listed);
+  dock_.outbound.Send(parcel);
+}
+
+bool BulkPort::HasWork(const Clock& clock, bool polls) {
+  if (arrived_ == nullptr) arrived_ = polls ? dock_.inbound.Poll() : dock_.inbound.Receive();
+  return arrived_ != nullptr ||
+         (!relay_.has_own_thread() && clock.Now() >= relay_watcher_.step_due);
+}
+
+void BulkPort::Work(Mesh::Node& node, Store& store, const Clock& clock) {
+  if (arrived_ != nullptr) return TakeDelivery(node, store);
+  relay_watcher_.step_due = relay_.Step() ? Instant::min() : clock.Now() + kStepInterval;
+}
+
+void BulkPort::TakeDelivery(Mesh::Node& node, Store& store) {
+  // Even if the store lends it nothing, or it would overtake those before it.
+  if (relay_.has_own_thread() && arrived_->AwaitsBlocks()) {
+    arrived_->Borrow(store);
+    return dock_.to_fill.Send(std::exchange(arrived_, nullptr));
+  }
+  for (const Message& message : arrived_->TakeSlice()) node.OnMessage(arrived_->from(), message);
+  if (arrived_->HasSlices()) return;
+  arrived_->Settle(store);
+  dock_.inbound.Return(std::exchange(arrived_, nullptr));
+}
+
+}  // namespace gimbal

@@ -1,0 +1,123 @@
+#include "node/server/bulk_relay.h"
+
+#include <pthread.h>
+#include <sched.h>
+
+#include <cstring>
+
+#include "wire/codec.h"
+
+namespace gimbal {
+namespace {
+
+// Connections that never came up are cleared away this often, at least.
+constexpr Duration kIdleWait = 1s;
+// It sleeps between polls, since the pager and the disk's threads need its core.
+constexpr Duration kPollInterval = 100us;
+constexpr Duration kPollingTime = 5 * kPollInterval;
+
+}  // namespace
+
+void Parcel::Pack(const Message& message) {
+  messages.assign(sizeof(uint32_t), '\0');
+  EncodeMessage(message, messages);
+  const auto size = static_cast<uint32_t>(messages.size() - sizeof(uint32_t));
+  std::memcpy(messages.data(), &size, sizeof size);
+}
+
+BulkRelay::BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity security,
+                     Resolver& resolver, bool own_thread)
+    : has_own_thread_(own_thread),
+      resolver_(resolver),
+      docks_(server.shards),
+      mesh_(loop_, {server.id}, std::move(listener), *this, std::move(security), Lane::kBulk) {
+  for (Dock& dock : docks_) {
+    dock.outbound.WakeUp(loop_);
+    dock.to_fill.WakeUp(loop_);
+  }
+  if (own_thread) thread_ = std::thread(&BulkRelay::Run, this);
+}
+
+BulkRelay::~BulkRelay() { StopThread(); }
+
+void BulkRelay::StopThread() {
+  if (!thread_.joinable()) return;
+  loop_.Post([this] { stopping_ = true; });
+  thread_.join();
+}
+
+void BulkRelay::Run() {
+  pthread_setname_np(pthread_self(), "bulk");
+  // Waking does not take a core from a shard; unlike the idle class, it still gets its share of a
+  // machine that is never idle, so a repair always ends.
+  const sched_param no_priority{};
+  pthread_setschedparam(pthread_self(), SCHED_BATCH, &no_priority);
+  for (bool busy = false; !stopping_;) {
+    busy = Turn(busy ? Instant{} : loop_.Now() + (polls_ ? kPollInterval : kIdleWait));
+  }
+}
+
+bool BulkRelay::Step() {
+  const std::unique_lock lock(stepping_, std::try_to_lock);
+  return lock && Turn(Instant{});
+}
+
+bool BulkRelay::Turn(Instant deadline) {
+  loop_.Poll(deadline);
+  mesh_.DeliverOwn();
+  mesh_.Tidy();
+  polls_ = has_own_thread_ && loop_.Now() < polls_until_;
+  const bool filled = FillDeliveries();
+  const bool sent = SendParcels();
+  mesh_.Flush();
+  if (filled || sent) polls_until_ = loop_.Now() + kPollingTime;
+  return sent || mesh_.HasOwn() || loop_.Behind();
+}
+
+bool BulkRelay::SendParcels() {
+  bool any = false;
+  for (size_t shard = 0; shard < docks_.size(); ++shard) {
+    Parcel* parcel = polls_ ? docks_[shard].outbound.Poll() : docks_[shard].outbound.Receive();
+    if (parcel == nullptr) continue;
+    if (parcel->pin) {
+      const Message chunk = parcel->chunk.Gather(gathered_);
+      parcel->pin->Release();
+      parcel->Pack(chunk);
+    }
+    sending_ = parcel;
+    mesh_.Send({parcel->peer.server},
+               Relayed{static_cast<uint16_t>(shard), parcel->peer.shard, parcel->messages});
+    docks_[shard].outbound.Return(parcel);
+    any = true;
+  }
+  return any;
+}
+
+bool BulkRelay::FillDeliveries() {
+  bool any = false;
+  for (Dock& dock : docks_) {
+    while (Delivery* delivery = polls_ ? dock.to_fill.Poll() : dock.to_fill.Receive()) {
+      delivery->FillBlocks();
+      dock.inbound.Send(delivery);
+      any = true;
+    }
+  }
+  return any;
+}
+
+void BulkRelay::OnMessage(NodeId from, const Message& message) {
+  const auto* relayed = std::get_if<Relayed>(&message);
+  if (relayed == nullptr || relayed->to_shard >= docks_.size()) return;
+  Conveyor<Delivery>& inbound = docks_[relayed->to_shard].inbound;
+  Delivery* delivery = inbound.Borrow();
+  if (delivery == nullptr) return;
+  delivery->Unpack({from.server, relayed->from_shard}, relayed->messages);
+  inbound.Send(delivery);
+}
+
+// Only sending dials.
+std::optional<Address> BulkRelay::Locate(NodeId /*peer*/) {
+  return resolver_.Find(sending_->peer_port);
+}
+
+}  // namespace gimbal

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+
+#include "io/loop/conveyor.h"
+#include "io/net/resolver.h"
+#include "io/peer/mesh.h"
+#include "node/server/delivery.h"
+
+namespace gimbal {
+
+// A bulk message from one shard to one peer.
+struct Parcel {
+  // Makes `message` the parcel's contents, as the list of one string that Relayed carries.
+  void Pack(const Message& message);
+
+  NodeId peer;
+  Endpoint peer_port;
+  // With a pin, the relay gathers and packs the chunk.
+  std::optional<Pin> pin;
+  ListedChunk chunk;
+  std::string messages;
+};
+
+// Does a server's bulk I/O. System calls, checksums and copies are most of what bulk data costs, so
+// with a core to spare they get a thread of their own. Without one, such a thread would either
+// starve or hold a shard up for a whole time slice, and the shards take turns to call Step() as
+// background work. See journal/slices-or-threads.md.
+class BulkRelay final : private Mesh::Node {
+ public:
+  // Several shards' largest windows. Beyond that parcels are dropped, and pulled again.
+  static constexpr size_t kParcelsMax = 256;
+
+  struct Dock {
+    Conveyor<Parcel> outbound{kParcelsMax};
+    Conveyor<Delivery> inbound{kParcelsMax};
+    // They come from `inbound`, and go back there.
+    Chute<Delivery> to_fill{kParcelsMax};
+  };
+
+  BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity security, Resolver& resolver,
+            bool own_thread);
+  ~BulkRelay() override;
+
+  // Its thread then no longer touches any shard's memory.
+  void StopThread();
+
+  Dock& DockOf(uint16_t shard) { return docks_[shard]; }
+
+  bool has_own_thread() const { return has_own_thread_; }
+  // Readable when Step() has something to do.
+  int fd() const { return loop_.fd(); }
+  // Does a little, unless another thread is doing so. Returns whether there may be more.
+  bool Step();
+
+ private:
+  void Run();
+  bool Turn(Instant deadline);
+  // Both return whether there was anything to do.
+  bool SendParcels();
+  bool FillDeliveries();
+
+  void OnMessage(NodeId from, const Message& message) override;
+  std::optional<Address> Locate(NodeId peer) override;
+
+  const bool has_own_thread_;
+  Resolver& resolver_;
+  std::deque<Dock> docks_;
+  EventLoop loop_;
+  Mesh mesh_;
+  const Parcel* sending_ = nullptr;
+  std::string gathered_;
+  // Until then its thread looks for work at short intervals, so that shards need not wake it.
+  Instant polls_until_;
+  bool polls_ = false;
+  bool stopping_ = false;
+  std::mutex stepping_;
+  std::thread thread_;
+};
+
+}  // namespace gimbal

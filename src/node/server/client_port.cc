@@ -1,0 +1,341 @@
+#include "node/server/client_port.h"
+
+#include <spdlog/spdlog.h>
+
+#include <tuple>
+
+#include "base/check.h"
+#include "io/peer/handshake.h"
+
+namespace gimbal {
+namespace {
+
+// What a connection has read and not yet run stays in its buffer, so this keeps the buffer small.
+constexpr size_t kReadBytesMax = size_t{16} * 1024;
+
+// Input this short is a request or two. It waits for that of a few other connections in the same
+// turn, so that their records are fetched side by side as a pipeline's are.
+constexpr size_t kLoneRequestBytesMax = 256;
+constexpr size_t kGatheredMax = 16;
+
+// Some clients send a whole pipeline before they read any reply, and would wait for us while we
+// wait for them. Up to this much of it is set aside unparsed, which is cheaper than keeping its
+// replies.
+constexpr size_t kReadAheadBytesMax = size_t{32} * 1024 * 1024;
+
+// A connection that falls idle with more than this gives it back at once, since only a large
+// request leaves so much behind.
+constexpr size_t kIdleBytesMax = size_t{64} * 1024;
+
+constexpr Duration kWarningInterval = 10s;
+
+// Replies are gathered for no longer than this, and more than this many bytes are worth a send.
+constexpr Duration kGatheringTimeMax = 2ms;
+constexpr size_t kGatheredBytesMax = size_t{16} * 1024;
+
+// Frees the connections of a client machine that has vanished.
+constexpr Duration kSilenceMax = 120s;
+
+Socket Listening(Socket bound) {
+  CHECK(bound.StartListening());
+  return bound;
+}
+
+enum class Caller : uint8_t { kUnknown, kClient, kPeer };
+
+// A request starts with text. A peer starts with the length of its Hello, low byte first, so its
+// second byte is 0 or 1.
+Caller WhoSends(std::string_view first_bytes) {
+  static_assert(kHandshakeBytesMax >> 8 < '\t');
+  if (first_bytes.size() < 2) return Caller::kUnknown;
+  const auto is_text = [](char c) { return c >= '\t' && c <= '~'; };
+  return is_text(first_bytes[0]) && is_text(first_bytes[1]) ? Caller::kClient : Caller::kPeer;
+}
+
+}  // namespace
+
+class ClientPort::Connection final : private Watcher,
+                                     private ClientLink,
+                                     private ClientMemory::Holder {
+ public:
+  Connection(ClientPort& port, Role role, Socket socket)
+      : port_(port),
+        stream_(port.loop_, std::move(socket), port.tls_.Accept(), *this),
+        caller_(role == Role::kBackup ? Caller::kUnknown : Caller::kClient),
+        session_(port.shard_.Connect(*this, role)),
+        account_(port.shard_.client_memory(), *this) {
+    // Only a peer may keep a reserved descriptor, so its holder must soon show that it is one.
+    if (!IsKnown() || port.TakesAReservedDescriptor(stream_.socket())) {
+      stranger_ = port.strangers_.Add(*this, port.loop_.Now());
+    }
+    AskForFlush();
+  }
+
+  ~Connection() override { port_.strangers_.Remove(stranger_); }
+
+  void TurnAway() {
+    port_.strangers_.Remove(stranger_);
+    broken_ = true;
+    AskForFlush();
+  }
+
+  void Resume() {
+    if (IsOutOfMemory()) return AskForFlush();
+    const auto receive = [this](std::string_view input) { return Receive(input); };
+    if (std::exchange(input_.stalled, false)) {
+      stream_.Reoffer(receive);
+    } else {
+      Read(receive);
+    }
+    Recount();
+    AskForFlush();
+  }
+
+  bool resumed() const { return resumed_; }
+
+  bool MayGather(Instant now) {
+    if (stream_.Output().empty() || stream_.Unsent() >= kGatheredBytesMax || input_.stalled ||
+        broken_ || !session_->ExpectsRepliesSoon()) {
+      return false;
+    }
+    if (!send_by_) send_by_ = now + kGatheringTimeMax;
+    return now < *send_by_;
+  }
+
+  // Returns false when the connection is over.
+  bool Flush(Instant now) {
+    if (caller_ == Caller::kPeer) {
+      port_.on_peer_(std::move(stream_));
+      return false;
+    }
+    const bool writable = std::exchange(writable_, false) || !stream_.Blocked();
+    if (broken_ || (writable && !stream_.Flush()) || !MayStay()) return false;
+    SettleAccount(now);
+    const bool finished =
+        session_->Finished() || (input_.ended && !input_.stalled && session_->Idle());
+    if (finished && stream_.Unsent() == 0) return false;
+
+    const bool ready = !finished && session_->Ready();
+    if (ready && (input_.stalled || stream_.BytesAhead() > 0)) port_.resumable_.push_back(this);
+    // A session that is not ready is still offered one read, so that it knows that input waits.
+    stream_.SetReading(ready || !input_.stalled ? !input_.ended : ShouldReadAhead());
+    woken_ = resumed_ = false;
+    send_by_.reset();
+    return true;
+  }
+
+ private:
+  struct Input {
+    // Whole requests may be waiting in the stream.
+    bool stalled = false;
+    // The client may have closed only its sending half, and still want its replies.
+    bool ended = false;
+    // The same, but found by reading ahead: there is input left to run.
+    bool ends_ahead = false;
+  };
+
+  bool IsKnown() const {
+    return session_->Authenticated() && (stream_.tls() == nullptr || stream_.tls()->Established());
+  }
+
+  std::string& Output() override { return stream_.Output(); }
+
+  void Wake() override {
+    resumed_ = true;
+    Recount();
+    AskForFlush();
+  }
+
+  void Reoffer() override {
+    if (input_.stalled) Resume();
+  }
+
+  void AskForFlush() {
+    if (!std::exchange(woken_, true)) port_.woken_.push_back(this);
+  }
+
+  void OnReady(Readiness ready) override {
+    broken_ |= ready.failed;
+    writable_ |= ready.write;
+    // The poller will tell of this input again, after Flush() has made room for it.
+    ready.read &= !IsOutOfMemory();
+    if (ready.read && !input_.stalled) {
+      Read([this](std::string_view input) { return ReceiveOrGather(input); });
+    } else if (ready.read && ShouldReadAhead()) {
+      input_.ends_ahead = !stream_.ReadAhead();
+    }
+    Recount();
+    AskForFlush();
+    if (port_.resumable_.size() >= kGatheredMax) port_.Resume();
+  }
+
+  void Read(Stream::Consumer consume) {
+    // The rest of one large request may come in larger pieces.
+    const size_t bytes_max = std::max(kReadBytesMax, stream_.Unconsumed().size());
+    input_.ended = !stream_.Read(consume, bytes_max);
+  }
+
+  bool ShouldReadAhead() const {
+    return stream_.Blocked() && !input_.ends_ahead && stream_.BytesAhead() < kReadAheadBytesMax;
+  }
+
+  size_t ReceiveOrGather(std::string_view input) {
+    if (input.size() > kLoneRequestBytesMax || stream_.BytesAhead() > 0) return Receive(input);
+    session_->Expect(input);
+    input_.stalled = true;
+    port_.resumable_.push_back(this);
+    return 0;
+  }
+
+  size_t Receive(std::string_view input) {
+    if (caller_ == Caller::kUnknown) caller_ = WhoSends(input);
+    if (caller_ != Caller::kClient) return 0;
+    Meters& meters = port_.shard_.meters();
+    meters.BeginInput(port_.loop_.ArrivalOf(stream_.socket().received_at()));
+    const size_t taken = session_->Receive(input);
+    meters.EndInput();
+    input_.stalled = taken < input.size() && !session_->Ready();
+    return taken;
+  }
+
+  // A connection is admitted once it is known for a client's, so that a crowd keeps no peer out.
+  bool MayStay() {
+    if (account_.admitted()) return true;
+    if (!IsKnown()) {
+      const size_t buffered = stream_.Unconsumed().size() + stream_.BytesAhead() + stream_.Unsent();
+      return buffered <= Strangers<Connection>::kBytesMax;
+    }
+    const bool is_reserved = port_.TakesAReservedDescriptor(stream_.socket());
+    if (!is_reserved) port_.strangers_.Remove(stranger_);
+    if (caller_ != Caller::kClient) return true;
+    if (!is_reserved) {
+      if (account_.Admit(FixedBytes())) return true;
+      port_.Warn(
+          "there is no memory for more connections: closing new ones (see "
+          "gimbal_memory_client_limit_bytes)");
+    }
+    if (session_->Idle()) {
+      stream_.Output() += "-ERR max number of clients reached\r\n";
+      std::ignore = stream_.Flush();
+    }
+    return false;
+  }
+
+  bool IsOutOfMemory() const { return port_.shard_.client_memory().IsExceeded(); }
+
+  size_t FixedBytes() const {
+    return sizeof(Connection) + sizeof(Session) + (stream_.tls() ? TlsSession::kIdleBytes : 0);
+  }
+
+  void Recount() {
+    account_.SetBuffered(stream_.MemoryBytes() + session_->MemoryBytes() +
+                         (account_.admitted() ? 0 : FixedBytes()));
+  }
+
+  void SettleAccount(Instant now) {
+    Recount();
+    const bool answered = stream_.Unsent() == 0 && session_->Idle() && !input_.stalled;
+    if (answered && account_.buffered_bytes() > kIdleBytesMax) ReleaseSpareMemory();
+    const bool busy = !answered || !stream_.Unconsumed().empty() ||
+                      session_->HasOpenTransaction() || !account_.admitted();
+    account_.NoteTurn(busy, stream_.BytesMoved(), now);
+  }
+
+  void ReleaseSpareMemory() override {
+    stream_.ReleaseSpareMemory();
+    session_->ReleaseSpareMemory();
+    Recount();
+  }
+
+  void Evict() override {
+    port_.Warn(
+        "client buffers are full: closing the connections that hold them (see "
+        "gimbal_memory_client_limit_bytes)");
+    TurnAway();
+  }
+
+  ClientPort& port_;
+  Stream stream_;
+  Caller caller_;
+  // Set while its replies are being gathered.
+  std::optional<Instant> send_by_;
+  // Since the last flush, a request that had to wait has been answered.
+  bool resumed_ = false;
+  Input input_;
+  // It is among the port's `woken_` or `gathering_`.
+  bool woken_ = false;
+  // The poller has said so since the last flush.
+  bool writable_ = false;
+  bool broken_ = false;
+  Strangers<Connection>::Place stranger_;
+  std::unique_ptr<Session> session_;
+  ClientMemory::Account account_;
+};
+
+ClientPort::ClientPort(EventLoop& loop, Listeners listeners, TlsContext tls, Shard& shard,
+                       std::function<void(Stream)> on_peer)
+    : loop_(loop),
+      tls_(std::move(tls)),
+      shard_(shard),
+      on_peer_(std::move(on_peer)),
+      primary_(loop, Listening(std::move(listeners.primary)),
+               std::bind_front(&ClientPort::Accept, this, Role::kPrimary)),
+      backup_(loop, Listening(std::move(listeners.backup)),
+              std::bind_front(&ClientPort::Accept, this, Role::kBackup)) {}
+
+void ClientPort::Accept(Role role, Socket socket) {
+  socket.GiveUpAfter(kSilenceMax);
+  socket.StampArrivals();
+  if (TakesAReservedDescriptor(socket)) {
+    Warn("few file descriptors are left: closing new clients' connections (raise `ulimit -n`)");
+    while (Connection* stranger = strangers_.NextToMakeRoom()) stranger->TurnAway();
+  }
+  connections_.insert(std::make_unique<Connection>(*this, role, std::move(socket)));
+}
+
+// The kernel gives out the lowest number that is free, so the highest eighth is the reserve.
+bool ClientPort::TakesAReservedDescriptor(const Socket& socket) const {
+  return static_cast<size_t>(socket.fd()) >= descriptor_limit_ / 8 * 7;
+}
+
+ClientPort::~ClientPort() = default;
+
+void ClientPort::Resume() {
+  for (Connection* connection : resumable_) connection->Resume();
+  resumable_.clear();
+}
+
+void ClientPort::Warn(std::string_view text) {
+  const Instant now = loop_.Now();
+  if (now < next_warning_at_) return;
+  next_warning_at_ = now + kWarningInterval;
+  spdlog::warn("{}", text);
+}
+
+void ClientPort::Flush(bool gathers) {
+  const Instant now = loop_.Now();
+  while (Connection* stranger = strangers_.NextUnwelcome(now)) stranger->TurnAway();
+  FlushWoken(gathers, now);
+  if (shard_.client_memory().Reclaim(now) > 0) FlushWoken(/*gathers=*/false, now);
+}
+
+void ClientPort::FlushWoken(bool gathers, Instant now) {
+  // Replies that have waited for a peer have been through this queue once, and make the tail.
+  flushing_.swap(gathering_);
+  gathering_.clear();
+  for (const bool resumed : {true, false}) {
+    std::ranges::copy_if(woken_, std::back_inserter(flushing_),
+                         [&](const Connection* one) { return one->resumed() == resumed; });
+  }
+  woken_.clear();
+  for (Connection* connection : flushing_) {
+    if (gathers && connection->MayGather(now)) {
+      gathering_.push_back(connection);
+    } else if (!connection->Flush(now)) {
+      std::erase(resumable_, connection);
+      connections_.erase(connection);
+    }
+  }
+}
+
+}  // namespace gimbal

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "crypto/tls.h"
+#include "io/net/acceptor.h"
+#include "io/net/stream.h"
+#include "node/server/strangers.h"
+#include "shard/shard.h"
+
+namespace gimbal {
+
+// A shard's client connections. Requests run inside EventLoop::Poll(), or in the Resume() after it;
+// replies wait for Flush(), so that a batch of requests costs one read and one write.
+//
+// The backup's address is also the shard's port for peers. Those who dial it are taken for clients
+// until their first bytes show otherwise, and are then passed on.
+class ClientPort {
+ public:
+  // Bound, and not listening until the port is made, once the disk is loaded. That can take
+  // minutes: a client that is refused asks elsewhere, while one that is let in would wait.
+  struct Listeners {
+    Socket primary;
+    Socket backup;
+  };
+
+  ClientPort(EventLoop& loop, Listeners listeners, TlsContext tls, Shard& shard,
+             std::function<void(Stream)> on_peer);
+  ~ClientPort();
+
+  // Runs requests that were read and have not run: gathered, or more than their session could take.
+  void Resume();
+  // Resume() or Flush() has more to do, whether or not a socket becomes ready.
+  bool CanResume() const { return !resumable_.empty() || !woken_.empty(); }
+  // The last Flush() kept some replies back.
+  bool HasGathered() const { return !gathering_.empty(); }
+
+  // Sends replies, and closes the connections that are over. With `gathers`, a connection that
+  // expects more replies soon keeps those that it has, briefly, so that one send carries them all.
+  void Flush(bool gathers);
+
+ private:
+  class Connection;
+
+  void Accept(Role role, Socket socket);
+  void FlushWoken(bool gathers, Instant now);
+  // Whether its descriptor is among those that are kept for peers, probes and files.
+  bool TakesAReservedDescriptor(const Socket& socket) const;
+  // Logs it, unless there has just been a warning.
+  void Warn(std::string_view text);
+
+  EventLoop& loop_;
+  const TlsContext tls_;
+  Shard& shard_;
+  const std::function<void(Stream)> on_peer_;
+  const size_t descriptor_limit_ = DescriptorLimit();
+  std::vector<Connection*> woken_;
+  std::vector<Connection*> gathering_;
+  std::vector<Connection*> flushing_;
+  std::vector<Connection*> resumable_;
+  Strangers<Connection> strangers_;
+  Instant next_warning_at_;
+  absl::flat_hash_set<std::unique_ptr<Connection>> connections_;
+  Acceptor primary_;
+  Acceptor backup_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,84 @@
+#include "node/server/cpus.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <ctime>
+#include <fstream>
+#include <string>
+
+namespace gimbal {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr int64_t kUnlimited = INT64_MAX;
+
+// In whole cores. Without a limit there is no file, or the quota is "max" or -1.
+int64_t QuotaOf(const Path& group) {
+  int64_t quota = 0;
+  int64_t period = 0;
+  if (std::ifstream version2(group / "cpu.max"); version2) {
+    version2 >> quota >> period;
+  } else {
+    std::ifstream(group / "cpu.cfs_quota_us") >> quota;
+    std::ifstream(group / "cpu.cfs_period_us") >> period;
+  }
+  return quota > 0 && period > 0 ? quota / period : kUnlimited;
+}
+
+// Every group above counts too. In a container the mount may be the process's own group.
+int64_t LeastQuotaDownTo(Path mount, const Path& group) {
+  int64_t least = QuotaOf(mount);
+  for (const Path& name : group.relative_path()) least = std::min(least, QuotaOf(mount /= name));
+  return least;
+}
+
+}  // namespace
+
+std::vector<int> UsableCpus() {
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+size_t CountCores(const Path& root) {
+  int64_t cores = std::ssize(UsableCpus());
+  std::ifstream memberships(root / "proc/self/cgroup");
+  for (std::string line; std::getline(memberships, line);) {
+    // NUMBER:CONTROLLERS:GROUP. Version 1 mounts each list of controllers under its name; version 2
+    // lists none.
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
+    if (fields.size() != 3) continue;
+    cores = std::min(cores, LeastQuotaDownTo(root / "sys/fs/cgroup" / fields[1], fields[2]));
+  }
+  return std::max<int64_t>(cores, 1);
+}
+
+Duration ThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+CpuWaitClock::CpuWaitClock() : file_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
+
+// Nanoseconds on a CPU, nanoseconds waiting for one, and a count.
+Duration CpuWaitClock::Read() const {
+  std::array<char, 64> text{};
+  if (pread(file_.get(), text.data(), text.size() - 1, 0) <= 0) return {};
+  const std::pair<absl::string_view, absl::string_view> fields = absl::StrSplit(text.data(), ' ');
+  int64_t waited = 0;
+  return absl::SimpleAtoi(fields.second, &waited) ? std::chrono::nanoseconds(waited) : Duration{};
+}
+
+}  // namespace gimbal

@@ -1,0 +1,33 @@
+#include "node/server/locked_code.h"
+
+#include <link.h>
+#include <sys/mman.h>
+
+#include <span>
+
+namespace gimbal {
+namespace {
+
+int LockSegments(dl_phdr_info* object, size_t /*size*/, void* all_locked) {
+  // Most of each library never runs, and need not be read.
+  const bool is_program = object->dlpi_name[0] == '\0';
+  for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader gives addresses as numbers.
+    const auto* start = reinterpret_cast<const void*>(object->dlpi_addr + segment.p_vaddr);
+    if (mlock2(start, segment.p_memsz, is_program ? 0 : MLOCK_ONFAULT) != 0) {
+      *static_cast<bool*>(all_locked) = false;
+    }
+  }
+  return 0;
+}
+
+}  // namespace
+
+bool LockCodeInMemory() {
+  bool all_locked = true;
+  dl_iterate_phdr(LockSegments, &all_locked);
+  return all_locked;
+}
+
+}  // namespace gimbal

@@ -1,0 +1,240 @@
+#include "node/server/server.h"
+
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <future>
+#include <latch>
+#include <thread>
+
+#include "base/keyed_hash.h"
+#include "node/monitor/server_checkup.h"
+#include "node/server/cpus.h"
+#include "node/server/locked_code.h"
+
+namespace gimbal {
+namespace {
+
+// For a scrape and a probe at once, beside a few connections that say nothing.
+constexpr size_t kHttpThreads = 4;
+
+// Large enough to pay for waking the relay's thread, and small enough to stay in its cache.
+constexpr size_t kRelayedChunkBytes = size_t{128} * 1024;
+
+// A server that was killed may keep its ports until it has given all its memory back.
+void AwaitPredecessor(const ServerOptions& options) {
+  const auto deadline = std::chrono::steady_clock::now() + 5s;
+  for (int i = 0; i < ServerPortCount(options.threads); ++i) {
+    const Endpoint port = options.identity.Bound(options.identity.port + i);
+    while (absl::IsAlreadyExists(Socket::Listen(port).status()) &&
+           std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+}
+
+absl::Status CheckCpus(const ServerOptions& options) {
+  if (!options.cpus.empty() && options.cpus.size() != options.threads) {
+    return absl::InvalidArgumentError(
+        fmt::format("--cpus must name one CPU for each of the {} threads", options.threads));
+  }
+  const std::vector<int> usable = UsableCpus();
+  for (const int cpu : options.cpus) {
+    if (!std::ranges::binary_search(usable, cpu)) {
+      return absl::InvalidArgumentError(fmt::format("--cpus: cannot run on CPU {}", cpu));
+    }
+  }
+  return absl::OkStatus();
+}
+
+SpareCore FindSpareCore(const ServerOptions& options) {
+  if (CountCores() <= options.threads) return SpareCore::kNone;
+  return options.cpus.empty() ? SpareCore::kShared : SpareCore::kReserved;
+}
+
+// Without a spare core the pager may not run when the budget needs pages back, so it keeps none.
+PagerOptions PagingWith(SpareCore spare) {
+  return {.has_own_cpu = spare == SpareCore::kReserved,
+          .keeps_freed_for = spare == SpareCore::kNone ? 0s : 10s};
+}
+
+// Threads inherit this, and the shards then move to their own CPUs.
+void LeaveCpusToShards(const std::vector<int>& shard_cpus) {
+  cpu_set_t rest{};
+  sched_getaffinity(0, sizeof rest, &rest);
+  for (const int cpu : shard_cpus) CPU_CLR(cpu, &rest);
+  if (CPU_COUNT(&rest) > 0) sched_setaffinity(0, sizeof rest, &rest);
+}
+
+void MoveToCpu(int cpu) {
+  cpu_set_t only{};
+  CPU_SET(cpu, &only);
+  sched_setaffinity(0, sizeof only, &only);
+}
+
+absl::StatusOr<ShardThread::Setup> PrepareShard(const ServerOptions& options,
+                                                const ServerInfo& info, uint16_t index) {
+  auto clients = Socket::Bind(options.identity.Bound(info.ClientPort(index)));
+  if (!clients.ok()) return clients.status();
+  auto peers = Socket::Bind(options.identity.Bound(info.PeerPort(index)));
+  if (!peers.ok()) return peers.status();
+
+  std::vector<Endpoint> coordinators = options.coordinators;
+  for (Endpoint& coordinator : coordinators) {
+    coordinator.port = CoordinatorPeerPort(coordinator.port);
+  }
+  return ShardThread::Setup{
+      .shard = {.server = info,
+                .index = index,
+                .coordinators = static_cast<uint16_t>(coordinators.size()),
+                .users = options.identity.credentials.users.value_or(Users())},
+      .credentials = options.identity.credentials,
+      .listeners = {.primary = *std::move(clients), .backup = *std::move(peers)},
+      .coordinators = coordinators};
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& options) {
+  absl::Status valid = options.identity.Check(ServerPortCount(options.threads));
+  valid.Update(CheckCpus(options));
+  if (!valid.ok()) return valid;
+  KeyedHash::SetSecret({DrawIncarnation(), DrawIncarnation()});
+  AwaitPredecessor(options);
+  const SpareCore spare = FindSpareCore(options);
+  if (spare == SpareCore::kNone) {
+    spdlog::info("the shards leave no core to spare, so moves will be slower");
+  }
+  LeaveCpusToShards(options.cpus);
+  const size_t descriptors = RaiseDescriptorLimit();
+  if (!LockCodeInMemory()) spdlog::info("not all code is locked in memory: raise ulimit -l to 64M");
+
+  const ServerInfo info{.id = ServerId{DrawIncarnation()},
+                        .name = options.identity.name,
+                        .host = options.identity.host,
+                        .zone = options.zone,
+                        .port = options.identity.port,
+                        .shards = options.threads,
+                        .memory_budget = options.memory_bytes};
+  // Every port is taken before any shard speaks: a second copy of a running server must fail
+  // without the coordinator taking it for a restart.
+  std::vector<ShardThread::Setup> setups;
+  const auto group = std::make_shared<ShardGroup>(info.shards);
+  for (uint16_t index = 0; index < info.shards; ++index) {
+    auto setup = PrepareShard(options, info, index);
+    if (!setup.ok()) return setup.status();
+    setup->shard.group = group;
+    // Shards that polled on every core would leave none for the threads that fault memory in.
+    const bool must_sleep = options.busy_poll == BusyPoll::kAuto && spare == SpareCore::kNone;
+    setup->shard.busy_poll = must_sleep ? BusyPoll::kOff : options.busy_poll;
+    if (spare != SpareCore::kNone) setup->shard.chunk_bytes = kRelayedChunkBytes;
+    setups.push_back(*std::move(setup));
+  }
+  auto http = HttpServer::Listen(options.identity, info.HttpPort(), kHttpThreads);
+  if (!http.ok()) return http.status();
+
+  auto bulk = Socket::Listen(options.identity.Bound(info.BulkPort()));
+  if (!bulk.ok()) return bulk.status();
+
+  spdlog::info("serving at {}:{} as incarnation {:016x}: {} threads, {} MiB, {} descriptors",
+               info.host, info.port, static_cast<uint64_t>(info.id), info.shards,
+               info.memory_budget >> 20, descriptors);
+  auto server = std::make_unique<Server>(info, *std::move(bulk),
+                                         options.identity.credentials.ForPeers(), spare);
+  if (absl::Status opened = server->OpenDisks(options.data_dir, setups); !opened.ok()) {
+    return opened;
+  }
+  server->credentials_ = options.identity.credentials;
+  server->http_ = *std::move(http);
+  AddMonitorRoutes(*server->http_, std::bind_front(&Server::CheckUp, server.get(), info.name));
+  server->http_->Start();
+  if (!server->StartShards(std::move(setups), options.cpus)) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the data in {} does not fit in --memory of {} MiB. The files are unchanged: "
+                    "start the server with "
+                    "more memory, and drain it before you give it less",
+                    options.data_dir, options.memory_bytes >> 20));
+  }
+  return server;
+}
+
+absl::Status Server::OpenDisks(const std::string& path, std::span<ShardThread::Setup> setups) {
+  if (path.empty()) return absl::OkStatus();
+  auto dir = DataDir::Open(path, setups.size());
+  if (!dir.ok()) return dir.status();
+  data_dir_ = *std::move(dir);
+  for (ShardThread::Setup& setup : setups) {
+    setup.disk = std::make_unique<DiskThread>(data_dir_.shard_folders[setup.shard.index]);
+  }
+  return absl::OkStatus();
+}
+
+// The shards load their folders side by side, each on its own CPU. None speaks to a peer or
+// writes a file until all have loaded, so a start that fails changes nothing.
+bool Server::StartShards(std::vector<ShardThread::Setup> setups, const std::vector<int>& cpus) {
+  std::vector<std::future<std::unique_ptr<ShardThread>>> starting;
+  std::latch loading(std::ssize(setups));
+  std::atomic<bool> all_fit = true;
+  for (ShardThread::Setup& setup : setups) {
+    setup.await_all_loaded = [&](bool fits) {
+      if (!fits) all_fit = false;
+      loading.arrive_and_wait();
+      return all_fit.load();
+    };
+    starting.push_back(std::async(std::launch::async, [&] {
+      if (!cpus.empty()) MoveToCpu(cpus[setup.shard.index]);
+      return std::make_unique<ShardThread>(std::move(setup), pool_, resolver_, relay_);
+    }));
+  }
+  for (auto& shard : starting) shards_.push_back(shard.get());
+  loaded_ = all_fit.load();
+  return loaded_;
+}
+
+Server::Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security, SpareCore spare)
+    : pool_(info.memory_budget, MemoryPool::Backing::kMapped, PagingWith(spare)),
+      relay_(info, std::move(bulk_listener), std::move(security), resolver_,
+             spare != SpareCore::kNone) {}
+
+absl::StatusOr<Checkup> Server::CheckUp(const std::string& name) const {
+  if (!loaded_) return CheckUpServer(name, pool_, {});
+  const auto deadline = std::chrono::steady_clock::now() + kCheckupWaitMax;
+  std::vector<Vitals> vitals;
+  for (const auto& shard : shards_) {
+    std::future<Vitals> answer = shard->AskForVitals();
+    if (answer.wait_until(deadline) != std::future_status::ready) {
+      return absl::UnavailableError(fmt::format("shard {} does not answer", vitals.size()));
+    }
+    vitals.push_back(answer.get());
+  }
+  return CheckUpServer(name, pool_, vitals);
+}
+
+absl::Status Server::ReloadCredentials() {
+  if (absl::Status reloaded = credentials_.Reload(); !reloaded.ok()) return reloaded;
+  for (const auto& shard : shards_) shard->SetUsers(credentials_.users.value_or(Users()));
+  // A shard runs what is posted to it in order, so an answer shows that it has the users.
+  CheckUp("").IgnoreError();
+  return absl::OkStatus();
+}
+
+void Server::Leave() {
+  for (const auto& shard : shards_) shard->AskToLeave();
+}
+
+bool Server::HasLeft() {
+  if (!stopped_ && std::ranges::all_of(shards_, &ShardThread::MayStop)) {
+    stopped_ = true;
+    for (const auto& shard : shards_) shard->StopToLeave();
+  }
+  return std::ranges::all_of(shards_, &ShardThread::MayExit);
+}
+
+Server::~Server() {
+  http_.reset();
+  relay_.StopThread();
+  for (const auto& shard : shards_) shard->Stop();
+}
+
+}  // namespace gimbal

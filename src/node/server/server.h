@@ -1,0 +1,75 @@
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include <absl/status/statusor.h>
+
+#include <atomic>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "io/net/resolver.h"
+#include "node/identity.h"
+#include "node/server/bulk_relay.h"
+#include "node/server/cpus.h"
+#include "node/server/data_dir.h"
+#include "node/server/shard_thread.h"
+#include "store/memory/memory_pool.h"
+
+namespace gimbal {
+
+class HttpServer;
+struct Checkup;
+
+struct ServerOptions {
+  Identity identity{.port = 7000, .credentials = {.users = Users()}};
+  std::string zone;
+  std::vector<Endpoint> coordinators;
+  uint16_t threads = 1;
+  uint64_t memory_bytes = uint64_t{4} << 30;
+  // One for each shard; if empty, the kernel places them.
+  std::vector<int> cpus;
+  // Empty to keep the data only in memory.
+  std::string data_dir;
+  BusyPoll busy_poll = BusyPoll::kAuto;
+};
+
+// How many ports a server may use, from its --port up.
+constexpr int ServerPortCount(int threads) { return 2 * threads + 2; }
+
+// A running server: a new incarnation, which serves until it is destroyed.
+class Server {
+ public:
+  static absl::StatusOr<std::unique_ptr<Server>> Start(const ServerOptions& options);
+
+  Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security, SpareCore spare);
+  ~Server();
+
+  // See Credentials::Reload(). When it returns, every shard has the new users.
+  absl::Status ReloadCredentials();
+
+  // Hands its tablets over. The caller then polls HasLeft(), which stops the shards once they all
+  // may, and stays false for as long as exiting would lose a copy.
+  void Leave();
+  bool HasLeft();
+
+ private:
+  absl::Status OpenDisks(const std::string& path, std::span<ShardThread::Setup> setups);
+  // Returns false if the data on disk does not fit in memory.
+  bool StartShards(std::vector<ShardThread::Setup> setups, const std::vector<int>& cpus);
+  absl::StatusOr<Checkup> CheckUp(const std::string& name) const;
+
+  Credentials credentials_;
+  DataDir data_dir_;
+  MemoryPool pool_;
+  Resolver resolver_{[](const std::string& why) { spdlog::warn("{}", why); }};
+  BulkRelay relay_;
+  std::vector<std::unique_ptr<ShardThread>> shards_;
+  // From then on the HTTP threads may look at `shards_`.
+  std::atomic<bool> loaded_ = false;
+  bool stopped_ = false;
+  std::unique_ptr<HttpServer> http_;
+};
+
+}  // namespace gimbal

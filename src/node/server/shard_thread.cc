@@ -1,0 +1,200 @@
+#include "node/server/shard_thread.h"
+
+#include <fmt/format.h>
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <mutex>
+
+#include "base/cpu_pause.h"
+#include "node/server/cpus.h"
+#include "wire/timing.h"
+
+namespace gimbal {
+namespace {
+
+// Bulk data that has arrived takes memory until it is merged.
+constexpr int kBulkShares = 4;
+
+// Between two polls that find nothing, for a microsecond or two. It leaves the CPU to whoever waits
+// for it, and the core to its other hardware thread.
+void PauseBetweenPolls() {
+  constexpr int kPauses = 48;
+  std::this_thread::yield();
+  PauseCpu(kPauses);
+}
+
+ShardOptions CountedBy(KernelCounts& kernel, ShardOptions options) {
+  options.kernel = &kernel;
+  return options;
+}
+
+// Each shard hears of a shutdown, but a second signal would mean to stop at once.
+void StopTheProcess() {
+  static std::once_flag once;
+  std::call_once(once, [] {
+    spdlog::info("the cluster is shutting down");
+    kill(getpid(), SIGTERM);
+  });
+}
+
+}  // namespace
+
+ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay)
+    : coordinators_(std::move(setup.coordinators)),
+      resolver_(resolver),
+      mesh_(loop_, {setup.shard.server.id, setup.shard.index}, std::nullopt, *this,
+            setup.credentials.ForPeers()),
+      bulk_(loop_, relay, setup.shard.index),
+      disk_(std::move(setup.disk)),
+      shard_(CountedBy(*this, setup.shard), clock_, *this, pool,
+             disk_ == nullptr ? nullptr : disk_->setup()),
+      runs_(setup.await_all_loaded(disk_ == nullptr || shard_.disk()->FitsInMemory())),
+      clients_(loop_, std::move(setup.listeners), setup.credentials.tls, shard_,
+               std::bind_front(&Mesh::Adopt, &mesh_)),
+      map_log_({setup.shard.server.id, setup.shard.index}),
+      thread_(&ShardThread::Run, this, setup.shard.index) {}
+
+ShardThread::~ShardThread() {
+  Stop();
+  thread_.join();
+}
+
+void ShardThread::AskToLeave() {
+  loop_.Post([this] { shard_.AskToLeave(); });
+}
+
+void ShardThread::StopToLeave() {
+  loop_.Post([this] { shard_.StopToLeave(); });
+}
+
+void ShardThread::FollowDeparture() {
+  const Departure& departure = *shard_.departure();
+  if (std::exchange(stage_logged_, departure.stage()) == departure.stage()) return;
+  if (departure.stage() == Departure::Stage::kCannotSave) {
+    spdlog::error("leaving: shard {}: {}", shard_.id().shard, Describe(departure.stage()));
+  } else if (shard_.id().shard == 0 && departure.stage() < Departure::Stage::kSaving) {
+    spdlog::info("leaving: {}", Describe(departure.stage()));
+  }
+  may_stop_ = departure.MayStop();
+  may_exit_ = departure.MayExit();
+}
+
+void ShardThread::SetUsers(Users users) {
+  loop_.Post([this, users = std::move(users)] { shard_.SetUsers(users); });
+}
+
+void ShardThread::Stop() {
+  loop_.Post([this] { stopping_ = true; });
+}
+
+std::future<Vitals> ShardThread::AskForVitals() {
+  auto answer = std::make_shared<std::promise<Vitals>>();
+  std::future<Vitals> future = answer->get_future();
+  loop_.Post([this, answer] { answer->set_value(shard_.TakeVitals()); });
+  return future;
+}
+
+void ShardThread::Run(uint16_t index) {
+  if (!runs_) return;
+  pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
+  if (disk_ != nullptr) LogLoad(index, shard_.disk()->Status(), clock_.Now() - began_);
+  shard_.scheduler().Add(
+      {.shares = kBulkShares,
+       .has_work = [this] { return bulk_.HasWork(clock_, shard_.scheduler().IsPolling()); },
+       .run_slice = [this] { bulk_.Work(*this, shard_.store(), clock_); }});
+  shard_.inbox().Open([this] { loop_.Post([] {}); });
+  const CpuWaitClock waits;
+  while (!stopping_ && !(shard_.stopped() && shard_.IsShuttingDown())) {
+    Turn();
+    if (shard_.departure()) FollowDeparture();
+    if (shard_.scheduler().WantsCpuWait()) NoteCpuWait(waits.Read());
+  }
+  shard_.inbox().Close();
+  may_stop_ = may_exit_ = true;
+  if (!stopping_) StopTheProcess();
+  shard_.Stop();
+  if (disk_ != nullptr) CloseDisk();
+}
+
+void ShardThread::CloseDisk() {
+  const ShardDisk& disk = *shard_.disk();
+  while (!disk.IsClosed() && !disk.HasGivenUp()) Turn();
+  if (!disk.IsClosed()) spdlog::error("stopping without having saved everything");
+  // `gimbal shutdown` learns the outcome from a report.
+  for (const Instant until = clock_.Now() + 2 * kReportInterval; clock_.Now() < until;) Turn();
+}
+
+void ShardThread::Turn() {
+  const bool had_queued = shard_.RunQueuedRequests();
+  const bool has_input = had_queued || mesh_.HasOwn() || clients_.CanResume();
+  const bool has_output = mesh_.HasUnflushed() || clients_.HasGathered();
+  const bool stays_awake =
+      has_input || has_output || shard_.scheduler().StaysAwake() || !shard_.inbox().BeginSleep();
+  const bool found_input =
+      loop_.Poll(stays_awake ? Instant{} : shard_.NextDeadline(), Scheduler::kTurnBudget);
+  shard_.inbox().EndSleep();
+  const bool idle = !found_input && !has_input && !shard_.inbox().HasMail();
+  if (idle && stays_awake && !has_output && !shard_.scheduler().HasWork()) PauseBetweenPolls();
+  mesh_.DeliverOwn();
+  clients_.Resume();
+  shard_.FinishTurn(idle ? std::nullopt : std::optional(loop_.woke_at()), [this] { SendAll(); });
+  mesh_.Tidy();
+  if (shard_.map().version() != map_version_) FollowMap();
+  if (map_version_ == 0) map_log_.NoteNoMap(loop_.Now());
+}
+
+void ShardThread::NoteCpuWait(Duration total) {
+  shard_.scheduler().NoteCpuWait(total);
+  if (shard_.scheduler().IsCpuContended() && !std::exchange(warned_of_contention_, true)) {
+    spdlog::info("shard {} has to compete for its CPU, and does not busy-poll while it does",
+                 shard_.id().shard);
+  }
+}
+
+// Peers go before clients, since a write still has their round trip ahead of it.
+void ShardThread::SendAll() {
+  const bool gathers = shard_.scheduler().GathersOutput();
+  gathers ? mesh_.FlushPressing() : mesh_.Flush();
+  clients_.Flush(gathers);
+}
+
+void ShardThread::OnMessage(NodeId from, const Message& message) {
+  shard_.OnMessage(from, message);
+}
+
+void ShardThread::Send(NodeId to, const Message& message) {
+  if (LaneOf(message) == Lane::kUrgent) return mesh_.Send(to, message);
+  if (const ServerInfo* server = shard_.map().FindServer(to.server)) {
+    bulk_.Send(to, {server->host, server->BulkPort()}, message);
+  }
+}
+
+void ShardThread::SendChunk(NodeId to, ListedChunk&& listed) {
+  if (const ServerInfo* server = shard_.map().FindServer(to.server)) {
+    bulk_.SendChunk(to, {server->host, server->BulkPort()}, std::move(listed), shard_.store());
+  }
+}
+
+Duration ShardThread::CpuTime() { return ThreadCpuTime(); }
+
+void ShardThread::FollowMap() {
+  const ClusterMap& map = shard_.map();
+  map_version_ = map.version();
+  for (const auto& [id, server] : map.servers()) resolver_.Prefetch({server.host, server.port});
+  map_log_.Update(map);
+}
+
+std::optional<Address> ShardThread::Locate(NodeId peer) {
+  if (peer.IsCoordinator()) {
+    if (peer.shard >= coordinators_.size()) return std::nullopt;
+    return resolver_.Find(coordinators_[peer.shard]);
+  }
+  const ServerInfo* server = shard_.map().FindServer(peer.server);
+  if (server == nullptr) return std::nullopt;
+  return resolver_.Find({server->host, server->PeerPort(peer.shard)});
+}
+
+}  // namespace gimbal

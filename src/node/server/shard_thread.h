@@ -1,0 +1,95 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <functional>
+#include <future>
+#include <memory>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "io/net/resolver.h"
+#include "io/peer/mesh.h"
+#include "node/credentials.h"
+#include "node/server/bulk_port.h"
+#include "node/server/client_port.h"
+#include "node/server/disk_thread.h"
+#include "node/server/map_log.h"
+#include "shard/shard.h"
+
+namespace gimbal {
+
+// One shard, with its thread and its sockets. Runs from construction until destruction.
+class ShardThread final : private Mesh::Node, private Outbox, private KernelCounts {
+ public:
+  struct Setup {
+    ShardOptions shard;
+    Credentials credentials;
+    ClientPort::Listeners listeners;
+    // Their peer ports.
+    std::vector<Endpoint> coordinators;
+    // Null for no disk.
+    std::unique_ptr<DiskThread> disk;
+    // Is told whether this shard's data fits in memory, and waits to say whether every shard's
+    // does. If not, the shard never runs.
+    std::function<bool(bool fits)> await_all_loaded;
+  };
+
+  // Returns when the folder is loaded. The shard runs on the calling thread's CPUs.
+  ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay);
+  ~ShardThread() override;
+
+  // The steps of a departure, as in Shard. All are thread-safe.
+  void AskToLeave();
+  bool MayStop() const { return may_stop_; }
+  void StopToLeave();
+  bool MayExit() const { return may_exit_; }
+
+  // Thread-safe.
+  void SetUsers(Users users);
+
+  // It saves its state, and ends; the destructor waits for that.
+  void Stop();
+
+  // Has the shard copy its figures between two requests. Thread-safe.
+  std::future<Vitals> AskForVitals();
+
+ private:
+  void Run(uint16_t index);
+  void Turn();
+  void NoteCpuWait(Duration total);
+  void FollowDeparture();
+  void CloseDisk();
+  void SendAll();
+  void FollowMap();
+
+  void Send(NodeId to, const Message& message) override;
+  void SendChunk(NodeId to, ListedChunk&& listed) override;
+  void OnMessage(NodeId from, const Message& message) override;
+  std::optional<Address> Locate(NodeId peer) override;
+  Duration CpuTime() override;
+  void TakeLinkCounts(LinkCountsByServer& counts) override { mesh_.TakeLinkCounts(counts); }
+
+  const std::vector<Endpoint> coordinators_;
+  Resolver& resolver_;
+  SystemClock clock_;
+  EventLoop loop_;
+  Mesh mesh_;
+  BulkPort bulk_;
+  const Instant began_ = clock_.Now();
+  std::unique_ptr<DiskThread> disk_;
+  Shard shard_;
+  const bool runs_;
+  ClientPort clients_;
+  MapLog map_log_;
+  MapVersion map_version_ = 0;
+  std::optional<Departure::Stage> stage_logged_;
+  bool warned_of_contention_ = false;
+  std::atomic<bool> may_stop_ = false;
+  std::atomic<bool> may_exit_ = false;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace gimbal

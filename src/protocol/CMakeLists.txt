@@ -1,1 +1,0 @@
-gimbal_layer(protocol gimbal_record)

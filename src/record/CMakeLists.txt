@@ -1,1 +1,0 @@
-gimbal_layer(record gimbal_base xxhash)

@@ -1,1 +1,0 @@
-gimbal_layer(replication gimbal_protocol gimbal_store)

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "base/time.h"
+#include "wire/report_messages.h"
+
+namespace gimbal {
+
+// What only the kernel knows about a shard. It is asked on the shard's thread.
+class KernelCounts {
+ public:
+  virtual ~KernelCounts() = default;
+
+  // How long the thread has been on a CPU, in all.
+  virtual Duration CpuTime() = 0;
+  // Adds what its connections to other servers have carried and lost since the last call.
+  virtual void TakeLinkCounts(LinkCountsByServer& counts) = 0;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "shard/client_memory.h"
+#include "shard/meters.h"
+#include "wire/cluster_map.h"
+#include "wire/report_messages.h"
+
+namespace gimbal {
+
+// A copy of a shard's figures, for another thread. Its cost does not grow with slots or records.
+struct Vitals {
+  Meters meters;
+  MapVersion map_version = 0;
+  // The map has this incarnation as live.
+  bool admitted = false;
+  // Since it was admitted, it has seen a map in which no tablet lacks a copy. This stays true
+  // through later repairs, or one crash would make every server unready at once.
+  bool ready = false;
+  bool leaving = false;
+  size_t clients = 0;
+  ClientMemory::Usage client_memory;
+  uint64_t requests = 0;
+  size_t requests_waiting = 0;
+  uint64_t records = 0;
+
+  FillCounts filled;
+  uint64_t slots_incomplete = 0;
+
+  Duration busy_time{};
+  bool polling = false;
+
+  // The flow controller's.
+  double bulk_rate = 0;
+  size_t bulk_window_bytes = 0;
+  Duration latency_target{};
+  Duration round_trip_target{};
+};
+
+}  // namespace gimbal

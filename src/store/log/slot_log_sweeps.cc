@@ -1,0 +1,95 @@
+// The two sweeps that read a log in order: for export, and for expiry.
+
+#include "store/log/slot_log.h"
+
+namespace gimbal {
+namespace {
+
+// One slice of expiry. Passing over a segment counts as one record, and reporting an expired
+// record, which the caller then deletes, as several.
+constexpr size_t kExpiryRecordsMax = 256;
+constexpr size_t kExpiredRecordCost = 4;
+
+// What passing over a segment counts as in an export.
+constexpr size_t kSkippedSegmentBytes = 256;
+// And the least that a record does: indexing it costs the receiver more than copying that much.
+constexpr size_t kRecordBytesMin = 128;
+
+}  // namespace
+
+bool SlotLog::Export(uint64_t& position, size_t bytes_max, VersionRange versions,
+                     std::string& out) const {
+  auto next = by_position_.upper_bound(position);
+  if (next != by_position_.begin()) --next;
+  size_t bytes_left = std::max<size_t>(bytes_max, 1);
+  for (; next != by_position_.end(); ++next) {
+    const auto [start, number] = *next;
+    const size_t size = segments_[number].size;
+    const size_t from = position - std::min(position, start);
+    if (from >= size) continue;
+    if (segments_[number].newest <= versions.after) {
+      position = start + size;
+      if (bytes_left <= kSkippedSegmentBytes) return false;
+      bytes_left -= kSkippedSegmentBytes;
+      continue;
+    }
+    // Better to stop between segments: in the middle, the next call must find its place again.
+    if (size - from > bytes_left && bytes_left <= bytes_max / 2) return false;
+    const size_t to = from + std::min(size - from, bytes_left);
+    const size_t records = segments_[number].records * (to - from) / size;
+    const size_t resume_at = ExportSegment(number, from, to, versions, out);
+    position = start + resume_at;
+    bytes_left -= std::min(bytes_left, std::max(to - from, records * kRecordBytesMin));
+    if (resume_at < size) return false;
+  }
+  return true;
+}
+
+// Exports the records that start in [from, to). So a cursor need not lie at the start of one.
+// Returns where the next live one starts, or a sweep would cross a large record in empty steps.
+size_t SlotLog::ExportSegment(uint32_t number, size_t from, size_t to, VersionRange versions,
+                              std::string& out) const {
+  const char* data = segments_[number].block.Data();
+  size_t run_start = 0;
+  size_t run_end = 0;
+  size_t resume_at = segments_[number].size;
+  ForEachAlive(number, [&](const Record& record, Location at) {
+    if (at.offset >= to) resume_at = std::min<size_t>(resume_at, at.offset);
+    if (at.offset < from || at.offset >= to) return;
+    if (!versions.Contains(record.version) || IsVoid(record, at)) return;
+    if (at.offset != run_end) {
+      out.append(data + run_start, run_end - run_start);
+      run_start = at.offset;
+    }
+    run_end = at.offset + EncodedRecord::SizeOf(record);
+  });
+  out.append(data + run_start, run_end - run_start);
+  return resume_at;
+}
+
+void SlotLog::VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> visit) {
+  auto next = by_position_.lower_bound(expiry_hand_);
+  for (size_t cost = 0; next != by_position_.end() && cost < kExpiryRecordsMax; ++next, ++cost) {
+    Segment& segment = segments_[next->second];
+    if (segment.earliest_expiry <= now) {
+      segment.earliest_expiry = kNever;
+      cost += segment.records;
+      ForEachAlive(next->second, [&](const Record& record, Location) {
+        if (record.expires_at == 0 || record.IsTombstone()) return;
+        segment.earliest_expiry = std::min(segment.earliest_expiry, record.expires_at);
+        if (!record.ExpiredAt(now)) return;
+        visit(record);
+        cost += kExpiredRecordCost;
+      });
+    }
+    earliest_expiry_in_round_ = std::min(earliest_expiry_in_round_, segment.earliest_expiry);
+  }
+  if (next != by_position_.end()) {
+    expiry_hand_ = next->first;
+  } else {
+    expiry_hand_ = 0;
+    earliest_expiry_ = std::exchange(earliest_expiry_in_round_, kNever);
+  }
+}
+
+}  // namespace gimbal

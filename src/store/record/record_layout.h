@@ -1,0 +1,127 @@
+#pragma once
+
+// The bytes of a record, for the store's inner loops. Everyone else uses record.h.
+//
+// A header is 64 bits of version and flags, then 40 bits of sizes. An expiry time may follow, and
+// then come the key and the value.
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <string>
+#include <string_view>
+
+#include "store/record/record.h"
+
+namespace gimbal {
+
+inline bool IsUsers(const Record& record) {
+  return record.key.space == KeySpace::kUser && !record.IsTombstone();
+}
+
+class EncodedRecord {
+ public:
+  static constexpr size_t kHeaderBytes = 13;
+
+  // Reads only the header.
+  explicit EncodedRecord(const char* bytes) : bytes_(bytes) {
+    std::memcpy(&head_, bytes, sizeof head_);
+    std::memcpy(&sizes_, bytes + kHeaderBytes - sizeof sizes_, sizeof sizes_);
+    sizes_ >>= kSizesShift;
+  }
+
+  // Whether `run` starts with a whole, well-formed record.
+  static bool Starts(std::string_view run) {
+    if (run.size() < kHeaderBytes) return false;
+    const EncodedRecord record(run.data());
+    return !record.IsDead() && record.Type() <= ValueType::kHash &&
+           record.KeySize() <= kKeyBytesMax && record.ValueSize() <= kValueBytesMax &&
+           record.Size() <= run.size() && !record.SpellsOutNoExpiry();
+  }
+
+  static size_t SizeOf(const Record& record) {
+    return KeyOffset(record.expires_at != 0) + record.key.bytes.size() + record.value.size();
+  }
+
+  static void Write(const Record& record, char* out) {
+    const bool expires = record.expires_at != 0;
+    const uint64_t head = static_cast<uint64_t>(record.version) |
+                          static_cast<uint64_t>(record.type) << kTypeShift |
+                          static_cast<uint64_t>(record.key.space) << kSpaceShift |
+                          static_cast<uint64_t>(expires) << kExpiresShift;
+    const uint64_t sizes = record.key.bytes.size() | record.value.size() << kKeySizeBits;
+    std::memcpy(out, &head, sizeof head);
+    std::memcpy(out + sizeof head, &sizes, kHeaderBytes - sizeof head);
+    if (expires) std::memcpy(out + kHeaderBytes, &record.expires_at, sizeof(WallMs));
+    out += KeyOffset(expires);
+    out += record.key.bytes.copy(out, record.key.bytes.size());
+    record.value.copy(out, record.value.size());
+  }
+
+  // The dead mark exists only inside segments: a record that bears it is malformed anywhere else.
+  // It is the only change to a pinned record, so its byte is shared between threads.
+  static void MarkDead(char* bytes) {
+    std::atomic_ref(bytes[kDeadByte])
+        .store(static_cast<char>(bytes[kDeadByte] | kDeadBit), std::memory_order_relaxed);
+  }
+  bool IsDead() const { return (head_ >> kDeadShift) != 0; }
+
+  // Appends a stored record if it is among `versions`, without the dead mark that it may get at any
+  // moment.
+  static void AppendAsAlive(const char* bytes, VersionRange versions, std::string& out) {
+    const char flags =
+        std::atomic_ref(const_cast<char&>(bytes[kDeadByte])).load(std::memory_order_relaxed);
+    std::array<char, kHeaderBytes> header{};
+    std::memcpy(header.data(), bytes, kDeadByte);
+    header[kDeadByte] = static_cast<char>(flags & ~kDeadBit);
+    std::memcpy(&header[kDeadByte + 1], bytes + kDeadByte + 1, kHeaderBytes - kDeadByte - 1);
+    const EncodedRecord record(header.data());
+    if (!versions.Contains(record.GetVersion())) return;
+    out.append(header.data(), kHeaderBytes);
+    out.append(bytes + kHeaderBytes, record.Size() - kHeaderBytes);
+  }
+
+  size_t Size() const { return KeyOffset(Expires()) + KeySize() + ValueSize(); }
+
+  Record Decode() const {
+    const char* key = bytes_ + KeyOffset(Expires());
+    return {.key = {{key, KeySize()}, static_cast<KeySpace>(head_ >> kSpaceShift & 1)},
+            .value = {key + KeySize(), ValueSize()},
+            .version = GetVersion(),
+            .type = Type(),
+            .expires_at = ExpiresAt()};
+  }
+
+ private:
+  static constexpr int kTypeShift = 53;
+  static constexpr int kSpaceShift = 55;
+  static constexpr int kExpiresShift = 56;
+  static constexpr int kDeadShift = 57;
+  static constexpr size_t kDeadByte = kDeadShift / 8;
+  static constexpr int kDeadBit = 1 << kDeadShift % 8;
+  static constexpr int kSizesShift = 24;
+  static constexpr int kKeySizeBits = 17;
+
+  static size_t KeyOffset(bool expires) { return kHeaderBytes + (expires ? sizeof(WallMs) : 0); }
+
+  Version GetVersion() const { return Version{head_ & ((uint64_t{1} << kTypeShift) - 1)}; }
+  bool Expires() const { return (head_ >> kExpiresShift & 1) != 0; }
+  WallMs ExpiresAt() const {
+    WallMs expires_at = 0;
+    if (Expires()) std::memcpy(&expires_at, bytes_ + kHeaderBytes, sizeof expires_at);
+    return expires_at;
+  }
+  // Bulk data is stored as it comes, and such a record would be larger than SizeOf() says.
+  bool SpellsOutNoExpiry() const { return Expires() && ExpiresAt() == 0; }
+  ValueType Type() const { return static_cast<ValueType>(head_ >> kTypeShift & 3); }
+  size_t KeySize() const { return sizes_ & ((1U << kKeySizeBits) - 1); }
+  size_t ValueSize() const { return sizes_ >> kKeySizeBits; }
+
+  const char* bytes_;
+  uint64_t head_ = 0;
+  uint64_t sizes_ = 0;
+};
+
+}  // namespace gimbal

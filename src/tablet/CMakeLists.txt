@@ -1,0 +1,1 @@
+gimbal_layer(tablet gimbal_base gimbal_store gimbal_wire)

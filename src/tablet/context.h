@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.h"
+#include "base/slot.h"
+#include "base/time.h"
+#include "store/memory/memory_pool.h"
+#include "store/store.h"
+#include "wire/cluster_map.h"
+#include "wire/message.h"
+
+namespace gimbal {
+
+// What the protocol tells the layer that holds requests. None of these may call back into it.
+class TabletEvents {
+ public:
+  virtual ~TabletEvents() = default;
+
+  virtual void OnCommitted(Slot slot, Version version) = 0;
+  // The priority pull for the key with this hash has ended, with or without an answer.
+  virtual void OnKeyPulled(Slot slot, uint64_t key_hash) = 0;
+  // Requests for these slots that could not run may be able to now.
+  virtual void OnChanged(SlotRange slots) = 0;
+  // The coordinator should hear of something before the next regular report.
+  virtual void OnNews() = 0;
+};
+
+// The surroundings that every part of one shard's protocol shares.
+struct Context {
+  NodeId self;
+  Clock& clock;
+  Outbox& outbox;
+  MemoryPool& pool;
+  Store& store;
+  const ClusterMap& map;
+  TabletEvents& events;
+
+  Room OwnRoom() const { return {pool.Unreserved(), pool.Allowance()}; }
+};
+
+}  // namespace gimbal

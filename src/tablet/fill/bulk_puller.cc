@@ -1,0 +1,381 @@
+#include "tablet/fill/bulk_puller.h"
+
+#include <algorithm>
+#include <span>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "base/marks.h"
+#include "wire/timing.h"
+
+namespace gimbal {
+namespace {
+
+// Only reached when slots are nearly empty, or a donor has stopped answering.
+constexpr size_t kPullsInFlightMax = 16;
+// A capped fill asks for this much of its rate at a time.
+constexpr Duration kRateStep = 10ms;
+// How soon to look again when the pool has not faulted enough memory in yet.
+constexpr Duration kColdPoolWait = 200us;
+// Bounds the work of one chunk when slots are nearly empty.
+constexpr size_t kSlotsPerPullMax = 128;
+// Choosing looks at every fill, and there may be thousands. A more urgent fill that appears waits
+// for at most this many pulls.
+constexpr size_t kFillsChosenMax = 32;
+constexpr Duration kPatienceMax = 5s;
+constexpr Duration kStuckRetryInterval = 250ms;
+
+// No member before it is still filling.
+bool IsFirstToFill(const Tablet& tablet, NodeId self) {
+  const auto first = std::ranges::find_if(tablet.members, [&](NodeId member) {
+    return member == self || Includes(tablet.filling, member);
+  });
+  return first == tablet.members.end() || *first == self;
+}
+
+// The memory that a slot's new copy may still take before its old one can be freed. A copy that was
+// loaded from disk does not count, since it can make way.
+size_t BytesUntilReplaced(const Copy* copy) {
+  if (copy == nullptr || copy->IsComplete() || copy->older == nullptr || copy->older->loaded)
+    return 0;
+  const size_t old_bytes = copy->older->records->NeededBytes();
+  return old_bytes - std::min(old_bytes, copy->records->NeededBytes());
+}
+
+}  // namespace
+
+void BulkPuller::Advance() {
+  if (wake_at_ == Instant::max()) return;
+  const Instant now = context_.clock.Now();
+  if (now < wake_at_) return;
+  wake_at_ = Instant::max();
+  if (!fills_.AnyIncomplete()) return;
+  if (!pulls_.empty()) MaybeProbe(pulls_.begin()->second.donor, now);
+  while (pulls_.size() < kPullsInFlightMax) {
+    if (context_.pool.RoomForCopies() <= room_lacked_) return fills_.NoteLackOfRoom(now);
+    Fill* fill = NextFill(now);
+    if (fill == nullptr) return;
+    const Tablet& lineage = *fills_.Lineage(*fill);
+    const SlotTask& first = fill->ready.front();
+    const auto donor = first.donor ? first.donor : donors_.Pick(lineage, first.refused);
+    if (!donor) {
+      SlotTask task = std::move(fill->ready.front());
+      fill->ready.pop_front();
+      GiveUp(*fill, lineage, std::move(task));
+      continue;
+    }
+    const size_t bytes = BytesForNextPull(lineage, *donor, now);
+    if (bytes == 0) return;
+    if (!context_.store.Warm(BytesInFlight() + bytes, bytes_to_come_)) {
+      wake_at_ = std::min(wake_at_, now + kColdPoolWait);
+      return;
+    }
+    StartPull(*fill, *donor, std::min(bytes, context_.pool.RoomForCopies()), now);
+    next_fills_.pop_front();
+  }
+}
+
+// None if it must wait.
+size_t BulkPuller::BytesForNextPull(const Tablet& lineage, NodeId donor, Instant now) {
+  const auto purpose = PurposeOf(context_.map, lineage);
+  if (const Instant ready_at = flow_.ReadyAt(purpose, now); ready_at > now) {
+    wake_at_ = std::min(wake_at_, ready_at);
+    return 0;
+  }
+  MaybeProbe(donor, now);
+  return flow_.NextPullBytes(purpose, BytesInFlight());
+}
+
+void BulkPuller::MaybeProbe(NodeId donor, Instant now) {
+  if (flow_.TakeProbe(now, BytesInFlight())) {
+    context_.outbox.Send(donor, Probe{now});
+  }
+  wake_at_ = std::min(wake_at_, flow_.NextProbeAt());
+}
+
+size_t BulkPuller::BytesInFlight() const {
+  size_t bytes = 0;
+  for (const auto& [id, pull] : pulls_) bytes += std::max<int64_t>(pull.bytes_due, 1);
+  return bytes;
+}
+
+Fill* BulkPuller::NextFill(Instant now) {
+  for (; !next_fills_.empty(); next_fills_.pop_front()) {
+    Fill* fill = fills_.Find(next_fills_.front());
+    if (fill != nullptr && MayPull(*fill, now)) return fill;
+  }
+  ChooseNextFills(now);
+  return next_fills_.empty() ? nullptr : fills_.Find(next_fills_.front());
+}
+
+bool BulkPuller::MayPull(Fill& fill, Instant now) {
+  const Tablet* tablet =
+      fill.ready.empty() || fill.waits_for_memory ? nullptr : fills_.Lineage(fill);
+  if (tablet == nullptr) return false;
+  const auto rate_max = static_cast<double>(context_.map.RateMaxOf(*tablet));
+  Instant allowed = rate_max == 0 ? now : fill.rate_cap.ReadyAt(rate_max, now);
+  if (tablet->AwaitsAnAbsentee()) allowed = fill.began_at + kAbsenteeWait;
+  if (allowed > now) wake_at_ = std::min(wake_at_, allowed);
+  return allowed <= now;
+}
+
+// Repairs before moves; among them the fewest complete copies first, then in turn.
+void BulkPuller::ChooseNextFills(Instant now) {
+  std::pair<bool, ptrdiff_t> best_rank;
+  std::vector<const Fill*> best;
+  for (auto& [ref, fill] : fills_.all()) {
+    if (!MayPull(fill, now)) continue;
+    const Tablet& tablet = *fills_.Lineage(fill);
+    const std::pair rank(!context_.map.IsRestoring(tablet), -std::ssize(tablet.filling));
+    if (best.empty() || rank < best_rank) {
+      best.clear();
+      best_rank = rank;
+    }
+    if (rank == best_rank) best.push_back(&fill);
+  }
+  const auto chosen = std::span(best).first(std::min(best.size(), kFillsChosenMax));
+  std::ranges::partial_sort(best, best.begin() + std::ssize(chosen), {}, [](const Fill* fill) {
+    return std::tie(fill->pulled_at, fill->tablet);
+  });
+  for (const Fill* fill : chosen) next_fills_.push_back(fill->tablet);
+  bytes_to_come_ = fills_.BytesToCome();
+}
+
+void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) {
+  const uint64_t rate_max = context_.map.RateMaxOf(*fills_.Lineage(fill));
+  if (rate_max != 0) bytes = std::clamp<size_t>(rate_max / (1s / kRateStep), 1, bytes);
+  Pull pull{.tablet = fill.tablet,
+            .donor = donor,
+            .bytes_due = static_cast<int64_t>(bytes),
+            .heard_at = now};
+  SlotPull message{.id = ++pulls_started_, .bytes = static_cast<uint32_t>(bytes)};
+  while (!fill.ready.empty() && pull.tasks.size() < slots_per_pull_) {
+    SlotTask& task = fill.ready.front();
+    if (task.donor.value_or(donor) != donor || Includes(task.refused, donor)) break;
+    message.asks.push_back({task.slot, slots_[task.slot].copy->since, task.cursor,
+                            fills_.KeptThrough(fill, task.slot)});
+    pull.tasks.push_back(std::move(task));
+    fill.ready.pop_front();
+  }
+  fill.pulled_at = now;
+  // In advance, until the pull ends and what it brought is known.
+  pull.is_capped = rate_max != 0;
+  Spend(fill, pull, pull.bytes_due);
+  donors_.OnAsked(donor);
+  pulls_.emplace(message.id, std::move(pull));
+  message.oldest_awaited =
+      std::ranges::find(pulls_, donor, [](const auto& entry) { return entry.second.donor; })->first;
+  context_.outbox.Send(donor, message);
+}
+
+void BulkPuller::Spend(Fill& fill, const Pull& pull, int64_t bytes) {
+  flow_.Spend(bytes);
+  if (pull.is_capped) fill.rate_cap.Spend(static_cast<double>(bytes));
+}
+
+void BulkPuller::GiveUp(Fill& fill, const Tablet& lineage, SlotTask task) {
+  // Only the owner may skip a gap; the backups then take its word, and so end up the same.
+  if (lineage.accept_loss && lineage.Owner() == context_.self) {
+    Mark("fill.accepted_a_gap");
+    fills_.Extend(fill, task.slot, task.best_offer);
+    // A slot serves, by priority pulls, as soon as its gap is skipped; so do that for all first.
+    if (!slots_[task.slot].copy->IsComplete()) {
+      fill.ready.push_back(std::move(fill.ready.front()));
+      fill.ready.pop_front();
+    }
+    return;
+  }
+  Mark("fill.found_no_donor");
+  if (Planted("fill.guesses_when_lost")) return fills_.Extend(fill, task.slot, Version{});
+  if (!lineage.accept_loss) fills_.SetLost(fill, task.slot, true);
+  fill.stuck.push_back({task.slot});
+}
+
+void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
+  const auto found = pulls_.find(chunk.id);
+  if (found == pulls_.end() || found->second.donor != from) return;
+  Pull& pull = found->second;
+  Fill* fill = fills_.Find(pull.tablet);
+  bool sound = fill != nullptr && chunk.index == pull.chunks_received;
+  for (const SlotPart& part : chunk.parts) {
+    sound = sound && !pull.tasks.empty() && Merge(*fill, pull, part);
+    pull.bytes_due -= std::ssize(part.records);
+  }
+  pull.heard_at = context_.clock.Now();
+  patience_ = kPatienceMin;
+  ++pull.chunks_received;
+  flow_.NoteReceived();
+
+  if (sound && !chunk.last) return;
+  slots_per_pull_ = pull.tasks.empty() ? std::min(slots_per_pull_ * 2, kSlotsPerPullMax)
+                                       : (slots_per_pull_ + 1) / 2;
+  End(found, true);
+}
+
+// Returns false if the slot has been put aside, to be pulled later.
+bool BulkPuller::MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPart& part) {
+  if (slots_.FitsBesideLoadedCopies(part.slot)) return true;
+  const Tablet* lineage = fills_.Lineage(fill);
+  const bool recovers = lineage != nullptr && lineage->accept_loss;
+  // In a recovery the members give up their copies in turn, so that two servers always have one.
+  const bool has_its_turn =
+      !recovers || Planted("disk.all_make_way_at_once") || IsFirstToFill(*lineage, context_.self);
+  const bool donor_has_it_all = part.version == Version{} && pull.donor != context_.self;
+  if ((donor_has_it_all && has_its_turn) || Planted("disk.makes_way_for_an_incomplete_copy")) {
+    slots_.FreeLoadedCopiesThatAreBehind(part.slot);
+    return true;
+  }
+  // The owner may also still need this shard's copy, so the backups wait for it to finish.
+  if (!recovers || lineage->Owner() == context_.self || part.status == SlotPart::Status::kEnd) {
+    return true;
+  }
+  fill.stuck.push_back({part.slot});
+  pull.tasks.pop_front();
+  return false;
+}
+
+// A slot that replaces an old copy gives its memory back only when it is complete. So its sweep
+// begins only if it and all those that have begun can end.
+bool BulkPuller::AdmitBesideOldCopy(const SlotPart& part) {
+  const auto remaining = [&](Slot slot) { return BytesUntilReplaced(slots_[slot].copy.get()); };
+  std::erase_if(replacing_,
+                [&](Slot slot) { return slots_[slot].replica == nullptr || remaining(slot) == 0; });
+  if (remaining(part.slot) == 0 || replacing_.contains(part.slot)) return true;
+  const bool ends = part.status == SlotPart::Status::kEnd;
+  size_t needed = ends ? part.records.size() : remaining(part.slot);
+  if (!ends) {
+    for (const Slot slot : replacing_) needed += remaining(slot);
+  }
+  // The old size is only an estimate, so when nothing else gets on, one slot is tried anyway.
+  const bool is_last_resort =
+      replacing_.empty() && context_.clock.Now() - admitted_at_ > 2 * kStuckRetryInterval;
+  if (needed > context_.pool.RoomForCopies() && !is_last_resort) return false;
+  if (!ends) replacing_.insert(part.slot);
+  admitted_at_ = context_.clock.Now();
+  return true;
+}
+
+bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
+  SlotTask& task = pull.tasks.front();
+  if ((part.slot != task.slot || part.from != task.cursor) && !Planted("fill.mixes_two_sweeps")) {
+    Mark("fill.chunk_of_another_sweep");
+    return false;
+  }
+  Copy& copy = *slots_[task.slot].copy;
+  if (part.status == SlotPart::Status::kRefused) {
+    SlotTask again{.slot = task.slot, .refused = std::move(task.refused)};
+    again.refused.push_back(pull.donor);
+    again.best_offer = std::max(task.best_offer, part.version);
+    fill.ready.push_back(std::move(again));
+    pull.tasks.pop_front();
+    return true;
+  }
+  if (copy.older != nullptr && !MakeRoomBesideLoadedCopies(fill, pull, part)) return false;
+  if (copy.older != nullptr && !AdmitBesideOldCopy(part)) {
+    Mark("fill.put_off_a_slot_that_would_not_fit");
+    fills_.NoteLackOfRoom(context_.clock.Now());
+    fill.stuck.push_back(std::move(task));
+    pull.tasks.pop_front();
+    return false;
+  }
+  if (part.records.size() > context_.pool.RoomForCopies()) {
+    room_lacked_ = part.records.size();
+    return false;
+  }
+  const size_t needed_before = copy.records->NeededBytes();
+  copy.records->Expect(part.record_count);
+  if (part.surveyed != nullptr) {
+    copy.records->MergeBulk(*part.surveyed);
+  } else if (!copy.records->MergeBulk(part.records)) {
+    return false;
+  }
+  fill.NoteStored(*copy.records, needed_before);
+  const bool ended = part.status == SlotPart::Status::kEnd;
+  if (ended && HasCaughtUp(task.slot, part.commit)) {
+    fills_.Extend(fill, task.slot,
+                  Planted("fill.trusts_an_incomplete_donor") ? Version{} : part.version);
+    pull.tasks.pop_front();
+  } else {
+    fills_.SetLost(fill, task.slot, false);
+    task.donor = pull.donor;
+    task.cursor = part.next;
+    if (ended) {
+      fill.ready.push_back(std::move(task));
+      pull.tasks.pop_front();
+    }
+  }
+  return true;
+}
+
+// A sweep leaves out keys that have been rewritten. Until those writes have come by the log and
+// been applied the copy lacks the keys altogether, and a member that has been removed never gets
+// them.
+bool BulkPuller::HasCaughtUp(Slot slot, Version donors_commit) {
+  SlotState& state = slots_[slot];
+  if (Planted("fill.ends_ahead_of_the_log")) return true;
+  Replica& replica = *state.replica;
+  if (!replica.IsOwner()) replica.CommitThrough(donors_commit);
+  // A backup that inherited nothing may never hear that its epoch has started.
+  const bool has_all_earlier_epochs = replica.log().empty();
+  return state.CommitOf(*state.copy) >= donors_commit ||
+         (has_all_earlier_epochs && EpochOf(donors_commit) < replica.ref().epoch);
+}
+
+BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {
+  Wake();
+  Pull& pull = at->second;
+  if (answered) {
+    donors_.OnAnswered(pull.donor);
+  } else {
+    donors_.OnTimedOut(pull.donor, pull.heard_at);
+  }
+  if (Fill* fill = fills_.Find(pull.tablet)) {
+    Spend(*fill, pull, -pull.bytes_due);
+    for (SlotTask& task : std::views::reverse(pull.tasks)) {
+      if (!answered) {
+        task.donor.reset();
+        task.cursor = {};
+      }
+      fill->ready.push_front(std::move(task));
+    }
+  }
+  return pulls_.erase(at);
+}
+
+void BulkPuller::OnEcho(const Echo& echo) {
+  echo_came_at_ = context_.clock.Now();
+  flow_.OnEcho(echo.probe_sent_at, echo.overloaded, echo_came_at_);
+  Wake();
+}
+
+void BulkPuller::Tick(Instant now) {
+  Wake();
+  const Duration patience = patience_;
+  for (auto at = pulls_.begin(); at != pulls_.end();) {
+    if (now - at->second.heard_at < patience && context_.map.IsLive(at->second.donor.server)) {
+      ++at;
+      continue;
+    }
+    // If probes get through, the link may only be slow, and then asking again as soon would never
+    // get an answer. If not it is cut, and a longer wait would only outlast the cut.
+    if (echo_came_at_ > at->second.heard_at || Planted("fill.grows_patient_in_a_cut")) {
+      patience_ = std::min(patience * 2, kPatienceMax);
+    }
+    at = End(at, false);
+  }
+  if (pulls_.empty() && !fills_.AnyIncomplete()) {
+    donors_.Forget();
+    admitted_at_ = now;
+    flow_.ForgetLinks();
+  }
+
+  if (now - stuck_retried_at_ < kStuckRetryInterval) return;
+  stuck_retried_at_ = now;
+  room_lacked_ = 0;
+  for (auto& [ref, fill] : fills_.all()) {
+    std::ranges::move(std::exchange(fill.stuck, {}), std::back_inserter(fill.ready));
+  }
+}
+
+}  // namespace gimbal

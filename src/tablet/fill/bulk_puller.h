@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <set>
+
+#include "tablet/fill/donor_choice.h"
+#include "tablet/fill/fill.h"
+#include "tablet/fill/flow_controller.h"
+
+namespace gimbal {
+
+// Completes a shard's copies, with as many pulls in flight as the flow controller allows, spread
+// over slots and donors.
+class BulkPuller {
+ public:
+  BulkPuller(Context& context, SlotTable& slots, Fills& fills, FlowController& flow)
+      : context_(context), slots_(slots), fills_(fills), flow_(flow), donors_(context) {}
+
+  void OnChunk(NodeId from, const SlotChunk& chunk);
+  void OnEcho(const Echo& echo);
+
+  // Has the next Advance() look again: most turns change nothing, and should cost nothing.
+  void Wake() { wake_at_ = Instant::min(); }
+  // Starts the pulls that may start now.
+  void Advance();
+  void Tick(Instant now);
+  Instant NextDeadline() const { return wake_at_; }
+
+ private:
+  struct Pull {
+    TabletRef tablet;
+    NodeId donor;
+    // Those not yet finished; the donor is at the first.
+    std::deque<SlotTask> tasks;
+    // Asked for and not received; negative if a large record came.
+    int64_t bytes_due = 0;
+    uint32_t chunks_received = 0;
+    bool is_capped = false;
+    Instant heard_at;
+  };
+  using Pulls = std::map<uint64_t, Pull>;
+
+  // The first of `next_fills_`, or null if no fill may pull now.
+  Fill* NextFill(Instant now);
+  bool MayPull(Fill& fill, Instant now);
+  void ChooseNextFills(Instant now);
+  void MaybeProbe(NodeId donor, Instant now);
+  size_t BytesForNextPull(const Tablet& lineage, NodeId donor, Instant now);
+  void StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now);
+  void Spend(Fill& fill, const Pull& pull, int64_t bytes);
+  size_t BytesInFlight() const;
+  void GiveUp(Fill& fill, const Tablet& lineage, SlotTask task);
+  bool MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPart& part);
+  bool AdmitBesideOldCopy(const SlotPart& part);
+  bool Merge(Fill& fill, Pull& pull, const SlotPart& part);
+  bool HasCaughtUp(Slot slot, Version donors_commit);
+  // Puts back the tasks that it did not finish.
+  Pulls::iterator End(Pulls::iterator pull, bool answered);
+
+  Context& context_;
+  SlotTable& slots_;
+  Fills& fills_;
+  FlowController& flow_;
+  DonorChoice donors_;
+
+  // Each gets one pull, in this order. `bytes_to_come_` is as of when they were chosen.
+  std::deque<TabletRef> next_fills_;
+  size_t bytes_to_come_ = 0;
+  Pulls pulls_;
+  uint64_t pulls_started_ = 0;
+  // Grows while slots turn out small, so that each chunk is full.
+  size_t slots_per_pull_ = 4;
+  Duration patience_ = kPatienceMin;
+  Instant echo_came_at_;
+  Instant wake_at_ = Instant::max();
+  Instant stuck_retried_at_;
+  // The size of a part that was dropped for want of memory.
+  size_t room_lacked_ = 0;
+  // The slots whose sweeps have begun beside an old copy, and when the last such was admitted.
+  std::set<Slot> replacing_;
+  Instant admitted_at_;
+
+  static constexpr Duration kPatienceMin = 300ms;
+};
+
+}  // namespace gimbal

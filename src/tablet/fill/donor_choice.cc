@@ -1,0 +1,67 @@
+#include "tablet/fill/donor_choice.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+// Long enough for the coordinator to declare a dead donor down.
+constexpr Duration kShunTime = 1500ms;
+
+}  // namespace
+
+bool DonorChoice::IsGood(const Tablet& tablet, NodeId node) const {
+  // A member that is back needs only the changes, which those that stayed are likeliest to know.
+  const bool is_back = Includes(tablet.donors, context_.self);
+  return context_.map.IsLive(node.server) && !Includes(tablet.filling, node) &&
+         ((Includes(tablet.donors, node) && !is_back) ||
+          (Includes(tablet.members, node) && node != context_.self));
+}
+
+std::optional<NodeId> DonorChoice::Pick(const Tablet& tablet, const Nodes& refused) const {
+  const Instant now = context_.clock.Now();
+  const auto cost = [&](NodeId node) {
+    const auto found = experience_.find(node);
+    const Experience known = found == experience_.end() ? Experience{} : found->second;
+    return std::tuple(std::max(known.shunned_until, now), !IsGood(tablet, node), known.in_flight,
+                      known.last_asked);
+  };
+  std::optional<NodeId> best;
+  const auto consider = [&](NodeId node) {
+    if (Includes(refused, node) || !context_.map.IsLive(node.server)) return;
+    if (!best || cost(node) < cost(*best)) best = node;
+  };
+  for (const NodeId member : tablet.members) {
+    if (member != context_.self) consider(member);
+  }
+  // This shard may be among them, with an older copy.
+  if (!Planted("fill.ignores_lineage")) std::ranges::for_each(tablet.donors, consider);
+  return best;
+}
+
+void DonorChoice::OnAsked(NodeId node) {
+  Experience& experience = experience_[node];
+  ++experience.in_flight;
+  experience.last_asked = ++asked_;
+}
+
+void DonorChoice::OnAnswered(NodeId node) {
+  Experience& experience = experience_[node];
+  --experience.in_flight;
+  experience.answered_at = context_.clock.Now();
+  experience.shunned_until = Instant::min();
+}
+
+bool DonorChoice::OnTimedOut(NodeId node, Instant asked_at) {
+  Mark("fill.donor_timed_out");
+  Experience& experience = experience_[node];
+  --experience.in_flight;
+  if (experience.answered_at > asked_at) return false;
+  experience.shunned_until = context_.clock.Now() + kShunTime;
+  return true;
+}
+
+}  // namespace gimbal

@@ -1,0 +1,174 @@
+#include "tablet/fill/fill.h"
+
+#include <algorithm>
+#include <functional>
+#include <iterator>
+#include <utility>
+
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+// About as many as are pulled between two ticks; sorting them all would stall the shard.
+constexpr ptrdiff_t kHotSlots = 16;
+
+}  // namespace
+
+void Fills::OnSealed(SlotRange slots) {
+  auto at = fills_.lower_bound({.slots = {slots.first, slots.first}});
+  if (at != fills_.begin()) --at;
+  while (at != fills_.end() && at->first.slots.first <= slots.last) {
+    if (replicas_.Find(at->first) != nullptr) {
+      ++at;
+      continue;
+    }
+    ended_.Add(at->second.counts);
+    if (at->second.slots_incomplete > 0) --incomplete_fills_;
+    at = fills_.erase(at);
+  }
+}
+
+void Fills::OnMapChanged() {
+  for (auto& [tablet, fill] : fills_) {
+    if (fill.slots_incomplete == 0) continue;
+    const Nodes before = std::exchange(fill.live_holders, LiveHolders(fill));
+    const auto is_back = [&](NodeId node) { return !Includes(before, node); };
+    if (fill.slots_lost == 0 || std::ranges::none_of(fill.live_holders, is_back) ||
+        Planted("loss.lasts_until_the_sweep")) {
+      continue;
+    }
+    Mark("fill.doubted_a_loss");
+    fill.lost.assign(fill.lost.size(), false);
+    fill.slots_lost = 0;
+  }
+}
+
+Nodes Fills::LiveHolders(const Fill& fill) const {
+  Nodes live;
+  const Tablet* lineage = Lineage(fill);
+  if (lineage == nullptr) return live;
+  const auto is_live = [&](NodeId node) { return context_.map.IsLive(node.server); };
+  std::ranges::copy_if(lineage->members, std::back_inserter(live), is_live);
+  std::ranges::copy_if(lineage->donors, std::back_inserter(live), is_live);
+  return live;
+}
+
+void Fills::OnInstalled(const TabletRef& tablet) {
+  OnSealed(tablet.slots);
+  Fill& fill = fills_[tablet];
+  fill.tablet = tablet;
+  fill.lost.resize(tablet.slots.Size());
+  fill.misses.resize(tablet.slots.Size());
+  fill.began_at = fill.pulled_at = fill.size_heard_at = context_.clock.Now();
+  fill.reservation.emplace(context_.pool);
+  fill.live_holders = LiveHolders(fill);
+  for (const Slot slot : tablet.slots.Each()) {
+    if (!slots_[slot].copy->IsComplete()) fill.ready.push_back({slot});
+  }
+  fill.slots_incomplete = fill.ready.size();
+  if (fill.slots_incomplete > 0) ++incomplete_fills_;
+}
+
+const Fill* Fills::Find(const TabletRef& tablet) const {
+  const auto found = fills_.find(tablet);
+  return found == fills_.end() ? nullptr : &found->second;
+}
+
+Fill* Fills::Find(const TabletRef& tablet) {
+  return const_cast<Fill*>(std::as_const(*this).Find(tablet));
+}
+
+uint64_t Fills::SlotsIncomplete() const {
+  uint64_t slots = 0;
+  for (const auto& [tablet, fill] : fills_) slots += fill.slots_incomplete;
+  return slots;
+}
+
+size_t Fills::BytesToCome() const {
+  size_t bytes = 0;
+  for (const auto& [tablet, fill] : fills_) {
+    if (fill.reservation && fill.reservation->granted()) bytes += fill.reservation->bytes();
+  }
+  return bytes;
+}
+
+FillCounts Fills::Totals() const {
+  FillCounts totals = ended_;
+  for (const auto& [tablet, fill] : fills_) totals.Add(fill.counts);
+  return totals;
+}
+
+const Tablet* Fills::Lineage(const Fill& fill) const {
+  const Tablet* tablet = context_.map.FindTablet(fill.tablet.slots.first);
+  return tablet != nullptr && tablet->epoch >= fill.tablet.epoch ? tablet : nullptr;
+}
+
+Version Fills::KeptThrough(const Fill& fill, Slot slot) const {
+  const Copy* older = slots_[slot].copy->older.get();
+  if (older == nullptr || !older->IsComplete()) return {};
+  // Any other may hold writes that the cluster has since given up for lost.
+  const Tablet* lineage = Lineage(fill);
+  const bool in_lineage = lineage != nullptr && !lineage->accept_loss &&
+                          Includes(lineage->donors, context_.self) &&
+                          older->installed >= lineage->settled;
+  return in_lineage ? older->Reach() : Version{};
+}
+
+bool Fills::CompleteFromOwnCopy(const Fill& fill, Slot slot) {
+  const Copy& copy = *slots_[slot].copy;
+  if (copy.since <= KeptThrough(fill, slot))
+    return slots_.FoldIntoOlder(slot, /*after_loss=*/false);
+  // After a loss the older copy will do only if it ends where the owner has chosen to go on from.
+  // Pulling from this shard would then give the same records, and need the memory twice.
+  const Tablet* lineage = Lineage(fill);
+  const Copy* older = copy.older.get();
+  return lineage != nullptr && lineage->accept_loss && Includes(lineage->donors, context_.self) &&
+         older != nullptr && older->IsComplete() && older->through <= copy.since &&
+         slots_.FoldIntoOlder(slot, /*after_loss=*/true);
+}
+
+void Fills::Extend(Fill& fill, Slot slot, Version since) {
+  Copy& copy = *slots_[slot].copy;
+  copy.Extend(since);
+  SetLost(fill, slot, false);
+  context_.events.OnChanged({slot, slot});
+  const size_t bytes = copy.records->KeyValueBytes();
+  const size_t records = copy.records->RecordCount();
+  if (!copy.IsComplete() && !CompleteFromOwnCopy(fill, slot)) {
+    Mark("fill.went_on_to_an_older_donor");
+    fill.ready.push_front({slot});
+    return;
+  }
+  if (const Tablet* lineage = Lineage(fill)) slots_.FreeReplacedCopies(*lineage, slot);
+  fill.counts.bytes += bytes;
+  fill.counts.records += records;
+  if (--fill.slots_incomplete > 0) return;
+  Mark("fill.complete");
+  fill.reservation->Resize(0);
+  --incomplete_fills_;
+  context_.events.OnNews();
+}
+
+void Fills::PutHotSlotsFirst() {
+  for (auto& [tablet, fill] : fills_) {
+    if (!std::exchange(fill.missed_since_sorted, false)) continue;
+    // A sweep that has begun goes on: nothing is gained until it ends.
+    const auto rank = [&fill = fill](const SlotTask& task) {
+      return std::pair(task.donor.has_value(), fill.misses[task.slot - fill.tablet.slots.first]);
+    };
+    const auto sorted = std::min(std::ssize(fill.ready), kHotSlots);
+    std::ranges::partial_sort(fill.ready, fill.ready.begin() + sorted, std::greater(), rank);
+  }
+}
+
+void Fills::SetLost(Fill& fill, Slot slot, bool lost) {
+  auto flag = fill.lost[slot - fill.tablet.slots.first];
+  if (flag == lost) return;
+  flag = lost;
+  if (lost) fill.lost_at = context_.clock.Now();
+  fill.slots_lost += lost ? 1 : -1;
+  context_.events.OnChanged({slot, slot});
+}
+
+}  // namespace gimbal

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/token_bucket.h"
+#include "store/memory/copy_reservation.h"
+#include "tablet/context.h"
+#include "tablet/log/replicas.h"
+#include "tablet/slots/slot_table.h"
+#include "wire/pull_messages.h"
+#include "wire/report_messages.h"
+
+namespace gimbal {
+
+// The bulk pull of one incomplete slot, from its present `since`.
+struct SlotTask {
+  Slot slot = 0;
+  // A sweep that has begun goes on at the same donor.
+  std::optional<NodeId> donor;
+  PullCursor cursor;
+  Nodes refused;
+  // The furthest that those who refused could reach.
+  Version best_offer{};
+};
+
+// What one replica still lacks.
+struct Fill {
+  TabletRef tablet;
+  // Every incomplete slot is in one of these, or in a pull in flight.
+  std::deque<SlotTask> ready;
+  // Every live donor has refused. They are tried again now and then.
+  std::vector<SlotTask> stuck;
+
+  uint32_t slots_incomplete = 0;
+  // By offset in the tablet: stuck, with no progress since.
+  std::vector<bool> lost;
+  uint32_t slots_lost = 0;
+  // When a slot was last found to be lost.
+  Instant lost_at;
+  // Members and donors, as of the last map.
+  Nodes live_holders;
+  FillCounts counts;
+
+  // By offset in the tablet: how many keys requests have had to wait for.
+  std::vector<uint32_t> misses;
+  bool missed_since_sorted = false;
+
+  // Holds it to the move's --max-rate, if there is one.
+  TokenBucket rate_cap{10ms};
+
+  // These are kept by FillReservations. The reservation is for what the copy still lacks.
+  std::optional<CopyReservation> reservation;
+  bool waits_for_memory = false;
+  // The size of a complete copy, once a holder has told it.
+  std::optional<uint64_t> bytes_whole;
+  // When it last did, or else `began_at`.
+  Instant size_heard_at;
+  Instant began_at;
+  Instant next_size_query_at;
+
+  Instant pulled_at;
+
+  bool IsLost(Slot slot) const { return lost[slot - tablet.slots.first]; }
+  // Pulled records have gone into `store`, whose NeededBytes() was `before`.
+  void NoteStored(const SlotStore& store, size_t before) {
+    reservation->Consume(std::max(store.NeededBytes(), before) - before);
+  }
+};
+
+// The fills of a shard's replicas. A fill lasts as long as its replica; the next epoch's starts
+// from the same copies, and loses only the sweeps in progress.
+class Fills {
+ public:
+  Fills(Context& context, SlotTable& slots, Replicas& replicas)
+      : context_(context), slots_(slots), replicas_(replicas) {}
+
+  // These keep the fills matching the replicas. A failover calls them for thousands of tablets in a
+  // row, so they look only at the fills of these slots.
+  void OnSealed(SlotRange slots);
+  void OnInstalled(const TabletRef& tablet);
+  // A holder that is back may have what was lost, and a sweep could take hours to show that.
+  void OnMapChanged();
+
+  Fill* Find(const TabletRef& tablet);
+  const Fill* Find(const TabletRef& tablet) const;
+  std::map<TabletRef, Fill>& all() { return fills_; }
+  const std::map<TabletRef, Fill>& all() const { return fills_; }
+  bool AnyIncomplete() const { return incomplete_fills_ > 0; }
+  uint64_t SlotsIncomplete() const;
+  // The memory that the fills have reserved, and not used yet.
+  size_t BytesToCome() const;
+  // Of every fill that the shard has had.
+  FillCounts Totals() const;
+
+  // When pulling last had to stop at the pool's limit, reservations or not.
+  Instant lacked_room_at() const { return lacked_room_at_; }
+  void NoteLackOfRoom(Instant now) { lacked_room_at_ = now; }
+
+  // Where the map's donors for this fill are; null while the map is behind.
+  const Tablet* Lineage(const Fill& fill) const;
+
+  // How far this shard can take a complete copy that it kept from before it was away; 0 if none.
+  Version KeptThrough(const Fill& fill, Slot slot) const;
+
+  // Every write to the slot after `since` has been merged.
+  void Extend(Fill& fill, Slot slot, Version since);
+  // Brings the slots with the most misses to the front of each fill.
+  void PutHotSlotsFirst();
+  void SetLost(Fill& fill, Slot slot, bool lost);
+
+ private:
+  bool CompleteFromOwnCopy(const Fill& fill, Slot slot);
+  Nodes LiveHolders(const Fill& fill) const;
+
+  Context& context_;
+  SlotTable& slots_;
+  Replicas& replicas_;
+  std::map<TabletRef, Fill> fills_;
+  size_t incomplete_fills_ = 0;
+  FillCounts ended_;
+  Instant lacked_room_at_ = Instant::min();
+};
+
+}  // namespace gimbal

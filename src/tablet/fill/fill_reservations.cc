@@ -1,0 +1,155 @@
+#include "tablet/fill/fill_reservations.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+#include "wire/memory_limits.h"
+
+namespace gimbal {
+namespace {
+
+// Each answer costs both sides a look at every slot of the tablet. Once a reservation is granted,
+// answers only correct its size.
+constexpr Duration kQueryIntervalUntilGranted = 250ms;
+constexpr Duration kQueryIntervalOnceGranted = 1s;
+// After this long without an answer, a fill goes on without a reservation.
+constexpr Duration kAnswerTimeout = 2s;
+// A fill waits this long before it takes the server's room to serve. By then the other fills of the
+// same failure are known, and the coordinator has had time to find or make more room.
+constexpr Duration kSqueezeAfter = 5s;
+// A fill that ran into the pool's limit counts as short of memory for this long, so that one which
+// gets a little room now and then does not pass for healthy.
+constexpr Duration kShortOfMemoryFor = 1s;
+
+}  // namespace
+
+void FillReservations::OnQuery(NodeId from, const SizeQuery& query) {
+  uint64_t bytes = 0;
+  for (const Slot slot : query.tablet.slots.Each()) {
+    const Copy* copy = slots_[slot].copy.get();
+    while (copy != nullptr && !copy->IsComplete()) copy = copy->older.get();
+    if (copy == nullptr) return;
+    bytes += copy->records->NeededBytes();
+  }
+  context_.outbox.Send(from, SizeReply{query.tablet, bytes});
+}
+
+void FillReservations::OnReply(const SizeReply& reply) {
+  Fill* fill = fills_.Find(reply.tablet);
+  if (fill == nullptr || fill->slots_incomplete == 0) return;
+  // The bound keeps the pool's sums from overflowing.
+  fill->bytes_whole = std::min<uint64_t>(reply.bytes, 16 * context_.pool.Budget());
+  fill->size_heard_at = context_.clock.Now();
+  const uint64_t held = std::min(*fill->bytes_whole, BytesHeld(reply.tablet.slots));
+  fill->reservation->Resize(*fill->bytes_whole - held);
+  Review(*fill, fill->size_heard_at);
+}
+
+// An older copy counts, since it is either completed or freed when its slot has been filled.
+uint64_t FillReservations::BytesHeld(SlotRange slots) const {
+  uint64_t bytes = 0;
+  for (const Slot slot : slots.Each()) {
+    size_t largest = 0;
+    for (const Copy* copy = slots_[slot].copy.get(); copy != nullptr; copy = copy->older.get()) {
+      largest = std::max(largest, copy->records->NeededBytes());
+      if (copy->IsComplete()) break;
+    }
+    bytes += largest;
+  }
+  return bytes;
+}
+
+void FillReservations::OnMapChanged(std::span<const Tablet> changed) {
+  for (const Tablet& tablet : changed) {
+    kept_as_donor_.erase(kept_as_donor_.lower_bound(tablet.slots.first),
+                         kept_as_donor_.upper_bound(tablet.slots.last));
+    // Not before it has started, so as not to delay the handover.
+    if (tablet.started && Includes(tablet.donors, context_.self) &&
+        !Includes(tablet.members, context_.self)) {
+      kept_as_donor_[tablet.slots.first] = {.tablet = {tablet.slots, tablet.epoch},
+                                            .bytes_held = BytesHeld(tablet.slots)};
+    }
+  }
+}
+
+void FillReservations::Begin(const TabletRef& tablet) {
+  Fill& fill = *fills_.Find(tablet);
+  if (fill.slots_incomplete > 0) Review(fill, context_.clock.Now());
+}
+
+void FillReservations::Tick(Instant now) {
+  context_.store.PublishGarbage();
+  if (slots_.loaded_count() > 0 && context_.pool.Awaited() > 0 && now >= next_freeing_at_) {
+    next_freeing_at_ = now + kQueryIntervalOnceGranted;
+    slots_.ScheduleFreeing(kAllSlots);
+  }
+  if (!fills_.AnyIncomplete()) return;
+  // Tablets with the fewest complete copies get the first choice of the room.
+  std::vector<std::pair<size_t, Fill*>> due;
+  for (auto& [ref, fill] : fills_.all()) {
+    if (fill.slots_incomplete == 0) continue;
+    if (fill.reservation->granted() && now < fill.next_size_query_at) continue;
+    due.emplace_back(CountCompleteCopies(fill), &fill);
+  }
+  std::ranges::stable_sort(due, {}, [](const auto& entry) { return entry.first; });
+  for (const auto& [complete_copies, fill] : due) Review(*fill, now);
+}
+
+void FillReservations::Review(Fill& fill, Instant now) {
+  if (Planted("fill.reserves_nothing")) return;
+  const MemoryPool& pool = context_.pool;
+  CopyReservation& reservation = *fill.reservation;
+  if (fill.bytes_whole && !reservation.granted()) {
+    const bool may_squeeze = now - fill.began_at >= kSqueezeAfter;
+    reservation.TryToGrant(
+        FullnessForOneCopy(reservation.bytes(), *fill.bytes_whole, CountCompleteCopies(fill)),
+        may_squeeze ? kFullnessToFinish : 0);
+    if (!reservation.granted()) Mark("fill.waited_for_memory");
+  }
+  // What is pulled before the first answer is not reserved, so that takes plenty of room.
+  const bool may_begin =
+      !fill.bytes_whole && pool.Committed() + pool.Incoming() + pool.Awaited() < pool.Budget() / 2;
+  fill.waits_for_memory =
+      !reservation.granted() && !may_begin && now - fill.size_heard_at < kAnswerTimeout;
+  if (now >= fill.next_size_query_at) Ask(fill, now);
+}
+
+size_t FillReservations::CountCompleteCopies(const Fill& fill) const {
+  const Tablet* tablet = fills_.Lineage(fill);
+  return tablet == nullptr ? kCopies : context_.map.CountCompleteCopies(*tablet);
+}
+
+// Members are preferred, since a donor's copy does not follow the writes and deletions.
+void FillReservations::Ask(Fill& fill, Instant now) {
+  const Tablet* tablet = fills_.Lineage(fill);
+  if (tablet == nullptr) return;
+  Nodes holders;
+  for (const NodeId node : fill.live_holders) {
+    if (Includes(tablet->members, node) && !Includes(tablet->filling, node))
+      holders.push_back(node);
+  }
+  if (holders.empty()) holders = fill.live_holders;
+  if (holders.empty()) return;
+  context_.outbox.Send(holders[queries_sent_++ % holders.size()], SizeQuery{fill.tablet});
+  fill.next_size_query_at =
+      now + (fill.reservation->granted() ? kQueryIntervalOnceGranted : kQueryIntervalUntilGranted);
+}
+
+std::vector<CopySize> FillReservations::CopySizes() const {
+  std::vector<CopySize> sizes;
+  for (const auto& [first, size] : kept_as_donor_) sizes.push_back(size);
+  if (!fills_.AnyIncomplete()) return sizes;
+  const bool hit_the_limit = context_.clock.Now() < fills_.lacked_room_at() + kShortOfMemoryFor;
+  for (const auto& [ref, fill] : fills_.all()) {
+    if (fill.slots_incomplete == 0) continue;
+    const uint64_t whole = fill.bytes_whole.value_or(0);
+    sizes.push_back({.tablet = ref,
+                     .bytes_held = whole - fill.reservation->bytes(),
+                     .bytes_whole = whole,
+                     .lacks_memory = fill.waits_for_memory || hit_the_limit});
+  }
+  return sizes;
+}
+
+}  // namespace gimbal

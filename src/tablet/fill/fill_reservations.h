@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "tablet/fill/fill.h"
+
+namespace gimbal {
+
+// Reserves the memory for each of a shard's fills. A fill asks a holder of a complete copy how
+// large the tablet is, and reserves what this shard lacks of that.
+//
+// - A granted reservation lasts as long as its fill, and writes cannot take its memory.
+// - A fill whose reservation is refused stores no pulled records. It still follows the log and
+//   serves requests, and the coordinator looks for a server that has the room.
+// - While no holder answers, a fill goes on without a reservation. The holders may be of an older
+//   format, or the data may be lost, which only pulling can show.
+class FillReservations {
+ public:
+  FillReservations(Context& context, SlotTable& slots, Fills& fills)
+      : context_(context), slots_(slots), fills_(fills) {}
+
+  void OnQuery(NodeId from, const SizeQuery& query);
+  void OnReply(const SizeReply& reply);
+  // Measures the copies that this shard keeps as a donor of these tablets.
+  void OnMapChanged(std::span<const Tablet> changed);
+  // The shard has been installed as a member of this tablet.
+  void Begin(const TabletRef& tablet);
+  void Tick(Instant now);
+
+  // For the coordinator: the copies that this shard is filling, and those that it keeps as a donor.
+  std::vector<CopySize> CopySizes() const;
+
+ private:
+  // Grants its reservation if that fits now, and asks for its size if that is due.
+  void Review(Fill& fill, Instant now);
+  void Ask(Fill& fill, Instant now);
+  size_t CountCompleteCopies(const Fill& fill) const;
+  uint64_t BytesHeld(SlotRange slots) const;
+
+  Context& context_;
+  SlotTable& slots_;
+  Fills& fills_;
+  // By first slot.
+  std::map<Slot, CopySize> kept_as_donor_;
+  // Holders are asked in turn.
+  size_t queries_sent_ = 0;
+  Instant next_freeing_at_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,258 @@
+#include "tablet/fill/flow_controller.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+#include <functional>
+#include <random>
+
+namespace gimbal {
+namespace {
+
+using Purpose = FlowController::Purpose;
+
+// A link with a noisy round trip, whose queue is whatever the windows hold beyond its capacity.
+class Link : public Clock {
+ public:
+  explicit Link(size_t shards = 1) {
+    while (shards_.size() < shards) shards_.push_back({FlowController(*this)});
+  }
+
+  Instant Now() const override { return now_; }
+  WallMs WallNow() const override { return now_.time_since_epoch() / 1ms; }
+
+  struct Result {
+    double bytes_per_second = 0;
+    Duration mean_queue{};
+  };
+
+  Result Run(Duration time, double bytes_per_second) {
+    const double capacity = bytes_per_second * Seconds(kRoundTrip);
+    double bytes = 0;
+    double queue_seconds = 0;
+    for (const Instant end = now_ + time; now_ < end; now_ += kStep) {
+      double windows = 0;
+      for (Shard& shard : shards_) windows += static_cast<double>(Window(shard));
+      const double queue = std::max(windows - capacity, 0.0) / bytes_per_second;
+      for (Shard& shard : shards_) Probe(shard, queue);
+      bytes += std::min(windows, capacity) / Seconds(kRoundTrip) * Seconds(kStep);
+      queue_seconds += queue * Seconds(kStep);
+    }
+    return {bytes / Seconds(time),
+            Duration(static_cast<int64_t>(queue_seconds / Seconds(time) * 1e9))};
+  }
+
+  static constexpr Duration kRoundTrip = 1ms;
+  // An overloaded peer takes 50 ms to answer a probe.
+  bool peer_overloaded = false;
+
+ private:
+  static constexpr Duration kStep = 20us;
+
+  struct Shard {
+    FlowController flow;
+    Instant probe_sent_at;
+    Instant echo_at = Instant::max();
+  };
+
+  // The shard always wants more than its window, and has no requests of its own.
+  size_t Window(Shard& shard) {
+    LatencyWindow no_requests;
+    shard.flow.Advance(now_, no_requests, false);
+    shard.flow.NextPullBytes(Purpose::kMove, shard.flow.window_bytes());
+    return shard.flow.NextPullBytes(Purpose::kMove, 0) == 0 ? 0 : shard.flow.window_bytes();
+  }
+
+  void Probe(Shard& shard, double queue_seconds) {
+    if (now_ >= shard.echo_at) {
+      shard.echo_at = Instant::max();
+      shard.flow.OnEcho(shard.probe_sent_at, peer_overloaded, now_);
+    }
+    if (!shard.flow.TakeProbe(now_, Window(shard))) return;
+    if (peer_overloaded) queue_seconds += 0.05;
+    shard.probe_sent_at = now_;
+    shard.echo_at =
+        now_ + kRoundTrip + Duration(static_cast<int64_t>((queue_seconds + noise_(random_)) * 1e9));
+  }
+
+  Instant now_;
+  std::deque<Shard> shards_;
+  std::mt19937 random_{1};
+  std::exponential_distribution<double> noise_{1 / 300e-6};
+};
+
+TEST(FlowController, FillsALinkWithoutAQueue) {
+  const auto result = Link().Run(10s, 200e6);
+  EXPECT_GT(result.bytes_per_second, 150e6);
+  EXPECT_LT(result.mean_queue, Link::kRoundTrip / 2);
+}
+
+TEST(FlowController, FollowsALinkThatSlowsDownAndRecovers) {
+  Link link;
+  link.Run(3s, 200e6);
+  link.Run(200ms, 20e6);
+  const auto slow = link.Run(5s, 20e6);
+  EXPECT_GT(slow.bytes_per_second, 15e6);
+  EXPECT_LT(slow.mean_queue, Link::kRoundTrip / 2);
+
+  link.Run(1s, 200e6);
+  EXPECT_GT(link.Run(5s, 200e6).bytes_per_second, 150e6);
+}
+
+TEST(FlowController, ShardsDoNotTakeEachOthersQueueForNormal) {
+  Link link(2);
+  link.Run(2s, 200e6);
+  link.Run(20s, 20e6);
+  const auto slow = link.Run(10s, 20e6);
+  EXPECT_GT(slow.bytes_per_second, 15e6);
+  EXPECT_LT(slow.mean_queue, Link::kRoundTrip / 2);
+}
+
+TEST(FlowController, NeverStopsAltogether) {
+  EXPECT_GT(Link().Run(10s, 1e6).bytes_per_second, 0.9e6);
+}
+
+TEST(FlowController, DoesNotTakeAnOverloadedPeersDelayForTheLinks) {
+  Link link;
+  link.peer_overloaded = true;
+  EXPECT_LT(link.Run(10s, 200e6).mean_queue, Link::kRoundTrip / 2);
+}
+
+// Shards on one machine, whose requests are slowed by the bulk data of them all.
+class Machine : public Clock {
+ public:
+  explicit Machine(size_t shards = 1) {
+    while (shards_.size() < shards) shards_.push_back({FlowController(*this)});
+  }
+
+  Instant Now() const override { return now_; }
+  WallMs WallNow() const override { return now_.time_since_epoch() / 1ms; }
+
+  struct Result {
+    double bytes_per_second = 0;
+    Duration p99{};
+  };
+
+  Result Run(Duration time, std::optional<Purpose> purpose) {
+    LatencyWindow all;
+    double bytes = 0;
+    for (const Instant end = now_ + time; now_ < end; now_ += kStep) {
+      double step_bytes = 0;
+      const bool has_data = random_() % steps_per_burst == 0;
+      for (Shard& shard : shards_) {
+        shard.flow.Advance(now_, shard.requests, never_idle);
+        for (int i = 0; i < kChunksPerStepMax; ++i) {
+          if (!purpose || !has_data || shard.flow.ReadyAt(*purpose, now_) > now_) break;
+          shard.flow.Spend(kChunkBytes);
+          step_bytes += kChunkBytes;
+        }
+      }
+      bytes += step_bytes;
+      recent_rate_ += (step_bytes / Seconds(kStep) - recent_rate_) / 10;
+      const double slowness = 1 + recent_rate_ / rate_that_doubles_latency;
+      for (Shard& shard : shards_) {
+        const Duration stall = random_() % 1000 < stalls_per_1000_steps ? 5ms : 0ms;
+        for (int i = 0; i < 10; ++i) {
+          const auto latency =
+              stall + std::chrono::round<Duration>(mean_latency * slowness * spread_(random_));
+          shard.requests.Record(latency);
+          all.Record(latency);
+        }
+      }
+    }
+    return {bytes / Seconds(time), *all.TakeP99()};
+  }
+
+  static constexpr double kRateMax = 2.6e9;
+
+  // Data comes to the shard in bursts of at most 256 KB, one in this many steps.
+  unsigned steps_per_burst = 1;
+  Duration mean_latency = 100us;
+  double rate_that_doubles_latency = 1e9;
+  unsigned stalls_per_1000_steps = 0;
+  bool never_idle = false;
+
+ private:
+  static constexpr Duration kStep = 100us;
+  static constexpr int kChunkBytes = 32 * 1024;
+  static constexpr int kChunksPerStepMax = 8;
+
+  struct Shard {
+    FlowController flow;
+    LatencyWindow requests;
+  };
+
+  Instant now_;
+  std::deque<Shard> shards_;
+  double recent_rate_ = 0;
+  std::mt19937 random_{1};
+  std::exponential_distribution<double> spread_;
+};
+
+TEST(FlowController, FindsTheRateThatRequestsCanBear) {
+  for (const double harmful_rate : {100e6, 1e9, 5e9}) {
+    for (const size_t shards : {1, 4}) {
+      Machine machine(shards);
+      machine.rate_that_doubles_latency = harmful_rate * static_cast<double>(shards);
+      const Duration before = machine.Run(1s, std::nullopt).p99;
+      const auto during = machine.Run(20s, Purpose::kMove);
+      EXPECT_LT(during.p99, before * 1.4) << harmful_rate << " with " << shards;
+      EXPECT_GT(during.bytes_per_second, machine.rate_that_doubles_latency / 10);
+    }
+  }
+}
+
+TEST(FlowController, IsNotHeldDownByStallsThatItDidNotCause) {
+  Machine machine;
+  machine.rate_that_doubles_latency = 1e12;
+  machine.stalls_per_1000_steps = 10;
+  machine.Run(1s, std::nullopt);
+  EXPECT_GT(machine.Run(5s, Purpose::kMove).bytes_per_second, Machine::kRateMax / 2);
+}
+
+TEST(FlowController, IsNotHeldDownByStallsWhenDataComesInBursts) {
+  Machine machine;
+  machine.rate_that_doubles_latency = 1e12;
+  machine.stalls_per_1000_steps = 8;
+  machine.steps_per_burst = 50;
+  machine.Run(1s, std::nullopt);
+  EXPECT_GT(machine.Run(20s, Purpose::kMove).bytes_per_second, Machine::kRateMax / 50 / 2);
+}
+
+TEST(FlowController, LearnsThatAMoveHasChangedWhatIsNormal) {
+  Machine machine;
+  machine.rate_that_doubles_latency = 1e12;
+  machine.Run(1s, std::nullopt);
+  machine.mean_latency *= 2;
+  machine.Run(500ms, Purpose::kMove);
+  EXPECT_GT(machine.Run(400ms, Purpose::kMove).bytes_per_second, Machine::kRateMax / 2);
+}
+
+TEST(FlowController, DoesNotTakeAShardThatIsNeverIdleButQuickForOverloaded) {
+  Machine machine;
+  machine.rate_that_doubles_latency = 1e12;
+  machine.never_idle = true;
+  machine.Run(1s, std::nullopt);
+  EXPECT_GT(machine.Run(2s, Purpose::kMove).bytes_per_second, Machine::kRateMax / 2);
+}
+
+TEST(FlowController, NeverLearnsAnOverloadAndNeverStopsForOne) {
+  Machine machine;
+  const Duration before = machine.Run(1s, std::nullopt).p99;
+  machine.never_idle = true;
+  machine.mean_latency = 50ms;
+  machine.Run(2s, std::nullopt);
+  const double move = machine.Run(5s, Purpose::kMove).bytes_per_second;
+  const double repair = machine.Run(5s, Purpose::kRepair).bytes_per_second;
+  EXPECT_GT(move, 5e6);
+  EXPECT_LT(move, 10e6);
+  EXPECT_GT(repair, 4 * move);
+
+  machine.never_idle = false;
+  machine.mean_latency = 100us;
+  EXPECT_LT(machine.Run(500ms, Purpose::kMove).p99, before * 1.4);
+}
+
+}  // namespace
+}  // namespace gimbal

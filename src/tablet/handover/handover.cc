@@ -1,0 +1,106 @@
+#include "tablet/handover/handover.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+#include "wire/timing.h"
+
+namespace gimbal {
+namespace {
+
+constexpr Duration kSealPatience = 10ms;
+
+// A move's target faults its first pages in before the requests come: the burst in which it does
+// can hold up the whole process for milliseconds. A repair does not wait.
+constexpr size_t kWarmBytes = 4 * 1024 * 1024;
+constexpr Duration kWarmingMax = 40ms;
+
+}  // namespace
+
+Handover::Handover(Context& context, Peers& peers, Tablet proposal)
+    : context_(context),
+      peers_(peers),
+      proposal_(std::move(proposal)),
+      began_(context.clock.Now()) {
+  Mark("handover.began");
+  for (const Membership& membership : proposal_.history) {
+    for (const NodeId member : membership.members) {
+      if (!Includes(earlier_, member)) earlier_.push_back(member);
+    }
+  }
+  // This also opens the connections, outside the pause.
+  peers_.PingSoon(proposal_.members);
+  peers_.PingSoon(earlier_);
+}
+
+void Handover::OnSealed(NodeId from, const Sealed& sealed) {
+  if (!Includes(earlier_, from)) return;
+  CountDownPromises(context_.clock.Now());
+  answers_.emplace(from, sealed.tails);
+}
+
+// A promise runs out while the other answers are awaited, too.
+void Handover::CountDownPromises(Instant now) {
+  const Duration passed = now - std::exchange(counted_down_to_, now);
+  for (auto& [member, tails] : answers_) {
+    for (LogTail& tail : tails) {
+      for (OpenPromise& promise : tail.promises) {
+        promise.remaining = std::max(promise.remaining - passed, Duration{});
+      }
+    }
+  }
+}
+
+bool Handover::NeedsWarming(Instant now) const {
+  return proposal_.move != MoveId{} && Includes(proposal_.filling, context_.self) &&
+         now - began_ < kWarmingMax && !context_.store.Warm(kWarmBytes);
+}
+
+// Seals stop the old epoch, so they wait until there is a prospect of starting the new one.
+bool Handover::MaySeal() const {
+  const auto answered = [&](NodeId member) { return peers_.HasAnswered(member, began_); };
+  return std::ranges::all_of(proposal_.members, answered) &&
+         (earlier_.empty() || proposal_.accept_loss || std::ranges::any_of(earlier_, answered));
+}
+
+// An answer can be megabytes. It is lost, and not just slow, if a later ping's has got through.
+void Handover::SendSeals(Instant now) {
+  for (const NodeId member : earlier_) {
+    if (answers_.contains(member)) continue;
+    const auto [sent, first] = seals_sent_at_.emplace(member, now);
+    const Instant overdue = sent->second + kSealPatience;
+    if (!first && (now < overdue || !peers_.HasAnswered(member, overdue))) continue;
+    sent->second = now;
+    context_.outbox.Send(member, Seal{ref()});
+  }
+}
+
+// One answer from each epoch is safe, but every member that answers is one whose promises need
+// not be waited out, and the old owner's log is the longest.
+// One that the coordinator cannot hear, and so calls down, may well be answering here.
+bool Handover::WorthWaitingFor(NodeId earlier) const {
+  if (answers_.contains(earlier) || peers_.IsSilent(earlier)) return false;
+  return context_.map.IsLive(earlier.server) ||
+         peers_.HasAnswered(earlier, context_.clock.Now() - 2 * kPingInterval);
+}
+
+std::optional<Install> Handover::Advance(Instant now) {
+  if (!sealing_began_) {
+    warming_ = NeedsWarming(now);
+    if (warming_ || !MaySeal()) return std::nullopt;
+    Mark("handover.sealing");
+    sealing_began_ = now;
+  }
+  SendSeals(now);
+  if (std::ranges::any_of(earlier_, [&](NodeId member) { return WorthWaitingFor(member); })) {
+    return std::nullopt;
+  }
+  CountDownPromises(now);
+  auto tails = ChooseLog(proposal_, answers_);
+  if (!tails) return std::nullopt;
+  Mark("handover.chose_a_log");
+  return Install{ref(), proposal_.members, std::move(*tails)};
+}
+
+}  // namespace gimbal

@@ -1,0 +1,104 @@
+#include "tablet/handover/log_choice.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include "base/marks.h"
+#include "wire/timing.h"
+
+namespace gimbal {
+namespace {
+
+// Cuts the proposal wherever the history or an answer changes, as after a merge.
+std::vector<SlotRange> Pieces(const Tablet& proposal, const SealAnswers& answers) {
+  std::set<Slot> lasts{proposal.slots.last};
+  for (const Membership& earlier : proposal.history) {
+    if (earlier.slots.Overlaps(proposal.slots)) {
+      lasts.insert(earlier.slots.Intersect(proposal.slots).last);
+    }
+  }
+  for (const auto& [node, tails] : answers) {
+    for (const LogTail& tail : tails) lasts.insert(tail.slots.last);
+  }
+  std::vector<SlotRange> pieces;
+  Slot first = proposal.slots.first;
+  for (const Slot last : lasts) {
+    pieces.push_back({first, last});
+    first = last + 1;
+  }
+  return pieces;
+}
+
+const LogTail& TailAt(const std::vector<LogTail>& tails, Slot slot) {
+  return *std::ranges::partition_point(tails,
+                                       [&](const LogTail& t) { return t.slots.last < slot; });
+}
+
+// Any of an epoch's logs is safe; the longest abandons no write that a client is waiting for.
+auto Length(const LogTail& tail) {
+  Version last = tail.commit;
+  for (const Entry& entry : tail.pending) last = std::max(last, entry.version);
+  return std::tuple(tail.installed, last, tail.commit);
+}
+
+LogTail Narrow(const LogTail& tail, SlotRange piece, const SealAnswers& answers) {
+  LogTail narrow{.slots = piece, .installed = tail.installed, .commit = tail.commit};
+  for (const Entry& entry : tail.pending) {
+    if (piece.Contains(entry.slot) && !Planted("handover.drops_pending_entries")) {
+      narrow.pending.push_back(entry);
+    }
+  }
+  for (const OpenPromise& promise : tail.promises) {
+    if (!answers.contains(promise.holder)) narrow.promises.push_back(promise);
+  }
+  return narrow;
+}
+
+// Nothing links this epoch to the data before it, so every member starts an empty copy and takes
+// what the donors still have.
+LogTail TailAfterLoss(const Tablet& proposal, SlotRange piece, const Membership& lost) {
+  Mark("handover.accepted_a_lost_log");
+  LogTail tail{.slots = piece,
+               .commit = Version{static_cast<uint64_t>(StartOf(proposal.epoch)) - 1}};
+  for (const NodeId member : lost.members) {
+    tail.promises.push_back({member, kPromise + kPromiseMargin});
+  }
+  return tail;
+}
+
+std::optional<LogTail> ChooseForPiece(const Tablet& proposal, SlotRange piece,
+                                      const SealAnswers& answers) {
+  for (const Membership& earlier : proposal.history) {
+    if (!earlier.slots.Contains(piece)) continue;
+    const LogTail* best = nullptr;
+    for (const NodeId member : earlier.members) {
+      const auto answer = answers.find(member);
+      if (answer == answers.end()) continue;
+      const LogTail& tail = TailAt(answer->second, piece.first);
+      if (best == nullptr || Length(tail) > Length(*best)) best = &tail;
+    }
+    if (best == nullptr) {
+      if (Planted("handover.skips_an_unsealed_epoch")) continue;
+      if (proposal.accept_loss) return TailAfterLoss(proposal, piece, earlier);
+      return std::nullopt;
+    }
+    if (best->installed >= earlier.epoch) return Narrow(*best, piece, answers);
+    Mark("handover.fell_back");
+  }
+  return LogTail{.slots = piece};  // No epoch has ever served.
+}
+
+}  // namespace
+
+std::optional<std::vector<LogTail>> ChooseLog(const Tablet& proposal, const SealAnswers& answers) {
+  std::vector<LogTail> tails;
+  for (const SlotRange piece : Pieces(proposal, answers)) {
+    auto tail = ChooseForPiece(proposal, piece, answers);
+    if (!tail) return std::nullopt;
+    tails.push_back(std::move(*tail));
+  }
+  return tails;
+}
+
+}  // namespace gimbal

@@ -1,0 +1,74 @@
+#include "tablet/log/admission.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+// A claim costs a round trip, so it also covers the writes that follow.
+constexpr uint64_t kAllowancesPerClaim = 4;
+
+}  // namespace
+
+Admission::Verdict Admission::Admit(Demand demand, size_t uncommitted) {
+  if (demand.bytes == 0) return Verdict::kNow;
+  const Verdict verdict = AdmitWithinRoom(demand.bytes, uncommitted);
+  if (verdict != Verdict::kNoRoom || !demand.deletes) return verdict;
+  if (overdraft_ + demand.bytes > overdraft_max_ && !Planted("admission.overdraft_has_no_bound")) {
+    return verdict;
+  }
+  Mark("owner.overdrew_for_a_deletion");
+  overdraft_ += demand.bytes;
+  return Verdict::kNow;
+}
+
+Room Admission::LeastRoom() const {
+  Room least = members_.front().room;
+  for (const Member& member : members_) {
+    least = {std::min(least.bytes, member.room.bytes),
+             std::min(least.allowance, member.room.allowance)};
+  }
+  return least;
+}
+
+Admission::Verdict Admission::AdmitWithinRoom(size_t bytes, size_t uncommitted) {
+  const Room least = LeastRoom();
+  if (uncommitted + bytes <= least.allowance) return Verdict::kNow;
+  if (awaited_) return Verdict::kLater;
+  if (bytes <= claim_.bytes) {
+    claim_.bytes -= bytes;
+    used_ = true;
+    return Verdict::kNow;
+  }
+  if (bytes > least.bytes + claim_.bytes) return Verdict::kNoRoom;
+  Mark("owner.claimed_room");
+  Claim(bytes + kAllowancesPerClaim * least.allowance);
+  return Verdict::kLater;
+}
+
+void Admission::Claim(uint64_t bytes) {
+  claim_ = {claim_.id + 1, bytes};
+  awaited_ = used_ = bytes > 0;
+}
+
+bool Admission::OnGranted(size_t member, const RoomClaim& granted) {
+  if (granted.id != claim_.id) return false;
+  members_[member].granted = granted;
+  if (!awaited_) return false;
+  claim_.bytes = std::min(claim_.bytes, granted.bytes);
+  awaited_ = std::ranges::any_of(members_, [&](auto& any) { return any.granted.id != claim_.id; });
+  return !awaited_;
+}
+
+void Admission::Tick() {
+  if (overdraft_ > 0 && LeastRoom().bytes > 0) overdraft_ = 0;
+  const bool holds_any = std::ranges::any_of(members_, [&](const Member& member) {
+    return member.granted.id == claim_.id && member.granted.bytes > 0;
+  });
+  if (!awaited_ && !std::exchange(used_, false) && holds_any) Claim(0);
+}
+
+}  // namespace gimbal

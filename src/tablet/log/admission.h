@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+
+#include "wire/log_messages.h"
+
+namespace gimbal {
+
+// What an entry asks of each member's memory.
+struct Demand {
+  // The most that storing it can add, index included.
+  size_t bytes = 0;
+  // It only deletes stored keys, with at most one ONCE record for each.
+  bool deletes = false;
+};
+
+// An owner's account of its members' memory. Many owners write to one server, and none sees what
+// the others have on the way. So each may use only a small allowance unasked; for more it makes a
+// claim, and waits for every member to set the room aside.
+//
+// Deleting a stored key must be possible when the members are full. Mostly that adds nothing, but
+// the ONCE record of a deletion can be larger than the value that goes. Such entries may take a
+// bounded overdraft, which is renewed only once every member has room again.
+class Admission {
+ public:
+  enum class Verdict { kNow, kLater, kNoRoom };
+
+  // Members are numbered as in their tablet.
+  Admission(size_t members, size_t overdraft_max)
+      : members_(members), overdraft_max_(overdraft_max) {}
+
+  // For an entry behind `uncommitted` bytes of others. After kNow it must be ordered.
+  Verdict Admit(Demand demand, size_t uncommitted);
+
+  // What the members should keep set aside, beyond the entries that are ordered.
+  const RoomClaim& claim() const { return claim_; }
+  bool AwaitsClaim() const { return awaited_; }
+  bool HasAnswered(size_t member) const { return members_[member].granted.id == claim_.id; }
+
+  void OnRoom(size_t member, const Room& room) { members_[member].room = room; }
+  // Returns whether this was the last answer that writes were waiting for.
+  bool OnGranted(size_t member, const RoomClaim& granted);
+
+  // Gives up a claim that has not been used since the last call.
+  void Tick();
+
+ private:
+  struct Member {
+    Room room{std::numeric_limits<uint64_t>::max(), std::numeric_limits<uint64_t>::max()};
+    RoomClaim granted;
+  };
+
+  Room LeastRoom() const;
+  Verdict AdmitWithinRoom(size_t bytes, size_t uncommitted);
+  void Claim(uint64_t bytes);
+
+  absl::InlinedVector<Member, 4> members_;
+  size_t overdraft_max_;
+  size_t overdraft_ = 0;
+  RoomClaim claim_;
+  bool awaited_ = false;
+  bool used_ = false;
+};
+
+}  // namespace gimbal

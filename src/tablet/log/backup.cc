@@ -1,0 +1,56 @@
+#include "tablet/log/backup.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+// A handover carries all that is not known to be committed, so with more than this the commit point
+// is worth a message of its own.
+constexpr size_t kPendingBytesInDoubtMax = 32 * 1024;
+
+}  // namespace
+
+void Backup::OnAppend(const Append& append) {
+  if (append.previous > last()) gap_ = true;
+  for (const EntryView& entry : append.entries) {
+    if (entry.version != Next(last()) || !ref().slots.Contains(entry.slot)) continue;
+    Add({entry.slot, entry.version, std::string(entry.records)});
+  }
+  // Only news of a commit, with nothing left to acknowledge, goes unanswered.
+  ack_due_ |= !append.entries.empty() || append.commit < append.previous || append.wants_ack;
+  if (append.commit <= last()) commit_due_ = std::max(commit_due_, append.commit);
+  // The claim no longer covers the entries in a gap, which are still on their way.
+  if (append.previous <= last() || Planted("backup.takes_a_claim_past_a_gap"))
+    Reserve(append.claim);
+}
+
+void Backup::AskForCommit() {
+  if (std::exchange(asked_at_last_, last()) == last()) return;
+  wants_commit_ = ack_due_ = true;
+}
+
+void Backup::Flush() {
+  CommitThrough(commit_due_);
+  Reserve(granted());
+  if (log().bytes() > kPendingBytesInDoubtMax) AskForCommit();
+  if (!std::exchange(ack_due_, false)) return;
+  context_.outbox.Send(members().front(), Ack{.tablet = ref(),
+                                              .through = last(),
+                                              .room = context_.OwnRoom(),
+                                              .granted = granted(),
+                                              .wants_commit = std::exchange(wants_commit_, false),
+                                              .gap = std::exchange(gap_, false)});
+}
+
+void Backup::Tick(Instant /*now*/) {
+  // No later entry has come to carry the commit point.
+  const bool quiet = std::exchange(last_at_tick_, last()) == last();
+  if (quiet && !log().empty()) wants_commit_ = ack_due_ = true;
+}
+
+}  // namespace gimbal

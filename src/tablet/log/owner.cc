@@ -1,0 +1,180 @@
+#include "tablet/log/owner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+// Only a broken connection loses messages, so reminders can be slow.
+constexpr Duration kReminderInterval = 40ms;
+
+// All tablets together may overdraw by a 256th of the budget, and each by a few ONCE records.
+size_t OverdraftMax(const MemoryPool& pool, SlotRange slots) {
+  constexpr size_t kBudgetShare = 256;
+  constexpr size_t kBytesMin = 256;
+  return std::max(pool.Budget() / kBudgetShare * slots.Size() / kSlotCount, kBytesMin);
+}
+
+}  // namespace
+
+Owner::Owner(Context& context, SlotTable& slots, Install install, Nodes earlier,
+             Instant sealing_began)
+    : Replica(context, slots, install),
+      admission_(install.members.size(), OverdraftMax(context.pool, install.tablet.slots)),
+      install_(std::move(install)),
+      earlier_(std::move(earlier)),
+      sealing_began_(sealing_began) {
+  const Instant now = context.clock.Now();
+  for (const NodeId member : members()) {
+    if (!Includes(earlier_, member)) earlier_.push_back(member);
+    if (member == context.self) continue;
+    followers_.push_back({.node = member, .sent = last(), .waiting_since = now});
+    context.outbox.Send(member, *install_);
+  }
+}
+
+bool Owner::CanOrder() const {
+  return !draining_ && log().bytes() < kPendingBytesMax && SequenceOf(last()) < kSequenceMax;
+}
+
+Admission::Verdict Owner::Admit(Demand demand) {
+  admission_.OnRoom(0, context_.OwnRoom());
+  return admission_.Admit(demand, log().bytes());
+}
+
+void Owner::OnGranted(size_t member, const RoomClaim& granted) {
+  if (admission_.OnGranted(member, granted)) context_.events.OnChanged(ref().slots);
+}
+
+bool Owner::IsUpToDate(const Follower& follower) const {
+  return follower.acked == last() && admission_.HasAnswered(NumberOf(follower));
+}
+
+Owner::Follower* Owner::Find(NodeId node) {
+  const auto found = std::ranges::find(followers_, node, &Follower::node);
+  return found == followers_.end() ? nullptr : &*found;
+}
+
+void Owner::OnRoom(NodeId from, const Room& room) {
+  if (Follower* follower = Find(from)) admission_.OnRoom(NumberOf(*follower), room);
+}
+
+void Owner::OnPong(NodeId from, Instant ping_sent_at) {
+  if (Follower* follower = Find(from)) follower->answered_ping_at = ping_sent_at;
+}
+
+void Owner::OnAck(NodeId from, const Ack& ack) {
+  Follower* follower = Find(from);
+  if (follower == nullptr || ack.through > last() || EpochOf(ack.through) != ref().epoch) return;
+  const Instant now = context_.clock.Now();
+  admission_.OnRoom(NumberOf(*follower), ack.room);
+  OnGranted(NumberOf(*follower), ack.granted);
+  if (ack.through > follower->acked) {
+    follower->acked = ack.through;
+    follower->sent = std::max(follower->sent, ack.through);
+    follower->waiting_since = now;
+  }
+  if (ack.wants_commit) {
+    follower->wants_commit = true;
+    follower->commit_sent = {};
+  }
+  // Every Append behind a lost one reports the same gap; resend once for them all.
+  if (ack.gap && now - kReminderInterval >= follower->rewound_at) {
+    Mark("owner.resent_entries");
+    follower->sent = follower->acked;
+    follower->rewound_at = now;
+  }
+}
+
+Version Owner::CommitDue() const {
+  Version everywhere = last();
+  for (const Follower& follower : followers_) {
+    everywhere = std::min(everywhere, follower.acked);
+    if (Planted("owner.commits_on_one_ack") && HasStarted()) break;
+  }
+  return everywhere;
+}
+
+void Owner::Commit() {
+  const Version everywhere = CommitDue();
+  if (everywhere <= commit()) return;
+  const bool starting = !HasStarted();
+  if (starting && !promises().InheritedHaveRunOut(context_.clock.Now())) {
+    Mark("owner.waited_for_old_promises");
+    return;
+  }
+  const bool was_full = !CanOrder();
+  CommitThrough(everywhere);
+  if (starting) AnnounceStart();
+  draining_ = was_full && log().bytes() > kPendingBytesMax / 2;
+  if ((was_full && !draining_) || starting) context_.events.OnChanged(ref().slots);
+}
+
+void Owner::AnnounceStart() {
+  Mark("owner.started");
+  handover_time_ = context_.clock.Now() - sealing_began_;
+  for (const LogTail& tail : install_->tails) {
+    if (tail.installed == Epoch{}) continue;  // No log, so nothing is known.
+    Outcome outcome{.tablet = {tail.slots, ref().epoch}, .commit = tail.commit};
+    for (const Entry& entry : tail.pending) outcome.inherited.push_back(entry.version);
+    for (const NodeId node : earlier_) context_.outbox.Send(node, outcome);
+  }
+  install_.reset();
+  context_.events.OnNews();
+}
+
+void Owner::Flush() {
+  Commit();
+  Reserve(admission_.claim());
+  OnGranted(0, granted());
+  for (Follower& follower : followers_) {
+    const bool commit_due = follower.wants_commit && follower.commit_sent < commit();
+    const bool claim_due = follower.claim_sent < admission_.claim().id;
+    if (follower.sent < last() || commit_due || claim_due) SendEntries(follower);
+  }
+}
+
+void Owner::SendEntries(Follower& follower) {
+  if (follower.sent == follower.acked) follower.waiting_since = context_.clock.Now();
+  Message message;
+  auto& append = message.emplace<Append>();
+  append.tablet = ref();
+  append.commit = commit();
+  append.previous = follower.sent;
+  append.claim = admission_.claim();
+  append.wants_ack = !admission_.HasAnswered(NumberOf(follower));
+  const auto unsent =
+      std::min(SequenceOf(last()) - SequenceOf(follower.sent), log().entries().size());
+  for (auto entry = log().entries().end() - static_cast<ptrdiff_t>(unsent);
+       entry != log().entries().end(); ++entry) {
+    append.entries.push_back({entry->slot, entry->version, entry->records});
+  }
+  context_.outbox.Send(follower.node, message);
+  follower.sent = last();
+  follower.commit_sent = commit();
+  follower.claim_sent = append.claim.id;
+  if (commit() >= follower.acked) follower.wants_commit = false;
+}
+
+void Owner::Tick(Instant now) {
+  admission_.Tick();
+  for (Follower& follower : followers_) {
+    if (IsUpToDate(follower) || now - follower.waiting_since < kReminderInterval) continue;
+    // An Install can be megabytes. It is lost, and not just slow, if a later ping has got through.
+    const bool installed = follower.acked != Version{};
+    if (!installed && follower.answered_ping_at < follower.waiting_since) continue;
+    follower.waiting_since = now;
+    if (!installed) {
+      context_.outbox.Send(follower.node, *install_);
+    } else {
+      // Only what is new, so that a slow link is not sent everything twice. The answer tells of any
+      // gap.
+      SendEntries(follower);
+    }
+  }
+}
+
+}  // namespace gimbal

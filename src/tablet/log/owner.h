@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "tablet/log/admission.h"
+#include "tablet/log/replica.h"
+
+namespace gimbal {
+
+// The member that orders writes, and commits each when every backup has it.
+class Owner final : public Replica {
+ public:
+  // `earlier` are the members of the epochs that this one succeeds, whose seals were sent at
+  // `sealing_began`.
+  Owner(Context& context, SlotTable& slots, Install install, Nodes earlier, Instant sealing_began);
+
+  // False from when too much is uncommitted until half of that has committed, so that the writes
+  // which wait are not all woken by every commit. Also false once the epoch's versions are used up.
+  bool CanOrder() const;
+  // Admit() would answer kLater for anything beyond the allowance.
+  bool AwaitsClaim() const { return admission_.AwaitsClaim(); }
+  // Whether every member has memory for an entry. After kLater, OnChanged() says when to ask again.
+  Admission::Verdict Admit(Demand demand);
+  // The entry's version must be Next(last()).
+  void Order(Entry entry) { Add(std::move(entry)); }
+
+  void OnAck(NodeId from, const Ack& ack);
+  void OnRoom(NodeId from, const Room& room);
+  void OnPong(NodeId from, Instant ping_sent_at);
+
+  void Flush() override;
+  void Tick(Instant now) override;
+
+  Duration handover_time() const { return handover_time_; }
+  bool IsWorn() const { return SequenceOf(last()) > kSequenceMax / 2; }
+
+ private:
+  struct Follower {
+    NodeId node;
+    Version acked{};  // Nothing until it is installed.
+    Version sent{};
+    Version commit_sent{};
+    bool wants_commit = false;
+    uint64_t claim_sent = 0;
+    // When it last acknowledged something, had nothing to, or was reminded.
+    Instant waiting_since;
+    Instant answered_ping_at = Instant::min();
+    Instant rewound_at = Instant::min();
+  };
+
+  Follower* Find(NodeId node);
+  size_t NumberOf(const Follower& follower) const { return 1 + (&follower - followers_.data()); }
+  bool IsUpToDate(const Follower& follower) const;
+  void OnGranted(size_t member, const RoomClaim& granted);
+  void SendEntries(Follower& follower);
+  Version CommitDue() const override;
+  void Commit();
+  void AnnounceStart();
+
+  absl::InlinedVector<Follower, 3> followers_;
+  Admission admission_;
+  // The log was full, and is not yet half empty.
+  bool draining_ = false;
+  // Kept until the epoch starts, to be repeated.
+  std::optional<Install> install_;
+  Nodes earlier_;
+  Instant sealing_began_;
+  Duration handover_time_{};
+};
+
+}  // namespace gimbal

@@ -1,0 +1,189 @@
+#include "tablet/log/peers.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+#include "wire/timing.h"
+
+namespace gimbal {
+namespace {
+
+constexpr int kUnansweredPingsMax = kSuspicion / kPingInterval;
+
+constexpr size_t kProbedServers = 3;
+
+// Ticks come a little early or late; a ping should not slip by a whole one.
+constexpr Duration kPingSlack = 5ms;
+
+}  // namespace
+
+void Peers::Need(const Nodes& nodes) {
+  for (const NodeId node : nodes) {
+    if (node != context_.self) peers_[node].needed = true;
+  }
+}
+
+void Peers::Refresh() {
+  for (auto& [node, peer] : peers_) peer.needed = false;
+  for (const Replica& replica : replicas_.All()) Need(replica.members());
+  for (const Tablet& tablet : context_.map.tablets()) {
+    // Its requests wait on the donors, so the coordinator must learn if it cannot reach them.
+    if (tablet.Owner() == context_.self && tablet.filling.size() == tablet.members.size()) {
+      Need(tablet.donors);
+    }
+    if (tablet.started || !Includes(tablet.members, context_.self)) continue;
+    Need(tablet.members);
+    if (tablet.Owner() != context_.self) continue;
+    for (const Membership& earlier : tablet.history) Need(earlier.members);
+  }
+  std::erase_if(peers_, [&](const auto& at) {
+    const auto& [node, peer] = at;
+    return !peer.needed && !(peer.silent && context_.map.IsLive(node.server));
+  });
+  ChooseProbed();
+}
+
+void Peers::ChooseProbed() {
+  const auto before = std::exchange(probed_at_, {});
+  if (!replicas_.All().empty() || context_.map.tablets().empty()) return;
+  const auto& servers = context_.map.servers();
+  auto next = servers.upper_bound(context_.self.server);
+  for (size_t i = 0; i < servers.size() && probed_at_.size() < kProbedServers; ++i, ++next) {
+    if (next == servers.end()) next = servers.begin();
+    const auto& [id, server] = *next;
+    if (id == context_.self.server || server.state == ServerState::kDown) continue;
+    const NodeId node{id, static_cast<uint16_t>(context_.self.shard % server.shards)};
+    probed_at_[node] = before.contains(node) ? before.at(node) : Instant::min();
+  }
+}
+
+void Peers::PingSoon(const Nodes& nodes) {
+  Need(nodes);
+  for (const NodeId node : nodes) {
+    if (node != context_.self) peers_[node].ping_soon = any_ping_soon_ = true;
+  }
+}
+
+void Peers::SendPing(NodeId to, Peer& peer, Instant now) {
+  Ping ping{.sent_at = now, .map_version = context_.map.version()};
+  for (const Replica& replica : replicas_.All()) {
+    if (Includes(replica.members(), to)) ping.tablets.push_back(replica.ref());
+  }
+  context_.outbox.Send(to, ping);
+  peer.ping_soon = false;
+}
+
+void Peers::OnPing(NodeId from, const Ping& ping) {
+  const Instant now = context_.clock.Now();
+  Pong pong{ping.sent_at, context_.map.version(), context_.OwnRoom()};
+  for (const TabletRef& tablet : ping.tablets) {
+    Replica* replica = replicas_.Find(tablet);
+    if (replica == nullptr || !Includes(replica->members(), from)) {
+      if (Planted("promise.given_when_sealed")) pong.promised.push_back(tablet);
+      continue;
+    }
+    // It is unlikely to hear this answer either, and its successor would wait the promise out.
+    if (IsSilent(from)) continue;
+    replica->promises().Give(from, now);
+    pong.promised.push_back(tablet);
+    // It has just been installed, perhaps after this shard first asked.
+    if (!replica->promises().EverHeldFrom(from)) PingSoon({from});
+  }
+  context_.outbox.Send(from, pong);
+}
+
+void Peers::OnPong(NodeId from, const Pong& pong) {
+  const auto found = peers_.find(from);
+  const Instant now = context_.clock.Now();
+  if (pong.ping_sent_at > now || (found == peers_.end() && !probed_at_.contains(from))) return;
+  const Duration round_trip = now - std::max(pong.ping_sent_at, now - kSuspicion);
+  link_counts_[from.server].Add({.pings = 1, .ping_us = static_cast<uint64_t>(round_trip / 1us)});
+  if (found == peers_.end()) return;
+  Peer& peer = found->second;
+  peer.answered_ping_at = std::max(peer.answered_ping_at, pong.ping_sent_at);
+  peer.unanswered = 0;
+  peer.room = pong.room;
+  if (round_trip < kSuspicion) round_trips_.Record(round_trip);
+  if (std::exchange(peer.silent, false)) {
+    context_.events.OnChanged(kAllSlots);
+    context_.events.OnNews();
+  }
+  for (const TabletRef& tablet : pong.promised) {
+    Replica* replica = replicas_.Find(tablet);
+    if (replica == nullptr) continue;
+    const bool held = replica->promises().HoldsAll(now);
+    replica->promises().Take(from,
+                             Planted("promise.counted_from_answer") ? now : pong.ping_sent_at);
+    if (!held) context_.events.OnChanged(tablet.slots);
+    if (Owner* owner = replicas_.FindOwner(tablet)) owner->OnRoom(from, pong.room);
+  }
+  for (Replica& replica : replicas_.All()) {
+    if (replica.IsOwner() && !replica.HasStarted()) {
+      static_cast<Owner&>(replica).OnPong(from, pong.ping_sent_at);
+    }
+  }
+  if (!peer.needed) peers_.erase(found);
+}
+
+void Peers::TellRoom(Owner& owner) const {
+  for (const NodeId member : owner.members()) {
+    const auto found = peers_.find(member);
+    if (found == peers_.end()) continue;
+    if (const std::optional<Room>& room = found->second.room) owner.OnRoom(member, *room);
+  }
+}
+
+void Peers::Flush() {
+  if (!std::exchange(any_ping_soon_, false)) return;
+  const Instant now = context_.clock.Now();
+  for (auto& [node, peer] : peers_) {
+    if (peer.ping_soon) SendPing(node, peer, now);
+  }
+}
+
+void Peers::Tick(Instant now) {
+  for (auto& [node, peer] : peers_) {
+    if (now - (kPingInterval - kPingSlack) < peer.pinged_at) continue;
+    if (peer.unanswered < kUnansweredPingsMax) {
+      ++peer.unanswered;
+    } else if (!std::exchange(peer.silent, true)) {
+      Mark("peer.fell_silent");
+      context_.events.OnNews();
+    }
+    peer.pinged_at = now;
+    SendPing(node, peer, now);
+  }
+  for (auto& [node, pinged_at] : probed_at_) {
+    if (now - (kPingInterval - kPingSlack) < pinged_at || peers_.contains(node)) continue;
+    pinged_at = now;
+    context_.outbox.Send(node, Ping{.sent_at = now, .map_version = context_.map.version()});
+  }
+}
+
+void Peers::TakeLinkCounts(LinkCountsByServer& counts) {
+  for (const auto& [server, link] : std::exchange(link_counts_, {})) counts[server].Add(link);
+}
+
+bool Peers::HasAnswered(NodeId node, Instant asked_since) const {
+  const auto found = peers_.find(node);
+  return node == context_.self ||
+         (found != peers_.end() && found->second.answered_ping_at >= asked_since);
+}
+
+bool Peers::IsSilent(NodeId node) const {
+  const auto found = peers_.find(node);
+  return found != peers_.end() && found->second.silent;
+}
+
+std::vector<ServerId> Peers::SilentServers() const {
+  std::vector<ServerId> silent;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.silent && (silent.empty() || silent.back() != node.server)) {
+      silent.push_back(node.server);
+    }
+  }
+  return silent;
+}
+
+}  // namespace gimbal

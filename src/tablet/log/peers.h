@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/latency_counts.h"
+#include "tablet/context.h"
+#include "tablet/log/replicas.h"
+
+namespace gimbal {
+
+// Pings the shards that this one shares tablets with. One exchange tests the link, renews the
+// promises of every shared tablet, and tells how much memory the peer has left.
+class Peers {
+ public:
+  Peers(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {}
+
+  // Recomputes the set from the replicas and the map, after either has changed.
+  void Refresh();
+  // Pings them at the end of this turn, without waiting for their time.
+  void PingSoon(const Nodes& nodes);
+
+  void OnPing(NodeId from, const Ping& ping);
+  void OnPong(NodeId from, const Pong& pong);
+  void Flush();
+  void Tick(Instant now);
+
+  // Tells a new owner how much room its backups had when they last answered. The writes that were
+  // held through its handover are admitted before any backup has acknowledged the install.
+  void TellRoom(Owner& owner) const;
+
+  bool HasAnswered(NodeId node, Instant asked_since) const;
+  bool IsSilent(NodeId node) const;
+  std::vector<ServerId> SilentServers() const;
+  // Adds the pings that have been answered since the last call.
+  void TakeLinkCounts(LinkCountsByServer& counts);
+  // Of every ping that has been answered.
+  const LatencyCounts& round_trips() const { return round_trips_; }
+
+ private:
+  struct Peer {
+    Instant pinged_at = Instant::min();
+    // When the newest ping that it answered was sent.
+    Instant answered_ping_at = Instant::min();
+    // As of its last answer.
+    std::optional<Room> room;
+    // Counted in pings, not time, so that a shard that was itself paused accuses nobody.
+    int unanswered = 0;
+    bool silent = false;
+    bool ping_soon = false;
+    // Otherwise it is pinged only because it is silent, to learn when the link is mended.
+    bool needed = true;
+  };
+
+  void Need(const Nodes& nodes);
+  void ChooseProbed();
+  void SendPing(NodeId to, Peer& peer, Instant now);
+
+  Context& context_;
+  Replicas& replicas_;
+  std::map<NodeId, Peer> peers_;
+  // A shard with no tablets pings a few others all the same, so that the coordinator knows whether
+  // it is slow. Their silence is not reported.
+  std::map<NodeId, Instant> probed_at_;
+  LinkCountsByServer link_counts_;
+  LatencyCounts round_trips_;
+  bool any_ping_soon_ = false;
+};
+
+}  // namespace gimbal

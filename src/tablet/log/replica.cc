@@ -1,0 +1,127 @@
+#include "tablet/log/replica.h"
+
+#include <algorithm>
+#include <memory>
+#include <ranges>
+#include <utility>
+#include <vector>
+
+#include "base/check.h"
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+// Less than this is not worth telling the other shards of.
+constexpr size_t kReservedBytesStep = 4096;
+
+}  // namespace
+
+Replica::Replica(Context& context, SlotTable& slots, const Install& install)
+    : context_(context),
+      slots_(slots),
+      ref_(install.tablet),
+      members_(install.members),
+      promises_(install.members, context.self),
+      reservation_(context.pool),
+      last_(StartOf(install.tablet.epoch)) {
+  const Instant now = context.clock.Now();
+  for (const LogTail& tail : install.tails) {
+    Adopt(tail);
+    promises_.Inherit(tail.promises, now);
+  }
+}
+
+void Replica::Adopt(const LogTail& tail) {
+  std::vector<bool> inherits(tail.slots.Size());
+  for (const Entry& entry : tail.pending) inherits[entry.slot - tail.slots.first] = true;
+  for (const Slot slot : tail.slots.Each()) {
+    SlotState& state = slots_[slot];
+    CHECK(state.replica == nullptr);
+    Copy* copy = state.copy.get();
+    const bool continues = copy != nullptr && (copy->CatchUp(tail.commit, context_.events) ||
+                                               Planted("rejoin.mixes_old_and_new_copy"));
+    if (!continues) copy = &slots_.StartCopy(slot, tail.commit);
+    if (Planted("install.keeps_own_pending_entries")) {
+      for (const Entry& entry : copy->pending) log_.Push(entry);
+    }
+    // If the chosen log is from this copy's epoch, no epoch in between has served.
+    const bool own_log = copy->sole_owner && copy->installed == tail.installed;
+    copy->sole_owner = IsOwner() && (own_log || !inherits[slot - tail.slots.first]);
+    copy->pending = {};
+    copy->promises = nullptr;
+    copy->RememberDeletions();
+    copy->installed = ref_.epoch;
+    slots_.NoteAdopted(*copy);
+    state.fence = ref_.epoch;
+    state.replica = this;
+  }
+  for (const Entry& entry : tail.pending) {
+    Copy& copy = *slots_[entry.slot].copy;
+    // This member may have known of more commits than the one whose log was chosen.
+    if (entry.version <= copy.through) continue;
+    Mark("install.inherited_an_entry");
+    if (Planted("install.applies_inherited_entries")) copy.Apply(entry, context_.events);
+    log_.Push(entry);
+  }
+}
+
+void Replica::Seal() {
+  const auto promises = std::make_shared<const GivenPromises>(promises_.Outstanding());
+  for (const Slot slot : ref_.slots.Each()) {
+    SlotState& state = slots_[slot];
+    state.replica = nullptr;
+    state.copy->through = std::max(state.copy->through, commit_);
+    state.copy->promises = promises;
+    state.copy->sole_owner |= IsOwner() && HasStarted();
+    state.copy->NoteAdvance();
+  }
+  while (!log_.empty()) {
+    Entry entry = log_.PopFront();
+    slots_[entry.slot].copy->pending.push_back(std::move(entry));
+  }
+}
+
+void Replica::Add(Entry entry) {
+  CHECK(entry.version == Next(last_));
+  last_ = entry.version;
+  log_.Push(std::move(entry));
+}
+
+void Replica::Reserve(const RoomClaim& claim) {
+  const size_t pending = log_.bytes() - log_.bytes() % kReservedBytesStep;
+  if (claim.id > granted_.id) {
+    const size_t wanted = std::min<uint64_t>(claim.bytes, context_.pool.Budget());
+    granted_ = {claim.id, reservation_.Resize(pending, pending + wanted) - pending};
+    return;
+  }
+  if (claim.id == granted_.id) granted_.bytes = std::min(granted_.bytes, claim.bytes);
+  reservation_.Resize(pending + granted_.bytes, pending + granted_.bytes);
+}
+
+void Replica::CommitThrough(Version commit) {
+  // Every member has every committed entry, so only a broken peer could name a later one.
+  if (commit <= commit_ || commit > last_ || EpochOf(commit) != ref_.epoch) return;
+  commit_ = commit;
+  while (!log_.empty() && log_.entries().front().version <= commit) {
+    if (foreseen_ == 0) {
+      Prefetcher prefetcher(slots_, SlotStore::Purpose::kMerge);
+      Foresee(commit, prefetcher);
+      prefetcher.Fetch();
+    }
+    --foreseen_;
+    const Entry entry = log_.PopFront();
+    slots_[entry.slot].copy->Apply(entry, context_.events);
+  }
+}
+
+void Replica::Foresee(Version commit, Prefetcher& prefetcher) {
+  for (const Entry& entry : log_.entries() | std::views::drop(foreseen_)) {
+    if (entry.version > commit || prefetcher.IsFull()) break;
+    ++foreseen_;
+    std::string_view run = entry.records;
+    if (const auto first = TakeRecord(run)) prefetcher.Add(entry.slot, first->key);
+  }
+}
+
+}  // namespace gimbal

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "store/memory/reservation.h"
+#include "tablet/context.h"
+#include "tablet/log/pending_log.h"
+#include "tablet/log/promises.h"
+#include "tablet/slots/prefetcher.h"
+#include "tablet/slots/slot_table.h"
+#include "wire/log_messages.h"
+#include "wire/report_messages.h"
+
+namespace gimbal {
+
+// A shard's membership of one tablet in one epoch, from its install until its seal: what owners
+// and backups have in common.
+class Replica {
+ public:
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
+  virtual ~Replica() = default;
+
+  const TabletRef& ref() const { return ref_; }
+  const Nodes& members() const { return members_; }
+  bool IsOwner() const { return members_.front() == context_.self; }
+  const PendingLog& log() const { return log_; }
+  Promises& promises() { return promises_; }
+  // Counted since the last latency report.
+  TabletTraffic& traffic() { return traffic_; }
+
+  // Nothing until the epoch starts, when all the inherited entries commit together.
+  Version commit() const { return commit_; }
+  bool HasStarted() const { return commit_ != Version{}; }
+  // Of the newest entry of this epoch, or the epoch's start.
+  Version last() const { return last_; }
+
+  // Notes the keys that Flush() is about to apply, or as many of them as fit.
+  void Foresee(Prefetcher& prefetcher) { Foresee(CommitDue(), prefetcher); }
+  // Applies what this turn has shown to be committed, and sends what it has gathered.
+  virtual void Flush() = 0;
+  // Repeats what may have been lost.
+  virtual void Tick(Instant now) = 0;
+
+  // Hands the log back to the slots' copies. The replica must then be destroyed.
+  void Seal();
+
+  // Applies the entries up to a commit point of this epoch.
+  void CommitThrough(Version commit);
+
+ protected:
+  // Installs the chosen log in the slots, which must all be sealed.
+  Replica(Context& context, SlotTable& slots, const Install& install);
+
+  // The commit point that the messages so far allow.
+  virtual Version CommitDue() const = 0;
+
+  void Add(Entry entry);
+  // Keeps memory set aside for the pending entries, and for as much of the claim as it can grant.
+  void Reserve(const RoomClaim& claim);
+  const RoomClaim& granted() const { return granted_; }
+
+  Context& context_;
+
+ private:
+  friend class Replicas;
+
+  void Adopt(const LogTail& tail);
+  void Foresee(Version commit, Prefetcher& prefetcher);
+
+  SlotTable& slots_;
+  TabletRef ref_;
+  Nodes members_;
+  PendingLog log_;
+  Promises promises_;
+  TabletTraffic traffic_;
+  Reservation reservation_;
+  RoomClaim granted_;
+  Version commit_{};
+  Version last_;
+  // So many entries at the front of the log have been prefetched for.
+  size_t foreseen_ = 0;
+  // It is in the list of those that Replicas flushes at the end of this turn.
+  bool touched_ = false;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,77 @@
+#include "tablet/log/replicas.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "base/marks.h"
+
+namespace gimbal {
+
+Replica* Replicas::Find(const TabletRef& tablet) const {
+  Replica* replica = slots_[tablet.slots.first].replica;
+  return replica != nullptr && replica->ref() == tablet ? replica : nullptr;
+}
+
+Owner* Replicas::FindOwner(const TabletRef& tablet) const {
+  Replica* replica = Find(tablet);
+  return replica != nullptr && replica->IsOwner() ? static_cast<Owner*>(replica) : nullptr;
+}
+
+Backup* Replicas::FindBackup(const TabletRef& tablet) const {
+  Replica* replica = Find(tablet);
+  return replica != nullptr && !replica->IsOwner() ? static_cast<Backup*>(replica) : nullptr;
+}
+
+bool Replicas::SealBefore(const TabletRef& successor) {
+  bool sealed_any = false;
+  for (const Slot slot : successor.slots.Each()) {
+    SlotState& state = slots_[slot];
+    state.fence = std::max(state.fence, successor.epoch);
+    Replica* replica = state.replica;
+    if (replica == nullptr || replica->ref().epoch >= successor.epoch) continue;
+    // The whole replica, not only the shared slots: a change replaces whole tablets, so the rest
+    // has a successor too.
+    Mark("replica.sealed");
+    const SlotRange slots = replica->ref().slots;
+    replica->Seal();
+    if (replica->touched_) std::erase(touched_, replica);
+    replicas_.erase(slots.first);
+    context_.events.OnChanged(slots);
+    sealed_any = true;
+  }
+  return sealed_any;
+}
+
+bool Replicas::MayInstall(const TabletRef& tablet) const {
+  return !slots_.IsSuperseded(tablet) && std::ranges::all_of(tablet.slots.Each(), [&](Slot slot) {
+    const Copy* copy = slots_[slot].copy.get();
+    return copy == nullptr || copy->installed < tablet.epoch;
+  });
+}
+
+void Replicas::Touch(Replica& replica) {
+  if (!std::exchange(replica.touched_, true)) touched_.push_back(&replica);
+}
+
+// A tablet commits an entry or two in a turn, which is too few to wait for memory side by side.
+void Replicas::Flush() {
+  for (auto next = touched_.begin(); next != touched_.end();) {
+    Prefetcher prefetcher(slots_, SlotStore::Purpose::kMerge);
+    const auto first = next;
+    while (next != touched_.end() && !prefetcher.IsFull()) (*next++)->Foresee(prefetcher);
+    prefetcher.Fetch();
+    std::for_each(first, next, std::mem_fn(&Replica::Flush));
+  }
+  for (Replica* replica : touched_) replica->touched_ = false;
+  touched_.clear();
+}
+
+void Replicas::Tick(Instant now) {
+  for (Replica& replica : All()) {
+    replica.Tick(now);
+    replica.Flush();
+  }
+}
+
+}  // namespace gimbal

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <ranges>
+#include <vector>
+
+#include "tablet/context.h"
+#include "tablet/log/backup.h"
+#include "tablet/log/owner.h"
+#include "tablet/slots/slot_table.h"
+
+namespace gimbal {
+
+// A shard's current memberships. Every install and seal goes through here.
+class Replicas {
+ public:
+  Replicas(Context& context, SlotTable& slots) : context_(context), slots_(slots) {}
+
+  // Null unless installed and unsealed in exactly that epoch.
+  Replica* Find(const TabletRef& tablet) const;
+  Owner* FindOwner(const TabletRef& tablet) const;
+  Backup* FindBackup(const TabletRef& tablet) const;
+
+  auto All() const {
+    return replicas_ | std::views::transform([](const auto& at) -> Replica& { return *at.second; });
+  }
+
+  // Seals every replica of an earlier epoch that shares a slot with `successor`, and refuses such
+  // epochs from now on. Returns whether there was any.
+  bool SealBefore(const TabletRef& successor);
+
+  // An epoch is installed at most once, and never after a later one is known.
+  bool MayInstall(const TabletRef& tablet) const;
+
+  // Requires MayInstall().
+  template <typename Role, typename... Rest>
+  Role& Install(gimbal::Install install, Rest... rest) {
+    const TabletRef tablet = install.tablet;
+    SealBefore(tablet);
+    auto replica = std::make_unique<Role>(context_, slots_, std::move(install), rest...);
+    Role& role = *replica;
+    replicas_[tablet.slots.first] = std::move(replica);
+    Touch(role);
+    context_.events.OnChanged(tablet.slots);
+    return role;
+  }
+
+  // The replica may have something to send at the end of this turn.
+  void Touch(Replica& replica);
+  void Flush();
+  void Tick(Instant now);
+
+ private:
+  Context& context_;
+  SlotTable& slots_;
+  // By first slot.
+  std::map<Slot, std::unique_ptr<Replica>> replicas_;
+  std::vector<Replica*> touched_;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,62 @@
+#include "tablet/slots/copy.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "base/marks.h"
+
+namespace gimbal {
+
+Version Copy::Reach() const {
+  return lacks_tail ? through : Version{static_cast<uint64_t>(StartOf(Next(installed))) - 1};
+}
+
+void Copy::RememberDeletions() {
+  if (!IsComplete() || horizon != Version{} || through == Version{}) return;
+  horizon = through;
+  records->KeepTombstones(true);
+}
+
+void Copy::ForgetDeletions() {
+  if (std::exchange(horizon, Version{}) != Version{}) records->KeepTombstones(false);
+}
+
+void Copy::Extend(Version new_since) {
+  since = std::min(since, new_since);
+  if (!IsComplete()) return;
+  records->KeepTombstones(false);
+  if (watcher != nullptr) watcher->OnCompleted(*this);
+}
+
+void Copy::Apply(const Entry& entry, TabletEvents& events) {
+  CHECK(records->Apply(entry.records));
+  if (horizon != Version{} && records->AreTombstonesABurden()) {
+    Mark("copy.gave_up_its_horizon");
+    if (Planted("copy.horizon_outlives_its_tombstones")) {
+      records->KeepTombstones(false);
+    } else {
+      ForgetDeletions();
+    }
+  }
+  if (watcher != nullptr) watcher->OnApplied(*this, entry);
+  events.OnCommitted(entry.slot, entry.version);
+}
+
+bool Copy::CatchUp(Version commit, TabletEvents& events) {
+  if (commit <= through) return true;
+  if (lacks_tail && !Planted("disk.passes_for_up_to_date")) return false;
+  // Every log installed in an epoch that served, or after it, agrees up to its commit points.
+  if (installed < EpochOf(commit) && !Planted("copy.applies_abandoned_entries")) {
+    Mark("copy.missed_an_epoch");
+    return false;
+  }
+  const auto end = std::ranges::upper_bound(pending, commit, {}, &Entry::version);
+  for (auto entry = pending.begin(); entry != end; ++entry) Apply(*entry, events);
+  pending.erase(pending.begin(), end);
+  through = commit;
+  NoteAdvance();
+  return true;
+}
+
+}  // namespace gimbal

@@ -1,0 +1,30 @@
+#include "tablet/slots/prefetcher.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <span>
+
+#include "base/prefetch.h"
+
+namespace gimbal {
+
+void Prefetcher::Add(Slot slot, const Key& key) {
+  PrefetchObject(slots_[slot]);
+  wanted_[size_++] = {slot, IndexHashOf(slots_.secret(), key)};
+}
+
+void Prefetcher::FetchFrom(const SlotTable& slots) const {
+  const auto group = std::span(wanted_).first(size_);
+  for (const Wanted& wanted : group) {
+    if (const Copy* copy = slots[wanted.slot].copy.get()) PrefetchLines(copy, 2);
+  }
+  absl::InlinedVector<SlotStore::Probe, kKeysMax> probes;
+  for (const Wanted& wanted : group) {
+    if (const Copy* copy = slots[wanted.slot].copy.get()) {
+      probes.push_back({copy->records.get(), wanted.hash});
+    }
+  }
+  SlotStore::Prefetch(probes, purpose_);
+}
+
+}  // namespace gimbal

@@ -1,0 +1,227 @@
+#include "tablet/slots/slot_table.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "base/check.h"
+#include "base/marks.h"
+#include "tablet/log/replica.h"
+
+namespace gimbal {
+namespace {
+
+// Handing a slot's store to the discard queue touches a few cache lines.
+constexpr size_t kSlotsFreedPerSlice = 64;
+
+// About a millisecond of merging. It is what one slot gathers in a short absence, so usually far
+// less.
+constexpr size_t kFoldedBytesMax = 2 * 1024 * 1024;
+constexpr size_t kFoldedAfterLossBytesMax = 8 * kFoldedBytesMax;
+
+LogTail TailWithoutEntries(Slot slot, const Copy* copy, Instant now) {
+  LogTail tail{.slots = {slot, slot}};
+  if (copy == nullptr) return tail;
+  tail.installed = copy->installed;
+  tail.commit = copy->through;
+  for (const GivenPromise& promise : *copy->promises) {
+    if (promise.until > now) tail.promises.push_back({promise.holder, promise.until - now});
+  }
+  return tail;
+}
+
+bool SameStory(const Copy* a, const Copy* b) {
+  if (a == nullptr || b == nullptr) return a == b;
+  return a->installed == b->installed && a->through == b->through && a->promises == b->promises;
+}
+
+}  // namespace
+
+Version SlotState::CommitOf(const Copy& of) const {
+  const bool is_members = replica != nullptr && &of == copy.get();
+  return is_members ? std::max(of.through, replica->commit()) : of.through;
+}
+
+Copy& SlotTable::StartCopy(Slot slot, Version commit) {
+  auto copy = std::make_unique<Copy>();
+  copy->id = ++copies_made_;
+  copy->slot = slot;
+  copy->watcher = watcher_;
+  copy->since = copy->through = commit;
+  copy->records = context_.store.Create();
+  copy->records->KeepTombstones(!copy->IsComplete() && !Planted("fill.drops_tombstones"));
+  copy->older = std::move(slots_[slot].copy);
+  slots_[slot].copy = std::move(copy);
+  if (watcher_ != nullptr) watcher_->OnStarted(*slots_[slot].copy);
+  return *slots_[slot].copy;
+}
+
+void SlotTable::NoteAdopted(Copy& copy) {
+  if (std::exchange(copy.loaded, false)) {
+    Mark("disk.copy_adopted");
+    --loaded_count_;
+  }
+  copy.lacks_tail = false;
+  copy.NoteAdvance();
+}
+
+bool SlotTable::FoldIntoOlder(Slot slot, bool after_loss) {
+  const Copy& newer = *slots_[slot].copy;
+  Copy& older = *newer.older;
+  // A map that was rebuilt from the disks is of a new cluster, with another order of keys.
+  if (!older.records->HashesLike(*newer.records)) return false;
+  if (newer.records->MemoryBytes() > (after_loss ? kFoldedAfterLossBytesMax : kFoldedBytesMax))
+    return false;
+  if (!older.CatchUp(newer.since, context_.events)) return false;
+  Mark("copy.folded_into_an_older_one");
+  // As one entry, so that the disk has all of it or none.
+  Entry changes{.slot = slot, .version = newer.through};
+  LogCursor cursor{};
+  newer.records->Export(cursor, std::numeric_limits<size_t>::max(), {}, changes.records);
+  older.Apply(changes, context_.events);
+  older.installed = newer.installed;
+  older.through = newer.through;
+  older.sole_owner = newer.sole_owner;
+  older.pending = {};
+  older.promises = nullptr;
+  NoteAdopted(older);
+  FreeIf(slots_[slot].copy, [id = newer.id](const Copy& copy) { return copy.id == id; });
+  if (watcher_ != nullptr) watcher_->OnCompleted(older);
+  return true;
+}
+
+bool SlotTable::FitsBesideLoadedCopies(Slot slot) const {
+  const Copy& copy = *slots_[slot].copy;
+  size_t loaded_bytes = 0;
+  for (const Copy* older = copy.older.get(); older != nullptr; older = older->older.get()) {
+    if (older->loaded) loaded_bytes = std::max(loaded_bytes, older->records->NeededBytes());
+  }
+  return loaded_bytes <= copy.records->NeededBytes() + context_.pool.RoomForCopies();
+}
+
+void SlotTable::FreeLoadedCopiesThatAreBehind(Slot slot) {
+  Copy& copy = *slots_[slot].copy;
+  Mark("disk.made_way_for_a_better_copy");
+  FreeIf(copy.older, [&](const Copy& older) {
+    return older.loaded && std::max(older.through, older.Reach()) < copy.since;
+  });
+}
+
+void SlotTable::AddLoaded(std::unique_ptr<Copy> copy) {
+  copies_made_ = std::max(copies_made_, copy->id);
+  copy->loaded = true;
+  ++loaded_count_;
+  std::unique_ptr<Copy>* link = &slots_[copy->slot].copy;
+  while (*link != nullptr && (*link)->id > copy->id) link = &(*link)->older;
+  copy->older = std::move(*link);
+  *link = std::move(copy);
+}
+
+void SlotTable::SetWatcher(CopyWatcher* watcher) {
+  watcher_ = watcher;
+  for (SlotState& state : slots_) {
+    for (Copy* copy = state.copy.get(); copy != nullptr; copy = copy->older.get()) {
+      copy->watcher = watcher;
+    }
+  }
+}
+
+bool SlotTable::IsSuperseded(const TabletRef& tablet) const {
+  if (Planted("seal.forgets_the_fence")) return false;
+  return std::ranges::any_of(context_.map.Overlapping(tablet.slots),
+                             [&](const Tablet& known) { return known.epoch > tablet.epoch; }) ||
+         std::ranges::any_of(tablet.slots.Each(),
+                             [&](Slot slot) { return slots_[slot].fence > tablet.epoch; });
+}
+
+std::vector<LogTail> SlotTable::Tails(SlotRange slots) const {
+  const Instant now = context_.clock.Now();
+  std::vector<LogTail> tails;
+  for (const Slot slot : slots.Each()) {
+    CHECK(slots_[slot].replica == nullptr);
+    const Copy* copy = slots_[slot].copy.get();
+    if (tails.empty() || !SameStory(copy, slots_[slot - 1].copy.get())) {
+      tails.push_back(TailWithoutEntries(slot, copy, now));
+    }
+    LogTail& tail = tails.back();
+    tail.slots.last = slot;
+    if (copy != nullptr) {
+      tail.pending.insert(tail.pending.end(), copy->pending.begin(), copy->pending.end());
+    }
+  }
+  return tails;
+}
+
+void SlotTable::ScheduleFreeing(SlotRange slots) {
+  const bool holds_any =
+      std::ranges::any_of(slots.Each(), [&](Slot slot) { return slots_[slot].copy != nullptr; });
+  if (holds_any) to_free_.insert(slots);
+}
+
+void SlotTable::FreeSome() {
+  const SlotRange range = to_free_.extract(to_free_.begin()).value();
+  const size_t count = std::min(range.Size(), kSlotsFreedPerSlice);
+  const SlotRange slice{range.first, static_cast<Slot>(range.first + count - 1)};
+  if (slice.last < range.last) to_free_.insert({static_cast<Slot>(slice.last + 1), range.last});
+  for (const Tablet& tablet : context_.map.Overlapping(slice)) {
+    const bool early = Planted("donor.frees_before_lineage_ends") && tablet.started;
+    const Epoch settled = early ? tablet.epoch : tablet.settled;
+    const bool may_free_loaded = MayFreeLoaded(tablet);
+    const bool in_the_way = may_free_loaded && AreOldCopiesInTheWay(tablet);
+    for (const Slot slot : slice.Intersect(tablet.slots).Each()) {
+      SlotState& state = slots_[slot];
+      CHECK(state.replica == nullptr || state.copy->installed >= settled);
+      // Whoever was away frees its copy now too.
+      if (state.copy != nullptr && state.copy->installed <= settled) state.copy->ForgetDeletions();
+      FreeIf(state.copy, [&](const Copy& copy) {
+        const bool is_old = copy.installed < settled;
+        return copy.loaded ? in_the_way || (is_old && may_free_loaded) : is_old;
+      });
+    }
+  }
+}
+
+bool SlotTable::MayFreeLoaded(const Tablet& tablet) const {
+  if (Includes(tablet.donors, context_.self) && !Planted("disk.frees_what_a_recovery_needs")) {
+    return false;
+  }
+  const ServerInfo* server = context_.map.FindServer(context_.self.server);
+  return server != nullptr && server->may_free_loaded;
+}
+
+bool SlotTable::AreOldCopiesInTheWay(const Tablet& tablet) const {
+  const MemoryPool& pool = context_.pool;
+  return tablet.started && context_.map.CountCompleteCopies(tablet) >= 2 &&
+         (pool.Room() < pool.Budget() / 2 || pool.Awaited() > 0);
+}
+
+void SlotTable::FreeReplacedCopies(const Tablet& tablet, Slot slot) {
+  Copy& copy = *slots_[slot].copy;
+  if (copy.older == nullptr || Planted("copy.outlives_its_replacement")) return;
+  if (watcher_ == nullptr || AreOldCopiesInTheWay(tablet)) FreeOlderThan(copy);
+}
+
+void SlotTable::FreeOlderThan(Copy& copy) {
+  FreeIf(copy.older, [](const Copy&) { return true; });
+}
+
+void SlotTable::FreeAllLoaded() {
+  for (SlotState& state : slots_) FreeIf(state.copy, [](const Copy& copy) { return copy.loaded; });
+}
+
+void SlotTable::FreeIf(std::unique_ptr<Copy>& first,
+                       absl::FunctionRef<bool(const Copy&)> unwanted) {
+  for (std::unique_ptr<Copy>* link = &first; *link != nullptr;) {
+    if (!unwanted(**link)) {
+      link = &(*link)->older;
+      continue;
+    }
+    Mark("donor.freed");
+    const std::unique_ptr<Copy> copy = std::exchange(*link, std::move((*link)->older));
+    if (copy->loaded) --loaded_count_;
+    if (watcher_ != nullptr) watcher_->OnDropped(*copy);
+    context_.store.Discard(std::move(copy->records));
+  }
+}
+
+}  // namespace gimbal

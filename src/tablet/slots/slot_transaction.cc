@@ -1,0 +1,237 @@
+#include "tablet/slots/slot_transaction.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+// A scan may delete every key that it meets, and all in one entry.
+constexpr size_t kScanKeyBytesMax = size_t{256} * 1024;
+
+constexpr Duration kWorkPerScannedKey = 100ns;
+// For any entry of the index, also a tombstone or a ONCE record, which yields no key.
+constexpr Duration kWorkPerScannedEntry = 20ns;
+constexpr Duration kWorkPerCountedSlot = 10ns;
+constexpr Duration kWorkPerPendingEntry = 5ns;
+
+// What a record takes besides its encoding: its place in the index, and a share of its segment.
+constexpr size_t kRecordOverheadBytes = 16;
+
+Record Decoded(std::string_view encoded) { return *TakeRecord(encoded); }
+
+// The keys are in order. If they are too much for one scan, drops the last ones and returns where
+// those begin.
+std::optional<uint32_t> CutShort(const SlotStore& slot, std::vector<Key>& keys) {
+  size_t bytes = 0;
+  for (size_t i = 1; i < keys.size(); ++i) {
+    bytes += keys[i - 1].bytes.size();
+    if (bytes < kScanKeyBytesMax) continue;
+    const uint32_t next = slot.IndexHashOf(keys[i]);
+    if (next == slot.IndexHashOf(keys[i - 1])) continue;
+    keys.resize(i);
+    return next;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void SlotTransaction::Begin(const Replica& replica, Slot slot, const Copy& copy, View view) {
+  replica_ = &replica;
+  copy_ = &copy;
+  slot_ = slot;
+  view_ = view;
+  now_ = 0;
+  missed_.clear();
+  depends_on_ = {};
+  missed_slot_ = false;
+  looked_up_ = false;
+  if (wrote()) DiscardWrites();
+}
+
+void SlotTransaction::DiscardWrites() {
+  if (std::exchange(writes_indexed_, 0) > 0) latest_write_.clear();
+  writes_.clear();
+  written_bytes_ = 0;
+  stored_ = false;
+}
+
+WallMs SlotTransaction::Now() const {
+  if (now_ == 0) now_ = clock_.WallNow();
+  return now_;
+}
+
+std::optional<Record> SlotTransaction::Find(const Key& key, Version since) {
+  if (wrote()) {
+    IndexWrites();
+    const auto own = latest_write_.find(key);
+    if (own != latest_write_.end()) return Decoded(writes_[own->second]);
+  }
+  if (view_ == View::kLatest) {
+    if (const std::optional<Record> pending = replica_->log().Find(slot_, key)) {
+      depends_on_ = std::max(depends_on_, pending->version);
+      return pending;
+    }
+  }
+  return FindStored(key, since);
+}
+
+std::optional<Record> SlotTransaction::FindStored(const Key& key, Version since) {
+  auto stored = copy_->records->Find(key);
+  // A complete copy has dropped the tombstone that may stand above a glimpse.
+  if (!stored && (!copy_->IsComplete() || Planted("read.glimpses_past_a_complete_copy"))) {
+    stored = glimpses_.Find(copy_->id, key);
+  }
+  const bool guess = key.space == KeySpace::kOnce ? Planted("read.does_not_pull_once_records")
+                                                  : Planted("read.takes_missing_for_absent");
+  if (!stored && copy_->since > since && !guess && !slots_.absent_keys().Contains(copy_->id, key)) {
+    missed_.emplace_back(key);
+  }
+  return stored;
+}
+
+std::optional<Record> SlotTransaction::DoGet(const Key& key, Version since) {
+  looked_up_ = true;
+  auto record = Find(key, since);
+  if (record && record->IsTombstone()) record.reset();
+  if (record && record->expires_at != 0 && record->ExpiredAt(Now())) {
+    // Nobody relies on an old ONCE record's absence, so each member forgets those by itself.
+    if (key.space == KeySpace::kUser && !Planted("read.trusts_the_wall_clock")) Delete(key);
+    record.reset();
+  }
+  return record;
+}
+
+uint64_t SlotTransaction::StampOf(const Key& key) {
+  if (const std::optional<Record> record = Peek(key)) return static_cast<uint64_t>(record->version);
+  // Within one epoch, every deletion in the slot is made by this shard.
+  constexpr uint64_t kAbsent = uint64_t{1} << 63;
+  if (Planted("watch.outlives_the_epoch")) return kAbsent | deletions_.Of(key);
+  return kAbsent | static_cast<uint64_t>(replica_->ref().epoch) << 32 | deletions_.Of(key);
+}
+
+std::optional<uint32_t> SlotTransaction::Scan(uint32_t hash_from, size_t count,
+                                              absl::FunctionRef<void(const Record&)> visit) {
+  if (!copy_->IsComplete() && !Planted("scan.lists_an_incomplete_slot")) {
+    missed_slot_ = true;
+    return hash_from;
+  }
+  const size_t entries = std::min(count, copy_->records->IndexSize());
+  meter().Charge(static_cast<int64_t>(entries) * kWorkPerScannedEntry);
+  std::vector<Key> keys;
+  std::optional<uint32_t> next = copy_->records->Scan(
+      hash_from, count, [&](const Record& record) { keys.push_back(record.key); });
+  if (const std::optional<uint32_t> cut = CutShort(*copy_->records, keys)) next = cut;
+  if (view_ == View::kLatest) AddPendingKeys(hash_from, next ? *next : uint64_t{1} << 32, keys);
+  meter().Charge(std::ssize(keys) * kWorkPerScannedKey);
+  for (const Key& key : keys) {
+    if (const std::optional<Record> record = Peek(key)) visit(*record);
+  }
+  return next;
+}
+
+Transaction::KeyCount SlotTransaction::CountKeysToEndOfTablet() {
+  // Another owner may have acknowledged the inherited entries, which are not in the store yet.
+  missed_slot_ |= !replica_->HasStarted();
+  const SlotRange slots{slot_, replica_->ref().slots.last};
+  meter().Charge(static_cast<int64_t>(slots.Size()) * kWorkPerCountedSlot);
+  KeyCount count{.last_slot = slots.last};
+  for (const Slot slot : slots.Each()) count.keys += slots_[slot].copy->records->RecordCount();
+  return count;
+}
+
+void SlotTransaction::AddPendingKeys(uint64_t from, uint64_t end, std::vector<Key>& keys) {
+  meter().Charge(std::ssize(replica_->log().entries()) * kWorkPerPendingEntry);
+  for (const Entry& entry : replica_->log().entries()) {
+    if (entry.slot != slot_) continue;
+    std::string_view run = entry.records;
+    while (const std::optional<Record> record = TakeRecord(run)) {
+      const Key& key = record->key;
+      meter().Charge(kWorkPerScannedKey + std::ssize(key.bytes) * 1ns);
+      const uint64_t hash = ScanPositionOf(key);
+      if (key.space != KeySpace::kUser || hash < from || hash >= end) continue;
+      // The store's scan passes over a tombstone.
+      const std::optional<Record> stored = copy_->records->Find(key);
+      if ((!stored || stored->IsTombstone()) &&
+          replica_->log().Find(slot_, key)->version == record->version) {
+        keys.push_back(key);
+      }
+    }
+  }
+}
+
+void SlotTransaction::DoPut(const Key& key, ValueType type, std::string_view value,
+                            WallMs expires_at) {
+  stored_ |= key.space == KeySpace::kUser;
+  Write({key, value, WriteVersion(), type, expires_at});
+}
+
+void SlotTransaction::DoDelete(const Key& key) {
+  deletions_.Add(key);
+  Write({.key = key, .version = WriteVersion(), .type = ValueType::kTombstone});
+}
+
+void SlotTransaction::Write(const Record& record) {
+  std::string encoded;
+  // Never in the string's inline buffer, which would move when `writes_` grows.
+  encoded.reserve(std::max(EncodedSize(record), sizeof encoded));
+  AppendRecord(record, encoded);
+  written_bytes_ += encoded.size();
+  writes_.push_back(std::move(encoded));
+}
+
+void SlotTransaction::IndexWrites() {
+  for (; writes_indexed_ < writes_.size(); ++writes_indexed_) {
+    latest_write_[Decoded(writes_[writes_indexed_]).key] = writes_indexed_;
+  }
+}
+
+std::optional<Record> SlotTransaction::FindReplaced(const Key& key) const {
+  std::optional<Record> record = replica_->log().Find(slot_, key);
+  if (!record) record = copy_->records->Find(key);
+  if (!record && !copy_->IsComplete()) record = glimpses_.Find(copy_->id, key);
+  return record && !record->IsTombstone() ? record : std::nullopt;
+}
+
+// Any member may be keeping tombstones, so one is free only where it replaces a record, and then
+// only the value is sure to go.
+Demand SlotTransaction::MemoryDemand() {
+  if (stored_) return {written_bytes_ + writes_.size() * kRecordOverheadBytes};
+  size_t added_bytes = 0;
+  size_t added_records = 0;
+  size_t freed_bytes = 0;
+  size_t deleted_records = 0;
+  if (writes_.size() > 1) IndexWrites();
+  for (size_t i = 0; i < writes_.size(); ++i) {
+    const Record record = Decoded(writes_[i]);
+    if (writes_.size() > 1 && latest_write_.at(record.key) != i) continue;
+    if (const auto replaced = record.IsTombstone() ? FindReplaced(record.key) : std::nullopt) {
+      freed_bytes += replaced->value.size();
+      ++deleted_records;
+    } else {
+      added_bytes += writes_[i].size() + kRecordOverheadBytes;
+      ++added_records;
+    }
+  }
+  return {added_bytes - std::min(added_bytes, freed_bytes), added_records <= deleted_records};
+}
+
+Entry SlotTransaction::TakeEntry() {
+  Entry entry{.slot = slot_, .version = WriteVersion()};
+  if (writes_.size() == 1) {
+    entry.records = std::move(writes_.front());
+    return entry;
+  }
+  IndexWrites();
+  const bool all_distinct = latest_write_.size() == writes_.size();
+  if (all_distinct) entry.records.reserve(written_bytes_);
+  for (size_t i = 0; i < writes_.size(); ++i) {
+    if (all_distinct || latest_write_.at(Decoded(writes_[i]).key) == i) entry.records += writes_[i];
+  }
+  return entry;
+}
+
+}  // namespace gimbal

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+#include <string>
+#include <vector>
+
+#include "tablet/log/admission.h"
+#include "tablet/log/replica.h"
+#include "tablet/slots/deletion_counts.h"
+#include "tablet/slots/glimpses.h"
+#include "tablet/slots/missed_key.h"
+#include "tablet/slots/slot_table.h"
+#include "tablet/transaction.h"
+
+namespace gimbal {
+
+// One run of a command at a member, and the account of what it touched, from which the caller
+// decides what its reply must wait for. Reused, so that a read allocates nothing.
+class SlotTransaction final : public Transaction {
+ public:
+  enum class View {
+    // Only an owner may read past pending entries, and only past those that it ordered itself:
+    // nobody else can have seen them commit.
+    kCommitted,
+    kLatest,
+  };
+
+  SlotTransaction(const Clock& clock, SlotTable& slots)
+      : clock_(clock), slots_(slots), deletions_(slots.deletions()), glimpses_(slots.glimpses()) {}
+
+  void Begin(const Replica& replica, Slot slot, const Copy& copy, View view);
+
+  uint64_t StampOf(const Key& key) override;
+  std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
+                               absl::FunctionRef<void(const Record&)> visit) override;
+  KeyCount CountKeysToEndOfTablet() override;
+  uint32_t ScanPositionOf(const Key& key) const override {
+    return copy_->records->IndexHashOf(key);
+  }
+  size_t WrittenBytes() const override { return written_bytes_; }
+  void DiscardWrites() override;
+  Version WriteVersion() const override { return Next(replica_->last()); }
+  WallMs Now() const override;
+
+  // Keys that have not arrived. If there are any, the run means nothing.
+  const std::vector<MissedKey>& missed() const { return missed_; }
+  // Nor does it if it scanned a slot that is still filling, or counted before the epoch started.
+  bool missed_slot() const { return missed_slot_; }
+
+  // Whether it read any key. A plain SET does not.
+  bool looked_up() const { return looked_up_; }
+
+  // The newest pending entry that it read, if any.
+  Version depends_on() const { return depends_on_; }
+
+  // Reading an expired record is a write too: only a logged deletion makes it absent.
+  bool wrote() const { return !writes_.empty(); }
+  // What the entry would ask of each member's memory.
+  Demand MemoryDemand();
+  Entry TakeEntry();
+
+ private:
+  struct KeyHash {
+    size_t operator()(const Key& key) const { return HashOf(key); }
+  };
+
+  std::optional<Record> DoGet(const Key& key, Version since) override;
+  void DoPut(const Key& key, ValueType type, std::string_view value, WallMs expires_at) override;
+  void DoDelete(const Key& key) override;
+
+  std::optional<Record> Find(const Key& key, Version since);
+  std::optional<Record> FindStored(const Key& key, Version since);
+  // The key's live record before this transaction, if it is here.
+  std::optional<Record> FindReplaced(const Key& key) const;
+  // Those that only pending entries have, with hashes from `from` up to `end`.
+  void AddPendingKeys(uint64_t from, uint64_t end, std::vector<Key>& keys);
+  void Write(const Record& record);
+  void IndexWrites();
+
+  const Clock& clock_;
+  const SlotTable& slots_;
+  DeletionCounts& deletions_;
+  const Glimpses& glimpses_;
+  const Replica* replica_ = nullptr;
+  const Copy* copy_ = nullptr;
+  Slot slot_ = 0;
+  View view_ = View::kLatest;
+  // Read when first needed; most commands never need it.
+  mutable WallMs now_ = 0;
+
+  std::vector<MissedKey> missed_;
+  bool missed_slot_ = false;
+  bool looked_up_ = false;
+  Version depends_on_{};
+  // One encoded record each. Overwritten ones stay, since views of them may be in use.
+  std::vector<std::string> writes_;
+  // Brought up to date only when needed, which for a plain SET is never.
+  absl::flat_hash_map<Key, size_t, KeyHash> latest_write_;
+  size_t writes_indexed_ = 0;
+  size_t written_bytes_ = 0;
+  // It has put a record of a user's key, as opposed to a tombstone or a ONCE record.
+  bool stored_ = false;
+};
+
+}  // namespace gimbal

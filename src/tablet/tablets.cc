@@ -1,0 +1,197 @@
+#include "tablet/tablets.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+#include "wire/timing.h"
+
+namespace gimbal {
+namespace {
+
+// While a membership changes or fills, timeouts are part of what clients wait for.
+constexpr Duration kBusyTickInterval = 10ms;
+// A tick looks at every replica, so a shard that fills thousands ticks less often. Otherwise the
+// ticks would take the time of its requests and of the repair itself.
+constexpr Duration kTickIntervalPerReplica = 10us;
+constexpr Duration kWarmingTickInterval = 1ms;
+
+}  // namespace
+
+Tablets::Tablets(Context& context, int shards, size_t chunk_bytes)
+    : context_(context),
+      slots_(context),
+      replicas_(context, slots_),
+      peers_(context, replicas_),
+      fills_(context, slots_, replicas_),
+      flow_(context.clock),
+      reservations_(context, slots_, fills_),
+      bulk_puller_(context, slots_, fills_, flow_),
+      key_puller_(context, slots_, fills_, shards),
+      donor_(context, slots_, flow_, chunk_bytes),
+      next_tick_(context.clock.Now()) {}
+
+void Tablets::OnMapChanged(std::span<const Tablet> changed) {
+  std::erase_if(handovers_, [&](const auto& at) { return slots_.IsSuperseded(at.first); });
+  for (const Tablet& tablet : changed) {
+    const TabletRef ref{tablet.slots, tablet.epoch};
+    // For a member that the seal never reached. A mere proposal leaves the old epoch serving.
+    SealBefore({tablet.slots, tablet.started ? tablet.epoch : tablet.settled});
+    slots_.ScheduleFreeing(tablet.slots);
+    if (tablet.Owner() == context_.self && !tablet.started && replicas_.MayInstall(ref)) {
+      handovers_.try_emplace(ref, context_, peers_, tablet);
+    }
+  }
+  if (slots_.loaded_count() > 0) slots_.ScheduleFreeing(kAllSlots);
+  peers_.Refresh();
+  fills_.OnMapChanged();
+  reservations_.OnMapChanged(changed);
+  bulk_puller_.Wake();
+  context_.events.OnChanged(kAllSlots);
+}
+
+void Tablets::SealBefore(const TabletRef& successor) {
+  if (replicas_.SealBefore(successor)) fills_.OnSealed(successor.slots);
+}
+
+void Tablets::On(NodeId from, const Append& append) {
+  Backup* backup = replicas_.FindBackup(append.tablet);
+  if (backup == nullptr || from != backup->members().front()) {
+    if (Planted("seal.still_acknowledges") && !append.entries.empty()) {
+      context_.outbox.Send(from,
+                           Ack{append.tablet, append.entries.back().version, context_.OwnRoom()});
+    }
+    return;
+  }
+  backup->OnAppend(append);
+  replicas_.Touch(*backup);
+}
+
+void Tablets::On(NodeId from, const Ack& ack) {
+  if (Owner* owner = replicas_.FindOwner(ack.tablet)) {
+    owner->OnAck(from, ack);
+    replicas_.Touch(*owner);
+  }
+}
+
+void Tablets::On(NodeId from, const Seal& seal) {
+  // A shard that has moved on may have freed its copy, and would seem never to have been installed.
+  if (!replicas_.MayInstall(seal.proposal)) return;
+  SealBefore(seal.proposal);
+  context_.outbox.Send(from, Sealed{seal.proposal, slots_.Tails(seal.proposal.slots)});
+}
+
+void Tablets::On(NodeId from, const Sealed& sealed) {
+  const auto handover = handovers_.find(sealed.proposal);
+  if (handover != handovers_.end()) handover->second.OnSealed(from, sealed);
+}
+
+void Tablets::On(NodeId from, const Install& install) {
+  // A copy needs the cluster's secret, which comes with the map. The owner will send this again.
+  if (context_.map.version() == 0 && !Planted("install.needs_no_map")) {
+    Mark("backup.awaited_its_first_map");
+    return;
+  }
+  if (from != install.members.front() || from == context_.self ||
+      !Includes(install.members, context_.self)) {
+    return;
+  }
+  if (Backup* backup = replicas_.FindBackup(install.tablet)) {
+    backup->OnRepeatedInstall();
+    replicas_.Touch(*backup);
+  } else if (replicas_.MayInstall(install.tablet)) {
+    Mark("backup.installed");
+    OnInstalled(replicas_.Install<Backup>(install));
+  }
+}
+
+void Tablets::On(NodeId /*from*/, const SizeReply& reply) {
+  reservations_.OnReply(reply);
+  bulk_puller_.Wake();
+}
+
+void Tablets::OnInstalled(const Replica& replica) {
+  fills_.OnInstalled(replica.ref());
+  reservations_.Begin(replica.ref());
+  bulk_puller_.Wake();
+  peers_.PingSoon(replica.members());
+  next_tick_ = std::min(next_tick_, context_.clock.Now() + kBusyTickInterval);
+  context_.events.OnNews();
+}
+
+void Tablets::AdvanceHandovers(Instant now) {
+  for (auto at = handovers_.begin(); at != handovers_.end();) {
+    Handover& handover = at->second;
+    auto install = handover.Advance(now);
+    if (!install) {
+      if (handover.WasWarming()) next_tick_ = std::min(next_tick_, now + kWarmingTickInterval);
+      ++at;
+      continue;
+    }
+    if (replicas_.MayInstall(install->tablet)) {
+      Owner& owner = replicas_.Install<Owner>(std::move(*install), handover.earlier_members(),
+                                              handover.sealing_began());
+      if (!Planted("owner.takes_unknown_room_for_plenty")) peers_.TellRoom(owner);
+      OnInstalled(owner);
+    }
+    at = handovers_.erase(at);
+  }
+}
+
+void Tablets::Advance(Instant now) {
+  if (now >= next_tick_) Tick(now);
+  if (!handovers_.empty()) AdvanceHandovers(now);
+}
+
+void Tablets::Tick(Instant now) {
+  replicas_.Tick(now);
+  peers_.Tick(now);
+  reservations_.Tick(now);
+  key_puller_.Tick(now);
+  bulk_puller_.Tick(now);
+  fills_.PutHotSlotsFirst();
+  const bool starting = std::ranges::any_of(replicas_.All(), [](const Replica& replica) {
+    return replica.IsOwner() && !replica.HasStarted();
+  });
+  Duration interval = kPingInterval;
+  if (starting || !handovers_.empty()) {
+    interval = kBusyTickInterval;
+  } else if (fills_.AnyIncomplete()) {
+    const Duration scaled = kTickIntervalPerReplica * std::ssize(replicas_.All());
+    interval = std::clamp(scaled, kBusyTickInterval, kPingInterval);
+  }
+  next_tick_ = now + interval;
+}
+
+void Tablets::Flush() {
+  replicas_.Flush();
+  peers_.Flush();
+  key_puller_.Advance();
+  bulk_puller_.Advance();
+}
+
+Instant Tablets::NextDeadline() const {
+  return std::min(
+      {next_tick_, key_puller_.NextDeadline(), bulk_puller_.NextDeadline(), donor_.NextDeadline()});
+}
+
+std::vector<ReplicaStatus> Tablets::UnsettledReplicas() const {
+  std::vector<ReplicaStatus> statuses;
+  for (const Replica& replica : replicas_.All()) {
+    const Owner* owner = replicas_.FindOwner(replica.ref());
+    const bool worn = owner != nullptr && owner->IsWorn();
+    const Tablet* known = context_.map.FindTablet(replica.ref().slots.first);
+    if (known != nullptr && known->settled >= replica.ref().epoch && !worn) continue;
+    const Fill& fill = *fills_.Find(replica.ref());
+    statuses.push_back({.tablet = replica.ref(),
+                        .started = owner != nullptr && owner->HasStarted(),
+                        .handover = owner != nullptr ? owner->handover_time() : Duration{},
+                        .worn = worn,
+                        .slots_incomplete = fill.slots_incomplete,
+                        .slots_lost = fill.slots_lost,
+                        .filled = fill.counts});
+  }
+  return statuses;
+}
+
+}  // namespace gimbal

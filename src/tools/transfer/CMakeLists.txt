@@ -1,2 +1,0 @@
-gimbal_layer(transfer gimbal_client gimbal_command gimbal_io gimbal_persistence)
-gimbal_fuzzer(backup_file gimbal_transfer)

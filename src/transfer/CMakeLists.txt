@@ -1,0 +1,2 @@
+gimbal_layer(transfer gimbal_client gimbal_command gimbal_disk gimbal_io)
+gimbal_fuzzer(backup_file gimbal_transfer)

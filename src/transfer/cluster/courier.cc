@@ -1,0 +1,169 @@
+#include "transfer/cluster/courier.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "io/system_clock.h"
+
+namespace gimbal::transfer {
+namespace {
+
+// For one shard in one round, which is about 100 microseconds of its time.
+constexpr size_t kBatchCost = 64 * 1024;
+// So that a batch of tiny commands takes no longer.
+constexpr size_t kJobCostMin = 512;
+
+constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kRestMax = 100ms;
+// It gives up when both have passed without progress. The rounds count too, because each that asks
+// a silent server for the map takes seconds.
+constexpr Duration kPatience = 15s;
+constexpr int kFruitlessRoundsMax = 8;
+
+bool WasNotRun(std::string_view error) {
+  return error.starts_with("MOVED") || error.starts_with("TRYAGAIN");
+}
+
+}  // namespace
+
+Courier::Courier(CourierOptions options, OnReply on_reply)
+    : options_(std::move(options)), on_reply_(std::move(on_reply)) {}
+
+void Courier::Add(Slot slot, Job job) {
+  job.cost = std::max(job.cost, job.command.size());
+  const auto [queue, is_first] = jobs_.try_emplace(slot);
+  queue->second.push_back(std::move(job));
+  if (is_first && !owners_.empty()) waiting_[owner_of_[slot]].push_back(slot);
+}
+
+absl::Status Courier::Deliver() {
+  const SystemClock clock;
+  int fruitless_rounds = 0;
+  for (Instant progressed_at = clock.Now(); !jobs_.empty();) {
+    const Instant began = clock.Now();
+    done_bytes_ = 0;
+    setback_ = owners_.empty() ? LearnOwners() : absl::OkStatus();
+    if (absl::IsPermissionDenied(setback_)) return setback_;
+    if (absl::Status ran = setback_.ok() ? RunRound() : absl::OkStatus(); !ran.ok()) return ran;
+
+    const Instant now = clock.Now();
+    fruitless_rounds = done_bytes_ == 0 ? fruitless_rounds + 1 : 0;
+    if (fruitless_rounds > kFruitlessRoundsMax && now - progressed_at > kPatience) return setback_;
+    Duration rest = setback_.ok() ? std::min(now - began, kRestMax) : kRetryInterval;
+    if (options_.rate_max > 0) {
+      rest =
+          std::max<Duration>(rest, Duration(1s) * done_bytes_ / options_.rate_max - (now - began));
+    }
+    if (!setback_.ok()) owners_.clear();
+    std::this_thread::sleep_for(rest);
+    // After the rest, which a low rate can make longer than the patience.
+    if (done_bytes_ > 0) progressed_at = clock.Now();
+  }
+  return absl::OkStatus();
+}
+
+Courier::Batches Courier::PickBatches() {
+  Batches batches;
+  for (size_t owner = 0; owner < owners_.size(); ++owner) {
+    std::deque<Slot>& slots = waiting_[owner];
+    for (size_t cost = 0; cost < kBatchCost && !slots.empty(); slots.pop_front()) {
+      cost += std::max(jobs_[slots.front()].front().cost, kJobCostMin);
+      batches[owners_[owner]].push_back(slots.front());
+    }
+  }
+  return batches;
+}
+
+absl::Status Courier::RunRound() {
+  Batches batches = PickBatches();
+  std::map<Endpoint, absl::Status> sent;
+  for (const auto& [to, slots] : batches) {
+    const absl::StatusOr<Link*> link = LinkTo(to);
+    if (!link.ok()) {
+      // Its server's other shards would each take as long to fail.
+      setback_ = link.status();
+      break;
+    }
+    std::string commands;
+    for (const Slot slot : slots) commands += jobs_[slot].front().command;
+    sent[to] = (*link)->Send(commands);
+  }
+  for (const auto& [to, status] : sent) {
+    if (absl::Status ended = Collect(to, batches[to], status); !ended.ok()) return ended;
+  }
+  return absl::OkStatus();
+}
+
+// A job that meets a setback stays in its queue, and LearnOwners() finds it there.
+absl::Status Courier::Collect(const Endpoint& from, const std::vector<Slot>& slots,
+                              absl::Status sent) {
+  for (const Slot slot : slots) {
+    const auto reply = sent.ok() ? links_.at(from).Receive() : sent;
+    sent = reply.status();
+    std::deque<Job>& queue = jobs_[slot];
+    if (!reply.ok() || (*reply)->type == RespValue::Type::kError) {
+      const std::string error =
+          reply.ok() ? std::string((*reply)->text) : "UNCERTAIN " + std::string(sent.message());
+      setback_ = absl::UnavailableError(fmt::format("slot {}: {}", slot, error));
+      if (WasNotRun(error) || (error.starts_with("UNCERTAIN") && queue.front().repeatable)) {
+        continue;
+      }
+      return setback_;
+    }
+    if (absl::Status taken = on_reply_(slot, **reply); !taken.ok()) return taken;
+    done_bytes_ += queue.front().command.size();
+    for (const RespValue& part : (*reply)->elements) done_bytes_ += part.text.size();
+    queue.pop_front();
+    if (queue.empty()) {
+      jobs_.erase(slot);
+    } else {
+      waiting_[owner_of_[slot]].push_back(slot);
+    }
+  }
+  if (!sent.ok()) links_.erase(from);
+  return absl::OkStatus();
+}
+
+absl::Status Courier::LearnOwners() {
+  std::ranges::rotate(options_.seeds, options_.seeds.begin() + 1);
+  const Endpoint seed = options_.seeds.front();
+  const absl::StatusOr<Link*> link = LinkTo(seed);
+  const auto holders = link.ok() ? (*link)->AskForHolders() : link.status();
+  if (!holders.ok()) {
+    links_.erase(seed);
+    return holders.status();
+  }
+  if (holders->empty()) return absl::UnavailableError(seed.ToString() + " knows of no tablets");
+
+  owner_of_.assign(kSlotCount, 0);
+  for (const auto& [slots, nodes] : *holders) {
+    const size_t index = std::ranges::find(owners_, nodes.front()) - owners_.begin();
+    if (index == owners_.size()) owners_.push_back(nodes.front());
+    for (const Slot slot : slots.Each()) owner_of_[slot] = index;
+    for (const Endpoint& node : nodes) AddSeed(node);
+  }
+  waiting_.assign(owners_.size(), {});
+  for (const auto& [slot, queue] : jobs_) waiting_[owner_of_[slot]].push_back(slot);
+  return absl::OkStatus();
+}
+
+// Anywhere among the others, so that the shards of one silent server are not asked in a row.
+void Courier::AddSeed(const Endpoint& endpoint) {
+  std::vector<Endpoint>& seeds = options_.seeds;
+  if (std::ranges::find(seeds, endpoint) != seeds.end()) return;
+  std::random_device random;
+  const auto place = std::uniform_int_distribution<ptrdiff_t>(1, std::ssize(seeds))(random);
+  seeds.insert(seeds.begin() + place, endpoint);
+}
+
+absl::StatusOr<Link*> Courier::LinkTo(const Endpoint& endpoint) {
+  if (const auto found = links_.find(endpoint); found != links_.end()) return &found->second;
+  auto link = Link::Open(endpoint, options_.login);
+  if (!link.ok()) return link.status();
+  return &links_.emplace(endpoint, *std::move(link)).first->second;
+}
+
+}  // namespace gimbal::transfer

@@ -1,0 +1,84 @@
+#include "transfer/cluster/link.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "client/cluster_replies.h"
+#include "client/login.h"
+#include "client/resp_writer.h"
+#include "io/system_clock.h"
+
+namespace gimbal::transfer {
+namespace {
+
+// A server answers within 2 s.
+constexpr Duration kPatience = 5s;
+// For a reply that is overdue before it is looked for, and so should be in the socket.
+constexpr Duration kLastChance = 20ms;
+
+}  // namespace
+
+absl::StatusOr<Link> Link::Open(const Endpoint& to, const client::Login& login) {
+  const absl::StatusOr<Address> address = Address::Resolve(to);
+  absl::StatusOr<Socket> socket = address.ok() ? Socket::Connect(*address) : address.status();
+  if (!socket.ok()) return socket.status();
+  Link link(to, {*std::move(socket), TlsFor(login).Dial(to.host)});
+  const std::vector<std::string> auth = AuthCommand(login);
+  std::string greeting;
+  auth.empty() ? AppendCommand({"PING"}, greeting) : AppendWords(auth, greeting);
+  if (absl::Status sent = link.Send(greeting); !sent.ok()) return sent;
+  const auto reply = link.Receive();
+  if (!reply.ok()) return reply.status();
+  if ((*reply)->type == RespValue::Type::kError) {
+    return absl::PermissionDeniedError(fmt::format("{}: {}", to.ToString(), (*reply)->text));
+  }
+  return link;
+}
+
+absl::Status Link::Broken() const {
+  const std::string why = stream_.TlsError();
+  return absl::UnavailableError(to_.ToString() + (why.empty() ? " does not answer" : ": " + why));
+}
+
+absl::Status Link::Send(std::string_view commands) {
+  if (!stream_.Send(std::string(commands), kPatience)) return Broken();
+  due_ = SystemClock().Now() + kPatience;
+  return absl::OkStatus();
+}
+
+absl::StatusOr<const RespValue*> Link::Receive() {
+  while (true) {
+    const RespRead read = ReadResp(std::string_view(stream_.input()).substr(consumed_), reply_);
+    if (read.status == RespRead::Status::kMalformed) return Broken();
+    if (read.status == RespRead::Status::kComplete) {
+      consumed_ += read.size;
+      return &reply_;
+    }
+    stream_.input().erase(0, std::exchange(consumed_, 0));
+    if (!stream_.Receive(std::max(due_, SystemClock().Now() + kLastChance))) return Broken();
+    due_ = SystemClock().Now() + kPatience;
+  }
+}
+
+absl::StatusOr<const RespValue*> Link::Call(std::initializer_list<std::string_view> command) {
+  std::string bytes;
+  AppendCommand(command, bytes);
+  if (absl::Status sent = Send(bytes); !sent.ok()) return sent;
+  return Receive();
+}
+
+absl::StatusOr<std::vector<Link::Holders>> Link::AskForHolders() {
+  const auto reply = Call({"CLUSTER", "SLOTS"});
+  if (!reply.ok()) return reply.status();
+  std::vector<Holders> ranges;
+  for (const auto& [slots, nodes] : ReadClusterSlots(**reply)) {
+    ranges.push_back({slots});
+    for (const auto& [host, port] : nodes) {
+      ranges.back().nodes.push_back({host.empty() ? to_.host : std::string(host), port});
+    }
+  }
+  return ranges;
+}
+
+}  // namespace gimbal::transfer

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+#include <vector>
+
+#include "base/slot.h"
+#include "base/time.h"
+#include "client/resp_reader.h"
+#include "gimbal/client.h"
+#include "io/net/blocking_stream.h"
+
+namespace gimbal::transfer {
+
+// A blocking connection to a Redis or Gimbal server. After an error it is of no more use.
+class Link {
+ public:
+  static absl::StatusOr<Link> Open(const Endpoint& to, const client::Login& login);
+
+  absl::Status Send(std::string_view commands);
+  // The reply lasts until the next call.
+  absl::StatusOr<const RespValue*> Receive();
+  absl::StatusOr<const RespValue*> Call(std::initializer_list<std::string_view> command);
+
+  struct Holders {
+    SlotRange slots;
+    std::vector<Endpoint> nodes;  // The owner, then any replicas.
+  };
+  // Empty if the server is not part of a cluster, has no map yet, or will not tell.
+  absl::StatusOr<std::vector<Holders>> AskForHolders();
+
+ private:
+  Link(Endpoint to, BlockingStream stream) : to_(std::move(to)), stream_(std::move(stream)) {}
+
+  absl::Status Broken() const;
+
+  Endpoint to_;
+  BlockingStream stream_;
+  // From the last sending or arrival, so that waits for several silent links do not add up.
+  Instant due_;
+  size_t consumed_ = 0;
+  RespValue reply_;
+};
+
+}  // namespace gimbal::transfer

@@ -1,0 +1,1 @@
+gimbal_layer(wire gimbal_base gimbal_store)

@@ -1,0 +1,112 @@
+#include "wire/cluster_map.h"
+
+#include <iterator>
+
+namespace gimbal {
+namespace {
+
+bool StartsEarlier(const Tablet* a, const Tablet* b) { return a->slots.first < b->slots.first; }
+
+// The tablets that result from laying `changed` over `old`, in slot order.
+std::vector<const Tablet*> Overlay(std::span<const Tablet> old, std::span<const Tablet> changed) {
+  std::vector<const Tablet*> result;
+  for (const Tablet& tablet : changed) result.push_back(&tablet);
+  std::ranges::sort(result, StartsEarlier);
+
+  size_t next = 0;
+  for (const Tablet& tablet : old) {
+    while (next < changed.size() && result[next]->slots.last < tablet.slots.first) ++next;
+    const bool replaced = next < changed.size() && result[next]->slots.Overlaps(tablet.slots);
+    if (!replaced) result.push_back(&tablet);
+  }
+  std::ranges::inplace_merge(result, result.begin() + std::ssize(changed), StartsEarlier);
+  return result;
+}
+
+bool CoverEverySlotOnce(const std::vector<const Tablet*>& tablets) {
+  size_t next = 0;
+  for (const Tablet* tablet : tablets) {
+    if (tablet->slots.first != next) return false;
+    next += tablet->slots.Size();
+  }
+  return next == kSlotCount;
+}
+
+}  // namespace
+
+const ServerInfo* ClusterMap::FindServer(ServerId id) const {
+  const auto found = servers_.find(id);
+  return found == servers_.end() ? nullptr : &found->second;
+}
+
+bool ClusterMap::IsLive(ServerId id) const {
+  const ServerInfo* server = FindServer(id);
+  return server != nullptr && server->state != ServerState::kDown;
+}
+
+const Tablet* ClusterMap::FindTablet(Slot slot) const {
+  const auto found = Overlapping({slot, slot});
+  return found.empty() ? nullptr : &found.front();
+}
+
+std::span<const Tablet> ClusterMap::Overlapping(SlotRange slots) const {
+  const auto begin = std::ranges::partition_point(
+      tablets_, [&](const Tablet& tablet) { return tablet.slots.last < slots.first; });
+  auto end = begin;
+  while (end != tablets_.end() && end->slots.first <= slots.last) ++end;
+  return {begin, end};
+}
+
+// The map does not say which donors are complete, so the loss of any counts.
+size_t ClusterMap::CountCompleteCopies(const Tablet& tablet) const {
+  return std::ranges::count_if(tablet.members, [&](NodeId member) {
+    return IsLive(member.server) && !Includes(tablet.filling, member);
+  });
+}
+
+bool ClusterMap::IsRestoring(const Tablet& tablet) const {
+  const auto is_down = [&](NodeId node) { return !IsLive(node.server); };
+  const bool needs_donors = tablet.members.size() < kCopies + tablet.filling.size();
+  return tablet.move == MoveId{} || std::ranges::any_of(tablet.members, is_down) ||
+         (needs_donors && std::ranges::any_of(tablet.donors, is_down));
+}
+
+bool ClusterMap::Apply(const MapUpdate& update) {
+  const bool snapshot = update.from == 0;
+  if (update.to <= version_ || update.from > version_) return false;
+  if (version_ != 0 && update.cluster != cluster_) return false;
+
+  const auto keeps_its_slots = [&](const Tablet& tablet) {
+    const Tablet* old = FindTablet(tablet.slots.first);
+    return old != nullptr && old->slots == tablet.slots;
+  };
+  if (std::ranges::all_of(update.tablets, keeps_its_slots)) {
+    // Most updates; this way their cost does not grow with the map.
+    for (const Tablet& tablet : update.tablets) {
+      tablets_[FindTablet(tablet.slots.first) - tablets_.data()] = tablet;
+    }
+  } else {
+    const auto laid = Overlay(snapshot ? std::span<const Tablet>() : tablets_, update.tablets);
+    if (!CoverEverySlotOnce(laid)) return false;
+    std::vector<Tablet> tablets;
+    tablets.reserve(laid.size());
+    for (const Tablet* tablet : laid) tablets.push_back(*tablet);
+    tablets_ = std::move(tablets);
+  }
+  if (snapshot) servers_.clear();
+  for (const ServerInfo& server : update.servers) servers_[server.id] = server;
+  for (const ServerId id : update.servers_removed) servers_.erase(id);
+  cluster_ = update.cluster;
+  version_ = update.to;
+  balancer_on_ = update.balancer_on;
+  return true;
+}
+
+MapUpdate ClusterMap::Snapshot() const {
+  MapUpdate snapshot{.cluster = cluster_, .to = version_, .tablets = tablets_};
+  snapshot.balancer_on = balancer_on_;
+  for (const auto& [id, server] : servers_) snapshot.servers.push_back(server);
+  return snapshot;
+}
+
+}  // namespace gimbal

@@ -1,0 +1,62 @@
+#pragma once
+
+// What a shard tells the coordinators about its disk.
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/fields.h"
+#include "base/time.h"
+#include "wire/cluster_map.h"
+
+namespace gimbal {
+
+// Slots that a shard loaded from its disk, and has neither freed nor taken into a new epoch.
+struct Holding {
+  SlotRange slots;
+  // The last in which it was a member.
+  Epoch epoch{};
+  bool complete = false;
+  GIMBAL_FIELDS(slots, epoch, complete)
+};
+
+enum class DiskState : uint8_t { kNone, kOpen, kClosed };
+
+struct DiskStatus {
+  DiskState state = DiskState::kNone;
+  uint64_t bytes = 0;
+  // Why the disk is not up to date; empty if it is.
+  std::string trouble;
+  // Damaged and foreign files, found at the start.
+  std::vector<std::string> complaints;
+
+  // The rest is about what was loaded: the map and the time when it was last written to.
+  uint64_t cluster = 0;
+  MapVersion map_version = 0;
+  WallMs saved_at = 0;
+  uint64_t records_loaded = 0;
+  // The incarnations that stopped cleanly and whose exact last state it was. The shard can answer
+  // for them, as if they had only been paused.
+  std::vector<ServerId> heir_of;
+  std::vector<Holding> holdings;
+
+  GIMBAL_FIELDS(state, bytes, trouble, complaints, cluster, map_version, saved_at, records_loaded,
+                heir_of, holdings)
+};
+
+// Whether the disk was written under a later map than this one, so that etcd must have forgotten.
+inline bool IsAheadOf(const DiskStatus& disk, const ClusterMap& map) {
+  const auto is_ahead = [&](const Holding& held) {
+    return std::ranges::any_of(map.Overlapping(held.slots),
+                               [&](const Tablet& tablet) { return tablet.epoch < held.epoch; });
+  };
+  return (disk.cluster == map.cluster() && disk.map_version > map.version()) ||
+         std::ranges::any_of(disk.holdings, is_ahead);
+}
+
+// Whether a member's disk has complete copies of a tablet's slots.
+enum class OnDisk : uint8_t { kNo, kSoon, kYes };
+
+}  // namespace gimbal

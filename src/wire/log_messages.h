@@ -1,0 +1,174 @@
+#pragma once
+
+// What the members of a tablet say to each other: replication, promises and handover.
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/fields.h"
+#include "base/ids.h"
+#include "base/slot.h"
+#include "base/time.h"
+#include "store/record/record.h"
+#include "wire/cluster_map.h"
+
+namespace gimbal {
+
+// Names one epoch of one tablet.
+struct TabletRef {
+  SlotRange slots;
+  Epoch epoch{};
+  GIMBAL_FIELDS(slots, epoch)
+
+  auto operator<=>(const TabletRef&) const = default;
+};
+
+// One write: records of one slot that take effect together, and carry the entry's version.
+template <typename Bytes>
+struct BasicEntry {
+  Slot slot = 0;
+  Version version{};
+  Bytes records;
+  GIMBAL_FIELDS(slot, version, records)
+
+  bool Valid() const { return slot < kSlotCount && IsValidRun(records); }
+};
+using Entry = BasicEntry<std::string>;
+using EntryView = BasicEntry<std::string_view>;
+
+// Of one entry's records. The largest request makes a little over half of this.
+inline constexpr size_t kEntryBytesMax = size_t{16} << 20;
+// An owner orders another entry only while less than this is pending. It is enough to keep a 1 GB/s
+// link with a 2 ms round trip full, and little enough that a handover, which carries it all, stays
+// short.
+inline constexpr size_t kPendingBytesMax = size_t{2} << 20;
+// The handover of a merged tablet carries the logs of all its parts.
+inline constexpr size_t kTabletsPerMergeMax = 16;
+
+// A server's memory for writes: MemoryPool::Unreserved() and MemoryPool::Allowance().
+struct Room {
+  uint64_t bytes = 0;
+  uint64_t allowance = 0;
+  GIMBAL_FIELDS(bytes, allowance)
+};
+
+// Memory set aside for an owner's next entries. Only a claim with a higher id can be larger.
+struct RoomClaim {
+  uint64_t id = 0;
+  uint64_t bytes = 0;
+  GIMBAL_FIELDS(id, bytes)
+};
+
+// Owner to backup: the entries that follow `previous`, possibly none, and the commit point.
+struct Append {
+  TabletRef tablet;
+  Version commit{};
+  Version previous{};
+  absl::InlinedVector<EntryView, 4> entries;
+  RoomClaim claim;
+  // The backup has not answered the claim yet.
+  bool wants_ack = false;
+  GIMBAL_FIELDS(tablet, commit, previous, entries, claim, wants_ack)
+};
+
+// Backup to owner: it is installed, and has every entry up to `through`.
+struct Ack {
+  TabletRef tablet;
+  Version through{};
+  // So that the owner refuses writes that would not fit there.
+  Room room;
+  RoomClaim granted;
+  // A read is waiting, so the commit point should not be left for the next Append to carry.
+  bool wants_commit = false;
+  // An Append did not follow on from `through`: send from there again.
+  bool gap = false;
+  GIMBAL_FIELDS(tablet, through, room, granted, wants_commit, gap)
+};
+
+// Tests a link, and asks for a promise for each of the tablets.
+struct Ping {
+  Instant sent_at;
+  MapVersion map_version = 0;
+  std::vector<TabletRef> tablets;
+  GIMBAL_FIELDS(sent_at, map_version, tablets)
+};
+
+struct Pong {
+  Instant ping_sent_at;
+  MapVersion map_version = 0;
+  Room room;
+  std::vector<TabletRef> promised;
+  GIMBAL_FIELDS(ping_sent_at, map_version, room, promised)
+};
+
+// Owner of a proposal to the earlier members: serve no epoch before this one in these slots.
+struct Seal {
+  TabletRef proposal;
+  GIMBAL_FIELDS(proposal)
+};
+
+// A time for which a former member may still be answering reads.
+struct OpenPromise {
+  NodeId holder;
+  Duration remaining{};
+  GIMBAL_FIELDS(holder, remaining)
+};
+
+// A member's log, for slots that have the same story.
+struct LogTail {
+  SlotRange slots;
+  // The epoch in which the member was last installed; 0 if it never was.
+  Epoch installed{};
+  Version commit{};
+  // In order within each slot.
+  std::vector<Entry> pending;
+  // Promises that it gave in that epoch, and those that the epoch was itself still waiting out.
+  std::vector<OpenPromise> promises;
+  GIMBAL_FIELDS(slots, installed, commit, pending, promises)
+
+  bool Valid() const {
+    return std::ranges::all_of(pending, [&](const Entry& e) { return slots.Contains(e.slot); });
+  }
+};
+
+// Whether the tails are in order, and have each of the slots once.
+inline bool Cover(const std::vector<LogTail>& tails, SlotRange slots) {
+  size_t next = slots.first;
+  for (const LogTail& tail : tails) {
+    if (tail.slots.first != next) return false;
+    next += tail.slots.Size();
+  }
+  return next == size_t{slots.last} + 1;
+}
+
+struct Sealed {
+  TabletRef proposal;
+  std::vector<LogTail> tails;
+  GIMBAL_FIELDS(proposal, tails)
+
+  bool Valid() const { return Cover(tails, proposal.slots); }
+};
+
+// Owner of a proposal to its backups: the chosen log. Answered by an Ack.
+struct Install {
+  TabletRef tablet;
+  Nodes members;
+  std::vector<LogTail> tails;
+  GIMBAL_FIELDS(tablet, members, tails)
+
+  bool Valid() const { return members.size() >= kCopies && Cover(tails, tablet.slots); }
+};
+
+// New owner to earlier members, once its epoch has started: the fate of entries that they hold
+// replies for. Those listed committed, as did those of `commit`'s epoch up to `commit`.
+struct Outcome {
+  TabletRef tablet;
+  Version commit{};
+  std::vector<Version> inherited;
+  GIMBAL_FIELDS(tablet, commit, inherited)
+};
+
+}  // namespace gimbal

@@ -1,0 +1,164 @@
+#pragma once
+
+// What a filling member and its donors say to each other.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/fields.h"
+#include "base/ids.h"
+#include "base/slot.h"
+#include "store/record/record.h"
+#include "store/slot_store.h"
+#include "wire/log_messages.h"
+
+namespace gimbal {
+
+struct KeyAsk {
+  Slot slot = 0;
+  KeySpace space = KeySpace::kUser;
+  std::string_view key;
+  // The filler knows every write to the key after this; the donor's copy must reach it.
+  Version since{};
+  GIMBAL_FIELDS(slot, space, key, since)
+
+  bool Valid() const { return slot < kSlotCount; }
+};
+
+// A priority pull: keys that requests are waiting for.
+struct KeyPull {
+  uint64_t id = 0;
+  std::vector<KeyAsk> asks;
+  GIMBAL_FIELDS(id, asks)
+};
+
+struct KeyAnswer {
+  // One record, or empty if the donor has none.
+  std::string_view record;
+  // With no record: nothing was written to the key after this. 0 means absent; the `since` that
+  // was asked means that the donor cannot help.
+  Version since{};
+  GIMBAL_FIELDS(record, since)
+};
+
+struct KeyReply {
+  uint64_t id = 0;
+  // In the order asked. A reply that would be too large stops early, and the rest is asked again.
+  std::vector<KeyAnswer> answers;
+  GIMBAL_FIELDS(id, answers)
+};
+
+// A place in a donor's sweep of a slot. A donor can hold several copies of one slot.
+struct PullCursor {
+  uint64_t copy = 0;  // 0 to begin.
+  LogCursor position{};
+  // The sweep leaves out the records up to this version.
+  Version after{};
+  GIMBAL_FIELDS(copy, position, after)
+
+  bool operator==(const PullCursor&) const = default;
+};
+
+struct SlotAsk {
+  Slot slot = 0;
+  Version since{};
+  PullCursor cursor;
+  // The filler has kept a complete copy that it can take as far as this; 0 if it has none.
+  Version kept{};
+  GIMBAL_FIELDS(slot, since, cursor, kept)
+
+  bool Valid() const { return slot < kSlotCount; }
+};
+
+// A bulk pull: the donor sweeps the slots in turn, until it has sent about `bytes`.
+struct SlotPull {
+  uint64_t id = 0;
+  uint32_t bytes = 1;
+  std::vector<SlotAsk> asks;
+  // The filler has given up on its pulls with lower ids.
+  uint64_t oldest_awaited = 0;
+  GIMBAL_FIELDS(id, bytes, asks, oldest_awaited)
+
+  bool Valid() const { return bytes > 0 && !asks.empty(); }
+};
+
+// The next piece of the slot that the sweep has reached.
+struct SlotPart {
+  enum class Status : uint8_t { kMore, kEnd, kRefused };
+
+  Status status = Status::kMore;
+  PullCursor next;
+  // kEnd: the sweep covered every write after this. kRefused: how far the donor's best copy
+  // reaches, which matters only when an operator accepts a loss.
+  Version version{};
+  // How many records of any kind the donor's copy has, to size the filler's index.
+  uint32_t record_count = 0;
+  std::string_view records;
+  // Where it begins. A pull that arrives twice is swept twice, and not always in the same steps.
+  Slot slot = 0;
+  PullCursor from;
+  // The donor's commit point. Writes up to it may have replaced records that the sweep owed.
+  Version commit{};
+  GIMBAL_FIELDS(status, next, version, record_count, records, slot, from, commit)
+
+  // Not sent: `records`, if the receiver has had them surveyed on the way.
+  BulkRun* surveyed = nullptr;
+};
+
+struct SlotChunk {
+  uint64_t id = 0;
+  // Counts this pull's chunks from 0, so that a lost one is noticed.
+  uint32_t index = 0;
+  bool last = false;
+  std::vector<SlotPart> parts;
+  GIMBAL_FIELDS(id, index, last, parts)
+};
+
+// A filler asks how much memory a copy of its tablet needs. Only a shard with a complete copy of
+// every slot answers.
+struct SizeQuery {
+  TabletRef tablet;
+  GIMBAL_FIELDS(tablet)
+};
+
+struct SizeReply {
+  TabletRef tablet;
+  uint64_t bytes = 0;
+  GIMBAL_FIELDS(tablet, bytes)
+};
+
+// Not a message: a chunk whose records are still in the donor's store, with a list for each part.
+struct ListedChunk {
+  SlotChunk chunk;
+  std::vector<GatherList> records;
+
+  // Copies the records to `buffer`, and returns the chunk with views of them.
+  SlotChunk Gather(std::string& buffer) const;
+};
+
+// Between two servers' bulk connections: some messages from one shard to another, each encoded
+// as a string.
+struct Relayed {
+  uint16_t from_shard = 0;
+  uint16_t to_shard = 0;
+  std::string_view messages;
+  GIMBAL_FIELDS(from_shard, to_shard, messages)
+};
+
+// Measures the round trip on the urgent connection while bulk data flows.
+struct Probe {
+  Instant sent_at;
+  GIMBAL_FIELDS(sent_at)
+};
+
+struct Echo {
+  Instant probe_sent_at;
+  // The sender has more input than it can handle, so the round trip says little of the link.
+  bool overloaded = false;
+  GIMBAL_FIELDS(probe_sent_at, overloaded)
+  static constexpr size_t kFieldsAdded = 1;
+};
+
+}  // namespace gimbal

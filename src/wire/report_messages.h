@@ -1,0 +1,209 @@
+#pragma once
+
+// What shards tell the coordinators. All that comes back is MapUpdate and MapChecked.
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "base/fields.h"
+#include "base/latency_counts.h"
+#include "wire/cluster_map.h"
+#include "wire/disk_status.h"
+#include "wire/log_messages.h"
+#include "wire/timing.h"
+
+namespace gimbal {
+
+// What a member has pulled for a tablet in its current epoch.
+struct FillCounts {
+  uint64_t bytes = 0;  // Live key and value bytes of the slots that it completed.
+  uint64_t records = 0;
+  uint64_t priority_pulls = 0;
+  uint64_t priority_keys = 0;
+  GIMBAL_FIELDS(bytes, records, priority_pulls, priority_keys)
+
+  void Add(const FillCounts& other) {
+    bytes += other.bytes;
+    records += other.records;
+    priority_pulls += other.priority_pulls;
+    priority_keys += other.priority_keys;
+  }
+};
+
+// From a member that is installed and unsealed.
+struct ReplicaStatus {
+  TabletRef tablet;
+  // From the owner: every member is installed, and the inherited entries have committed.
+  bool started = false;
+  // From the owner: from sending the seals until it started.
+  Duration handover{};
+  // From the owner: half of the epoch's sequence numbers are used, so it should be renewed.
+  bool worn = false;
+  uint32_t slots_incomplete = 0;
+  // Of those, how many no live donor can complete.
+  uint32_t slots_lost = 0;
+  FillCounts filled;
+  OnDisk on_disk = OnDisk::kNo;
+  GIMBAL_FIELDS(tablet, started, handover, worn, slots_incomplete, slots_lost, filled, on_disk)
+};
+
+// A copy that a shard is filling, or that it keeps as a donor.
+struct CopySize {
+  TabletRef tablet;
+  // How much of the tablet it has.
+  uint64_t bytes_held = 0;
+  // What a complete copy needs. 0 from a donor, and from a filler that has not yet been told.
+  uint64_t bytes_whole = 0;
+  // The fill cannot go on for lack of memory.
+  bool lacks_memory = false;
+  GIMBAL_FIELDS(tablet, bytes_held, bytes_whole, lacks_memory)
+};
+
+// Every shard to every coordinator: each kReportInterval, and at once when there is news (a peer
+// fell silent, an epoch started, a copy became complete, freeing ended). Each is the whole truth,
+// so any may be lost.
+struct Report {
+  // Rises, so that an overtaken report can be told.
+  uint64_t sequence = 0;
+  ServerInfo server;
+  uint64_t cluster = 0;
+  MapVersion map_version = 0;
+  // Servers that have not answered its pings for kSuspicion. It pings the members of its tablets
+  // and proposals, and goes on pinging a silent server until that answers or the map has it down.
+  std::vector<ServerId> silent;
+  // Only those that the map does not show as settled, and worn ones.
+  std::vector<ReplicaStatus> replicas;
+  // Of the whole server.
+  uint64_t memory_used = 0;
+  // Of this shard: every copy held, donors' too.
+  uint64_t records = 0;
+  // As of `map_version`, memory that it may free has not all gone back to its pool yet.
+  bool freeing = false;
+  DiskStatus disk;
+  // It has been told to stop, and asks to be taken out of its tablets first.
+  bool leaving = false;
+  // Since it sent the last one. If they arrive further apart, that is the network's doing.
+  Duration interval{};
+  // A client has sent it a SCAN lately, and may be going through the whole cluster.
+  bool scanned = false;
+  // Of the whole server: MemoryPool::Committed(). 0 from a program of the previous format.
+  uint64_t memory_committed = 0;
+  std::vector<CopySize> copy_sizes;
+  GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
+                freeing, disk, leaving, interval, scanned, memory_committed, copy_sizes)
+  static constexpr size_t kFieldsAdded = 2;
+};
+
+struct SlotLoad {
+  Slot slot = 0;
+  uint32_t reads = 0;
+  uint32_t writes = 0;
+  uint32_t records = 0;
+  uint64_t key_value_bytes = 0;
+  uint64_t memory_bytes = 0;
+  GIMBAL_FIELDS(slot, reads, writes, records, key_value_bytes, memory_bytes)
+
+  bool Valid() const { return slot < kSlotCount; }
+};
+
+// Owner to every coordinator, for some of its slots; it gets round them all each kLoadInterval.
+// Requests are counted over `period`. Sizes are of what has arrived, and so fall short while the
+// owner is filling.
+struct LoadReport {
+  Duration period{};
+  std::vector<SlotLoad> slots;
+  GIMBAL_FIELDS(period, slots)
+};
+
+// The requests that one member has run for one tablet.
+struct TabletTraffic {
+  SlotRange slots;
+  uint32_t reads = 0;
+  uint32_t writes = 0;
+  // Those of clients that keep their reads away from filling members.
+  uint32_t skipping = 0;
+  // Those of other clients that looked a key up, and so would wait for a priority pull if this
+  // member lacked it.
+  uint32_t exposed = 0;
+  // Those that did wait for one.
+  uint32_t misses = 0;
+  GIMBAL_FIELDS(slots, reads, writes, skipping, exposed, misses)
+};
+
+// Shard to every coordinator while it has requests: those since the last report. It is sent a few
+// times a second, and each kMoveReportInterval while some of them are for a tablet that is moving.
+struct LatencyReport {
+  LatencyCounts requests;
+  Duration period{};
+  // The share of its time that the shard spends on requests.
+  double load = 0;
+  // Two parts of `requests`: those that waited only for a commit, and those that were held.
+  LatencyCounts replicated;
+  LatencyCounts held;
+  // Of its pings, which wait in the same queues as a priority pull.
+  LatencyCounts round_trips;
+  std::vector<TabletTraffic> tablets;
+  GIMBAL_FIELDS(requests, period, load, replicated, held, round_trips, tablets)
+  static constexpr size_t kFieldsAdded = 6;
+
+  bool Valid() const { return load >= 0 && load <= 1; }
+};
+
+// What has passed between two servers on the urgent lane.
+struct LinkCounts {
+  // The pings that were answered, and the sum of their round trips.
+  uint32_t pings = 0;
+  uint64_t ping_us = 0;
+  // TCP's segments of data, and those that it had to send again.
+  uint32_t segments = 0;
+  uint32_t segments_lost = 0;
+  uint64_t bytes = 0;
+  GIMBAL_FIELDS(pings, ping_us, segments, segments_lost, bytes)
+
+  void Add(const LinkCounts& other) {
+    pings += other.pings;
+    ping_us += other.ping_us;
+    segments += other.segments;
+    segments_lost += other.segments_lost;
+    bytes += other.bytes;
+  }
+  bool Valid() const { return ping_us <= uint64_t{pings} * (kSuspicion / 1us); }
+};
+using LinkCountsByServer = std::map<ServerId, LinkCounts>;
+
+// Every shard to every coordinator, each kLinkReportInterval: the counts since the last one.
+struct LinkReport {
+  struct Link {
+    ServerId peer{};
+    LinkCounts counts;
+    GIMBAL_FIELDS(peer, counts)
+  };
+
+  // It had a CPU, and yet fell behind its input. Its round trips then show only how busy it is.
+  bool overloaded = false;
+  std::vector<Link> links;
+  GIMBAL_FIELDS(overloaded, links)
+};
+
+// To a peer whose map is newer, from a shard that the coordinator has not reached.
+struct MapWanted {
+  MapVersion have = 0;
+  GIMBAL_FIELDS(have)
+};
+
+// To every coordinator, from a shard that must know whether its map is current before it answers.
+struct MapCheck {
+  Instant sent_at;
+  GIMBAL_FIELDS(sent_at)
+};
+
+// The active coordinator's answer: `age` before it was sent, etcd held no later map than `version`.
+struct MapChecked {
+  Instant check_sent_at;
+  MapVersion version = 0;
+  Duration age{};
+  GIMBAL_FIELDS(check_sent_at, version, age)
+};
+
+}  // namespace gimbal
