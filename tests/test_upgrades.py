@@ -150,13 +150,13 @@ def test_a_program_two_formats_away_is_refused_and_both_sides_say_why(new_cluste
     server.command[server.command.index("--name") + 1] = "newer"
     server.start()
     why = "it has format {} and this program has format {}".format
-    wait_until(lambda: f"refusing a peer: {why(3, 5)}" in server.log(), "the server's complaint")
-    wait_until(lambda: f"refusing a peer: {why(5, 3)}" in cluster["c1"].log(), "the coordinator's")
+    wait_until(lambda: f"refusing a peer: {why(4, 6)}" in server.log(), "the server's complaint")
+    wait_until(lambda: f"refusing a peer: {why(6, 4)}" in cluster["c1"].log(), "the coordinator's")
     assert "newer" not in [each["name"] for each in cluster.status()["servers"]]
 
     cluster["c1"].kill()
     coordinator.start()
-    wait_until(lambda: f"refusing what etcd holds: {why(3, 5)}" in run_gimbal("status", "--at", coordinator.address).stderr,
+    wait_until(lambda: f"refusing what etcd holds: {why(4, 6)}" in run_gimbal("status", "--at", coordinator.address).stderr,
                "the newer coordinator to refuse")
     cluster["c1"].start()
     assert cluster.wait_settled()["coordinator"] == "c1"

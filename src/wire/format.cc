@@ -16,7 +16,7 @@ bool AreAdjacent(uint32_t own, uint32_t other) {
 
 }  // namespace
 
-uint32_t OwnFormat() { return 3 + GIMBAL_FORMATS_AHEAD; }
+uint32_t OwnFormat() { return 4 + GIMBAL_FORMATS_AHEAD; }
 bool WorksWithFormat(uint32_t other) { return AreAdjacent(OwnFormat(), other); }
 
 uint32_t OwnFileFormat() { return 1 + GIMBAL_FORMATS_AHEAD; }

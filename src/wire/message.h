@@ -16,7 +16,7 @@ namespace gimbal {
 
 // A part of a long message's encoding. The pieces of one message come in order on one connection,
 // and only whole messages come between them. Connections make and join them; the protocol never
-// sees one. Format 2 does not have this.
+// sees one.
 struct Piece {
   bool last = false;
   std::string_view bytes;

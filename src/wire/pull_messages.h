@@ -158,7 +158,6 @@ struct Echo {
   // The sender has more input than it can handle, so the round trip says little of the link.
   bool overloaded = false;
   GIMBAL_FIELDS(probe_sent_at, overloaded)
-  static constexpr size_t kFieldsAdded = 1;
 };
 
 }  // namespace gimbal

@@ -87,12 +87,11 @@ struct Report {
   Duration interval{};
   // A client has sent it a SCAN lately, and may be going through the whole cluster.
   bool scanned = false;
-  // Of the whole server: MemoryPool::Committed(). 0 from a program of the previous format.
+  // Of the whole server: MemoryPool::Committed().
   uint64_t memory_committed = 0;
   std::vector<CopySize> copy_sizes;
   GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
                 freeing, disk, leaving, interval, scanned, memory_committed, copy_sizes)
-  static constexpr size_t kFieldsAdded = 2;
 };
 
 struct SlotLoad {
@@ -145,7 +144,6 @@ struct LatencyReport {
   LatencyCounts round_trips;
   std::vector<TabletTraffic> tablets;
   GIMBAL_FIELDS(requests, period, load, replicated, held, round_trips, tablets)
-  static constexpr size_t kFieldsAdded = 6;
 
   bool Valid() const { return load >= 0 && load <= 1; }
 };

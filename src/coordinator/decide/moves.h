@@ -68,12 +68,11 @@ class Moves {
     Nodes donors;
     // The first map in which the lineage has ended; 0 until then.
     MapVersion settled_in = 0;
-    // It has no legs if a coordinator of format 2 wrote the note.
+    // It has no legs if a coordinator of format 2 began the move.
     Course course;
     // Zero until the last member is complete.
     Duration copy_time{};
     GIMBAL_FIELDS(status, target, began_at, pieces, donors, settled_in, course, copy_time)
-    static constexpr size_t kFieldsAdded = 2;
     // Not recorded: a new coordinator measures and waits afresh.
     WayReview review;
     std::optional<Instant> freed_by;

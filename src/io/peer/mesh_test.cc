@@ -272,25 +272,6 @@ TEST_F(LongMessageTest, AFullQueueLosesTheNewestEntriesButNoPing) {
   EXPECT_EQ(b_->entries, 7);
 }
 
-TEST_F(LongMessageTest, APeerOfFormatTwoIsSentNoPieces) {
-  const NodeId old{ServerId{7}};
-  Socket socket = *Socket::Connect(b_->address);
-  const std::string greeting = Greeting({.format = 2, .from = old, .to = b_->id});
-  RunUntil([&] { return socket.Send(greeting) == greeting.size(); });
-  RunUntil([&] { return b_->last_sender == old; });
-
-  const Message install = InstallOf(1);
-  std::string whole;
-  AppendFrame(install, whole);
-  b_->mesh.Send(old, install);
-  std::string received;
-  std::vector<char> buffer(whole.size());
-  RunUntil([&] {
-    received.append(buffer.data(), socket.Receive(buffer).value());
-    return received.ends_with(whole);
-  });
-}
-
 TEST_F(MeshTest, DialsAgainAfterTheConnectionBreaks) {
   const NodeId id = b_->id;
   for (int life = 0; life < 3; ++life) {

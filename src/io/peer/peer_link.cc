@@ -23,8 +23,6 @@ constexpr size_t kBacklogBytesMax = 2 * kFramePayloadBytesMax;
 // A busy turn's ordinary messages, which are spared the queue and its copy.
 constexpr size_t kUnqueuedBytesMax = size_t{128} * 1024;
 
-constexpr uint32_t kFirstFormatWithPieces = 3;
-
 // Links are few and busy: keep buffers that a window of chunks fits in.
 constexpr size_t kSpareBytes = size_t{1024} * 1024;
 
@@ -116,7 +114,7 @@ void PeerLink::Flush() {
   if (closed_ || !stream_.Flush()) return Close();
   if (stream_.HasSent()) connecting_ = false;
   while (!queue_.empty() && handshake_.done() && stream_.Unsent() == 0) {
-    queue_.PopFrames(handshake_.peer_format() >= kFirstFormatWithPieces, stream_.Output());
+    queue_.PopFrames(stream_.Output());
     if (!stream_.Flush()) return Close();
   }
 }

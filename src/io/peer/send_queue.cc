@@ -29,10 +29,10 @@ void SendQueue::Push(const Message& message) {
   bytes_ += encoded.size();
 }
 
-void SendQueue::PopFrames(bool in_pieces, std::string& out) {
+void SendQueue::PopFrames(std::string& out) {
   for (const size_t enough = out.size() + kPieceBytes; !empty() && out.size() < enough;) {
     const Waiting& first = waiting_.front();
-    if (in_pieces && first.encoded.size() > kPieceBytes) {
+    if (first.encoded.size() > kPieceBytes) {
       const auto bytes = std::string_view(first.encoded).substr(bytes_popped_, kPieceBytes);
       bytes_popped_ += bytes.size();
       const bool last = bytes_popped_ == first.encoded.size();

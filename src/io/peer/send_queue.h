@@ -27,8 +27,8 @@ class SendQueue {
   void Push(const Message& message);
   bool empty() const { return waiting_.empty(); }
 
-  // Appends about one piece's worth of frames. A peer of format 2 takes only whole messages.
-  void PopFrames(bool in_pieces, std::string& out);
+  // Appends about one piece's worth of frames.
+  void PopFrames(std::string& out);
 
  private:
   // The kind of message, its tablet, and the range of entries in an Append.
