@@ -350,6 +350,48 @@ def test_a_bad_file_is_named_and_its_copies_are_refilled(new_cluster, damage):
     cluster.assert_copies_identical()
 
 
+def make_unreadable(cluster):
+    """Even root cannot read through a link that leads nowhere, as to a disk that is not mounted."""
+    file, away = logs_of(cluster, "s1")[0], cluster.folder / "away"
+    file.rename(away)
+    file.symlink_to(cluster.folder / "nowhere")
+    return f"cannot read {file}", lambda: away.rename(file)
+
+
+def swap(first, second):
+    between = first.with_name("between")
+    for source, target in (first, between), (second, first), (between, second):
+        source.rename(target)
+    return lambda: swap(first, second)
+
+
+def swap_servers(cluster):
+    return "has the files of server s2", swap(cluster.folder / "s1", cluster.folder / "s2")
+
+
+def swap_shards(cluster):
+    return "has the files of shard 1 of server s1", swap(*cluster.folder.glob("s1/shard-*"))
+
+
+def test_a_server_refuses_files_that_it_cannot_read_or_that_are_not_its_own(new_cluster):
+    cluster = new_cluster(servers=3, threads=2)
+    write(cluster, "only-copy", range(1000))
+    shut_down(cluster)
+    files = lambda: {file: file.lstat().st_size for file in cluster.folder.glob("s[12]/*/*")}
+    for mishap in make_unreadable, swap_servers, swap_shards:
+        error, mend = mishap(cluster)
+        before = files()
+        assert cluster["s1"].start().wait() == 1
+        assert error in cluster["s1"].log()
+        assert files() == before
+        mend()
+    put_back(cluster, "s2")
+    put_back(cluster, "s3")
+    start(cluster.servers)
+    cluster.wait_settled()
+    assert values(cluster, range(1000)) == {"only-copy"}
+
+
 def test_another_clusters_folder_is_set_aside(new_cluster):
     theirs, ours = new_cluster(servers=3), new_cluster(servers=3)
     write(theirs, "theirs", range(2 * KEYS))

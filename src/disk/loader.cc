@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
+#include <set>
 #include <utility>
 
 #include "base/bytes.h"
@@ -14,17 +14,6 @@
 
 namespace gimbal {
 namespace {
-
-// Should files of several of the server's streams be mixed, the one with the most.
-uint64_t ChooseStream(const std::vector<std::string>& names, const std::string& server) {
-  std::map<uint64_t, size_t> files;
-  for (const std::string& name : names) {
-    const auto file = LogFileName::Parse(name);
-    if (file && file->server == server) ++files[file->stream];
-  }
-  const auto most = std::ranges::max_element(files, {}, [](const auto& at) { return at.second; });
-  return most == files.end() ? 0 : most->first;
-}
 
 // What a full server held must load again, although it is laid out differently and the files are
 // read through buffers. So a load may pass the budget by a little, and writes are refused
@@ -44,8 +33,12 @@ class Loader {
   Loaded Run();
 
  private:
+  // Returns the files of the server's stream.
+  std::vector<std::string> ChooseFiles(const std::vector<std::string>& names);
+  bool GoesOn() const { return loaded_.fits && loaded_.refusal.empty(); }
+
   // These return what is wrong with the file, if anything.
-  std::string LoadFile(const absl::StatusOr<std::string_view>& bytes);
+  std::string LoadFile(std::string_view bytes);
   std::string LoadBlock(std::string_view payload);
 
   void Gap() {
@@ -63,28 +56,50 @@ class Loader {
   size_t unread_bytes_ = 0;
 };
 
+std::vector<std::string> Loader::ChooseFiles(const std::vector<std::string>& names) {
+  std::vector<std::string> ours;
+  std::set<uint64_t> streams;
+  std::string other_server;
+  for (const std::string& name : names) {
+    const auto file = LogFileName::Parse(name);
+    if (file && file->server == owner_.server) {
+      ours.push_back(name);
+      streams.insert(stream_ = file->stream);
+      continue;
+    }
+    if (file) other_server = file->server;
+    loaded_.complaints.push_back(folder_.PathOf(name) + " is foreign, and is left where it is");
+  }
+  if (ours.empty() && !other_server.empty()) {
+    loaded_.refusal = fmt::format(
+        "{} has the files of server {}, and this is {}: give each server its own --data-dir",
+        folder_.PathOf(""), other_server, owner_.server);
+  } else if (streams.size() > 1) {
+    loaded_.refusal = fmt::format(
+        "{} and {} come from different folders: keep the files of only one of them here",
+        folder_.PathOf(ours.front()), ours.back());
+  }
+  return ours;
+}
+
 Loaded Loader::Run() {
   const auto names = folder_.List();
-  if (!names.ok()) return {.complaints = {std::string(names.status().message())}};
-  stream_ = ChooseStream(*names, owner_.server);
+  if (!names.ok()) return {.refusal = "cannot read " + std::string(names.status().message())};
+  const std::vector<std::string> ours = ChooseFiles(*names);
+  if (!GoesOn()) return {.refusal = loaded_.refusal};
 
-  const auto complain = [this](const std::string& name, const std::string& wrong) {
-    if (!wrong.empty()) loaded_.complaints.push_back(folder_.PathOf(name) + " " + wrong);
-  };
-  std::vector<std::string> ours;
-  StreamPosition past_all = 0;
-  for (const std::string& name : *names) {
-    const auto file = LogFileName::Parse(name);
-    if (file && file->IsOf(owner_.server, stream_)) {
-      ours.push_back(name);
-      past_all = file->position + 1;
-    } else {
-      complain(name, "is foreign, and is set aside");
+  folder_.ReadEach(ours, [&](const std::string& name, const auto& bytes) {
+    if (!GoesOn()) return;
+    if (!bytes.ok()) {
+      // Unlike damage, this can be mended, and the file may hold the only copy.
+      loaded_.refusal = "cannot read " + std::string(bytes.status().message());
+    } else if (const std::string wrong = LoadFile(*bytes); !wrong.empty()) {
+      loaded_.complaints.push_back(folder_.PathOf(name) + " " + wrong);
     }
-  }
-  folder_.ReadEach(
-      ours, [&](const std::string& name, const auto& bytes) { complain(name, LoadFile(bytes)); });
-  if (!loaded_.fits) return {.fits = false};
+  });
+  if (!GoesOn()) return {.fits = loaded_.fits, .refusal = loaded_.refusal};
+  const StreamPosition past_all =
+      ours.empty() ? 0 : LogFileName::Parse(ours.back()).value_or(LogFileName{}).position + 1;
   if (past_all > loaded_.end.position) Gap();
   loaded_.end.stream = stream_;
   loaded_.end.position = std::max(loaded_.end.position, past_all) + unread_bytes_;
@@ -93,19 +108,15 @@ Loaded Loader::Run() {
   return std::move(loaded_);
 }
 
-std::string Loader::LoadFile(const absl::StatusOr<std::string_view>& bytes) {
+std::string Loader::LoadFile(std::string_view bytes) {
   unread_bytes_ = 0;
-  if (!bytes.ok()) {
-    Gap();
-    return fmt::format("cannot be read ({})", std::string(bytes.status().message()));
-  }
-  std::string first_wrong = bytes->empty() ? "is empty" : "";
-  for (std::string_view rest = *bytes; !rest.empty() && loaded_.fits;) {
+  std::string first_wrong = bytes.empty() ? "is empty" : "";
+  for (std::string_view rest = bytes; !rest.empty() && GoesOn();) {
     const CheckedFrame frame = CheckFrame(FileKind::kLog, rest);
     const bool sound = frame.verdict == CheckedFrame::Verdict::kSound;
     const std::string wrong(sound ? LoadBlock(frame.payload) : Describe(frame));
     if (first_wrong.empty() && !wrong.empty()) {
-      first_wrong = fmt::format("{} at byte {}", wrong, bytes->size() - rest.size());
+      first_wrong = fmt::format("{} at byte {}", wrong, bytes.size() - rest.size());
     }
     if (!sound) {
       // Nothing shows where the next frame begins, so the rest of the file is part of the gap.
@@ -122,8 +133,15 @@ std::string Loader::LoadFile(const absl::StatusOr<std::string_view>& bytes) {
 std::string Loader::LoadBlock(std::string_view payload) {
   BlockHead head;
   std::string_view items = payload;
-  if (!Decode(items, head) || head.owner != owner_ || head.stream != stream_ ||
-      head.position < loaded_.end.position) {
+  const bool is_of_stream = Decode(items, head) && head.stream == stream_;
+  if (is_of_stream && head.owner != owner_) {
+    // The files or their folder have been renamed.
+    loaded_.refusal =
+        fmt::format("{} has the files of shard {} of server {}: put them back where they were",
+                    folder_.PathOf(""), head.owner.shard, head.owner.server);
+    return "";
+  }
+  if (!is_of_stream || head.position < loaded_.end.position) {
     Gap();
     return "has foreign data";
   }

@@ -26,6 +26,9 @@ struct Loaded {
   std::vector<std::string> complaints;
   // False if the data needs more memory than the server has. Then all the rest is empty.
   bool fits = true;
+  // Why the server must not start on this folder: it cannot be read, or it is not this shard's.
+  // Then too all the rest is empty.
+  std::string refusal;
 };
 
 // Reads the owner's stream, in one pass. It changes no file, and is safe on any bytes. ONCE records

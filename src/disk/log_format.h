@@ -124,9 +124,6 @@ struct LogFileName {
 
   static std::optional<LogFileName> Parse(std::string_view name);
   std::string ToString() const;
-  bool IsOf(std::string_view its_server, uint64_t its_stream) const {
-    return server == its_server && stream == its_stream;
-  }
 };
 
 }  // namespace gimbal

@@ -81,7 +81,8 @@ absl::Status Scribe::TakeOverFolder(const BlockHead& head) {
   files_.clear();
   for (const std::string& name : *names) {
     const auto file = LogFileName::Parse(name);
-    if (file && file->IsOf(head.owner.server, head.stream)) {
+    if (!file || file->server != head.owner.server) continue;
+    if (file->stream == head.stream) {
       files_.push_back(*file);
     } else if (absl::Status aside = folder_.SetAside(name); !aside.ok()) {
       return aside;

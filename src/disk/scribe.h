@@ -26,7 +26,7 @@ class Scribe {
   bool Fits(const LogBlock& block) const;
   absl::Status Append(std::span<const LogBlock> blocks);
   absl::Status BeginFile(const BlockHead& head);
-  // Finds the stream's files, and sets all others aside.
+  // Finds the stream's files, and sets aside those that the server wrote for another cluster.
   absl::Status TakeOverFolder(const BlockHead& head);
   absl::Status RemoveBefore(StreamPosition position);
 

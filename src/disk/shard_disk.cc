@@ -35,6 +35,11 @@ Loaded Load(const Context& context, const std::string& server, Folder& folder) {
   return loaded;
 }
 
+absl::Status StatusOf(const Loaded& loaded) {
+  if (!loaded.refusal.empty()) return absl::FailedPreconditionError(loaded.refusal);
+  return loaded.fits ? absl::OkStatus() : absl::ResourceExhaustedError("the data does not fit");
+}
+
 std::vector<Copy*> PutInTable(const Context& context, Loaded& loaded, SlotTable& slots) {
   // The last incarnation may have given promises just before it stopped. It cannot be sealed, so
   // one in its name makes the next epoch wait them all out.
@@ -92,8 +97,8 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
       stream_(context, setup.queue, setup.limits, loaded.end),
       saver_(context, tablets.slots(), stream_, setup.limits,
              PutInTable(context, loaded, tablets.slots())),
-      fits_(loaded.fits),
-      awaits_map_(!loaded.copies.empty() || !fits_),
+      load_status_(StatusOf(loaded)),
+      awaits_map_(!loaded.copies.empty() || !load_status_.ok()),
       next_beat_(context.clock.Now()),
       flushed_at_(next_beat_) {
   tablets.slots().SetWatcher(&saver_);
@@ -101,7 +106,7 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
 
 void ShardDisk::OnMapChanged() {
   const ClusterMap& map = context_.map;
-  if (!awaits_map_ || !fits_ || map.tablets().empty()) return;
+  if (!awaits_map_ || !load_status_.ok() || map.tablets().empty()) return;
   // A map that was rebuilt from the disks has another cluster's number, but names them as donors.
   const bool wanted = std::ranges::any_of(
       map.tablets(), [&](const Tablet& tablet) { return Includes(tablet.donors, context_.self); });

@@ -27,9 +27,9 @@ class ShardDisk {
   // the shard must take no part in the protocol, and the folder is left as it is.
   bool AwaitsMap() const { return awaits_map_; }
   void OnMapChanged();
-  // False if the folder holds more than the server has memory for. Then nothing has been loaded,
-  // and the shard awaits a map for ever.
-  bool FitsInMemory() const { return fits_; }
+  // An error if the server must not start: RESOURCE_EXHAUSTED if the folder holds more than it has
+  // memory for. Then nothing has been loaded, and the shard awaits a map for ever.
+  const absl::Status& load_status() const { return load_status_; }
 
   void Advance(Instant now);
   Instant NextDeadline() const { return next_beat_; }
@@ -62,7 +62,7 @@ class ShardDisk {
   DiskStatus status_;
   StreamWriter stream_;
   Saver saver_;
-  bool fits_;
+  const absl::Status load_status_;
   bool awaits_map_;
   size_t copies_listed_ = 0;
 

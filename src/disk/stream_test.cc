@@ -228,6 +228,21 @@ TEST_F(StreamTest, GoesOnPastTheBlocksThatDamageHid) {
   EXPECT_GE(LoadFolder(folder_, {"s1"}, store_).end.position, end);
 }
 
+TEST_F(StreamTest, AnotherServersFileStaysWhereItIs) {
+  const std::string theirs = LogFileName{"s2", 1, 0}.ToString();
+  folder_.files[theirs].bytes = "the only copy";
+  EXPECT_THAT(LoadFolder(folder_, {"s1"}, store_).refusal, testing::HasSubstr("server s2"));
+  Run(200);
+  EXPECT_EQ(CountLatest(folder_), kSlots);
+  EXPECT_TRUE(folder_.files.contains(theirs));
+}
+
+TEST_F(StreamTest, TheLoaderDoesNotGuessBetweenTwoStreams) {
+  Run(200);
+  folder_.files[LogFileName{"s1", 2, 0}.ToString()].bytes = "the only copy";
+  EXPECT_THAT(LoadFolder(folder_, {"s1"}, store_).refusal, testing::HasSubstr("different folders"));
+}
+
 TEST_F(StreamTest, AHungDiskCostsBoundedMemoryAndIsCaughtUpWith) {
   Run(2000, /*disk_runs=*/false);
   EXPECT_LT(stream_.Backlog(), 2 * kLimits.backlog_bytes);

@@ -3,7 +3,7 @@
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
-#include <atomic>
+#include <algorithm>
 #include <future>
 #include <latch>
 #include <thread>
@@ -149,12 +149,17 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   server->http_ = *std::move(http);
   AddMonitorRoutes(*server->http_, std::bind_front(&Server::CheckUp, server.get(), info.name));
   server->http_->Start();
-  if (!server->StartShards(std::move(setups), options.cpus)) {
+  const absl::Status loaded = server->StartShards(std::move(setups), options.cpus);
+  if (absl::IsResourceExhausted(loaded)) {
     return absl::ResourceExhaustedError(
         fmt::format("the data in {} does not fit in --memory of {} MiB. The files are unchanged: "
                     "start the server with "
                     "more memory, and drain it before you give it less",
                     options.data_dir, options.memory_bytes >> 20));
+  }
+  if (!loaded.ok()) {
+    return absl::FailedPreconditionError(std::string(loaded.message()) +
+                                         ". The files are unchanged");
   }
   return server;
 }
@@ -172,15 +177,16 @@ absl::Status Server::OpenDisks(const std::string& path, std::span<ShardThread::S
 
 // The shards load their folders side by side, each on its own CPU. None speaks to a peer or
 // writes a file until all have loaded, so a start that fails changes nothing.
-bool Server::StartShards(std::vector<ShardThread::Setup> setups, const std::vector<int>& cpus) {
+absl::Status Server::StartShards(std::vector<ShardThread::Setup> setups,
+                                 const std::vector<int>& cpus) {
   std::vector<std::future<std::unique_ptr<ShardThread>>> starting;
   std::latch loading(std::ssize(setups));
-  std::atomic<bool> all_fit = true;
+  std::vector<absl::Status> loads(setups.size());
   for (ShardThread::Setup& setup : setups) {
-    setup.await_all_loaded = [&](bool fits) {
-      if (!fits) all_fit = false;
+    setup.await_all_loaded = [&, index = setup.shard.index](const absl::Status& load) {
+      loads[index] = load;
       loading.arrive_and_wait();
-      return all_fit.load();
+      return std::ranges::all_of(loads, &absl::Status::ok);
     };
     starting.push_back(std::async(std::launch::async, [&] {
       if (!cpus.empty()) MoveToCpu(cpus[setup.shard.index]);
@@ -188,8 +194,10 @@ bool Server::StartShards(std::vector<ShardThread::Setup> setups, const std::vect
     }));
   }
   for (auto& shard : starting) shards_.push_back(shard.get());
-  loaded_ = all_fit.load();
-  return loaded_;
+  absl::Status all;
+  for (const absl::Status& load : loads) all.Update(load);
+  loaded_ = all.ok();
+  return all;
 }
 
 Server::Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security, SpareCore spare)

@@ -56,8 +56,8 @@ class Server {
 
  private:
   absl::Status OpenDisks(const std::string& path, std::span<ShardThread::Setup> setups);
-  // Returns false if the data on disk does not fit in memory.
-  bool StartShards(std::vector<ShardThread::Setup> setups, const std::vector<int>& cpus);
+  // Fails if some shard could not load its folder.
+  absl::Status StartShards(std::vector<ShardThread::Setup> setups, const std::vector<int>& cpus);
   absl::StatusOr<Checkup> CheckUp(const std::string& name) const;
 
   Credentials credentials_;

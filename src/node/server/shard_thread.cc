@@ -51,7 +51,8 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, Bulk
       disk_(std::move(setup.disk)),
       shard_(CountedBy(*this, setup.shard), clock_, *this, pool,
              disk_ == nullptr ? nullptr : disk_->setup()),
-      runs_(setup.await_all_loaded(disk_ == nullptr || shard_.disk()->FitsInMemory())),
+      runs_(setup.await_all_loaded(disk_ == nullptr ? absl::OkStatus()
+                                                    : shard_.disk()->load_status())),
       clients_(loop_, std::move(setup.listeners), setup.credentials.tls, shard_,
                std::bind_front(&Mesh::Adopt, &mesh_)),
       map_log_({setup.shard.server.id, setup.shard.index}),

@@ -31,9 +31,9 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
     std::vector<Endpoint> coordinators;
     // Null for no disk.
     std::unique_ptr<DiskThread> disk;
-    // Is told whether this shard's data fits in memory, and waits to say whether every shard's
-    // does. If not, the shard never runs.
-    std::function<bool(bool fits)> await_all_loaded;
+    // Is told how this shard's load ended, and waits to say whether every shard has loaded. If not,
+    // the shard never runs.
+    std::function<bool(const absl::Status&)> await_all_loaded;
   };
 
   // Returns when the folder is loaded. The shard runs on the calling thread's CPUs.
