@@ -124,7 +124,8 @@ void ExpectPromisesKept(Scenario& scenario, Losses losses) {
   const check::Verdict verdict = check::Judge(
       scenario.traffic.history(), {.expiry_slack = 2 * kWallSkewMax + 2ms,
                                    .outages = scenario.faults.outages(),
-                                   .cluster_down_allowed = losses == Losses::kBeyondPromise});
+                                   .cluster_down_allowed = losses == Losses::kBeyondPromise,
+                                   .ends_with_read_back = true});
   if (verdict.Passed()) return;
   const check::Violation& first = verdict.examples.front();
   throw Failure(fmt::format("broken promise: {}\nkey {}\n{}", check::NameOf(first.promise),

@@ -22,6 +22,10 @@ inline constexpr ValueId kAbsent = 0;
 // address and a port.
 using EndpointId = uint64_t;
 
+// Availability is reported in this many equal ranges of slots.
+inline constexpr size_t kRangeCount = 64;
+inline constexpr size_t kSlotsPerRange = kSlotCount / kRangeCount;
+
 enum class Verb : uint8_t { kGet, kGetV, kMGet, kSet, kSetV, kMSet, kDel, kDelV, kIncr };
 
 // How a verb is put to the server. The judge need not know: every form of a verb means the same.

@@ -26,7 +26,7 @@ def node_modules():
     with open(HERE / "package.json") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if subprocess.run(["npm", "ls"], cwd=HERE, capture_output=True).returncode != 0:
-            output_of("npm", "install", "--no-package-lock", "--ignore-scripts", "--no-audit", cwd=HERE)
+            output_of("npm", "ci", "--ignore-scripts", "--no-audit", cwd=HERE)
     return HERE / "node_modules"
 
 

@@ -34,6 +34,8 @@ class Load:
             assert recorder.popen.wait(300) == 0, recorder.log.read_text()
         outages = self.network.directory / f"{self.name}-outages.json"
         outages.write_text(json.dumps(list(self._outages())))
+        if "--available-within-ms" not in flags:
+            flags += ("--allow-outages",)
         if self.faults.far_was_cut_off and "far" in self.clients:
             flags += ("--stranded", self.clients.index("far"))
         result = self.network.router.run(GIMBAL, "check", "--json", "--outages", outages, *flags,

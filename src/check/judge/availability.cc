@@ -41,6 +41,27 @@ class Meter {
   Instant last_served_ = Instant::min();
 };
 
+// Follows the reads, or the writes, of one slot, whose outage its neighbours' answers would hide
+// from its range's Meter. A slot has few requests, so only the times at which they failed count.
+class SlotMeter {
+ public:
+  void Add(Instant at, bool served, Unavailability& longest) {
+    if (served || at > outage_.from + outage_.length + kGapMax) outage_ = {};
+    if (served) return;
+    if (outage_.requests++ == 0) outage_.from = at;
+    outage_.length = at - outage_.from;
+    if (outage_.requests >= kRequestsMin && outage_.length > longest.length) longest = outage_;
+  }
+
+ private:
+  // The workload leaves a key alone for 500 ms while its requests are held, and probes every 200.
+  static constexpr Duration kGapMax = 750ms;
+  // Fewer may be bad luck, since a recorder sends some requests by an old map on purpose.
+  static constexpr uint32_t kRequestsMin = 10;
+
+  Unavailability outage_;
+};
+
 // One MOVED only shows that the client's map was old. Another, when it had had the first and no
 // answer since, shows that it is being sent round in circles.
 class Redirects {
@@ -64,6 +85,7 @@ void Measure(std::vector<Operation>& history, const JudgeOptions& options, Verdi
   // silence before it, so each range is followed with its redirects and without.
   std::array<std::array<Meter, 2>, kRangeCount> with_redirects;
   std::array<std::array<Meter, 2>, kRangeCount> without;
+  absl::flat_hash_map<std::pair<Slot, bool>, SlotMeter> slots;
   Redirects redirects;
   for (const Operation& op : history) {
     // A failed condition is neither a committed write nor a sign that none could be made.
@@ -85,6 +107,7 @@ void Measure(std::vector<Operation>& history, const JudgeOptions& options, Verdi
     };
     add_to(with_redirects);
     if (op.outcome != Outcome::kMoved) add_to(without);
+    slots[{op.slot, op.IsRead()}].Add(ShownAt(op), op.Answered(), longest[range]);
   }
 }
 
@@ -93,6 +116,7 @@ void Measure(std::vector<Operation>& history, const JudgeOptions& options, Verdi
 void JudgeAvailability(std::vector<Operation>& history, const JudgeOptions& options,
                        Verdict& verdict) {
   Measure(history, options, verdict);
+  verdict.availability_judged = options.available_within.has_value();
   if (!options.available_within) return;
   // The verdict may also have the ranges of earlier parts, which have been judged.
   std::array<bool, kRangeCount> present{};
@@ -104,9 +128,10 @@ void JudgeAvailability(std::vector<Operation>& history, const JudgeOptions& opti
     if (!present[range] || worst.length <= *options.available_within) continue;
     verdict.Add(
         {Promise::kAvailable, 0,
-         fmt::format("slots {}-{} were unavailable for {:.0f} ms from {:.3f} s, to {} requests\n",
-                     range * kSlotsPerRange, (range + 1) * kSlotsPerRange - 1, worst.length / 1.0ms,
-                     (worst.from - options.origin) / 1.0s, worst.requests)});
+         fmt::format(
+             "some of slots {}-{} were unavailable for {:.0f} ms from {:.3f} s, to {} requests\n",
+             range * kSlotsPerRange, (range + 1) * kSlotsPerRange - 1, worst.length / 1.0ms,
+             (worst.from - options.origin) / 1.0s, worst.requests)});
   }
 }
 

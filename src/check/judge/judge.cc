@@ -95,8 +95,10 @@ std::string Describe(const Verdict& verdict) {
       LongestMs(verdict.writes_unavailable));
   for (size_t i = 0; i < kPromiseCount; ++i) {
     const uint64_t count = verdict.violations[i];
-    text += fmt::format("  {:<20}{}\n", NameOf(static_cast<Promise>(i)),
-                        count == 0 ? "kept" : fmt::format("BROKEN {} times", count));
+    const auto promise = static_cast<Promise>(i);
+    std::string state = count == 0 ? "kept" : fmt::format("BROKEN {} times", count);
+    if (promise == Promise::kAvailable && !verdict.availability_judged) state = "not judged";
+    text += fmt::format("  {:<20}{}\n", NameOf(promise), state);
   }
   for (const Violation& violation : verdict.examples) {
     text += fmt::format("\n{}: {}", NameOf(violation.promise), violation.counterexample);

@@ -53,6 +53,8 @@ struct JudgeOptions {
   std::vector<uint16_t> stranded;
   // Set if the run lost more copies than the promises cover.
   bool cluster_down_allowed = false;
+  // Set if the history should end with a reading of every key that was written.
+  bool ends_with_read_back = false;
   // Counterexamples count their times from here.
   Instant origin{};
 };
@@ -71,10 +73,6 @@ struct Unavailability {
   uint32_t requests = 0;
 };
 
-// Availability is measured in this many equal ranges of slots.
-inline constexpr size_t kRangeCount = 64;
-inline constexpr size_t kSlotsPerRange = kSlotCount / kRangeCount;
-
 struct Verdict {
   bool Passed() const { return examples.empty(); }
   uint64_t Count(Promise promise) const { return violations[static_cast<size_t>(promise)]; }
@@ -88,6 +86,7 @@ struct Verdict {
   std::array<uint64_t, kPromiseCount> violations{};
   std::vector<Violation> examples;  // The first few for each promise.
   Duration slowest_answer{0};       // From a reachable server.
+  bool availability_judged = false;
   std::array<Unavailability, kRangeCount> reads_unavailable{};
   std::array<Unavailability, kRangeCount> writes_unavailable{};
 };

@@ -91,6 +91,14 @@ TEST_F(JudgeTest, KeyThatCannotBeReadBack) {
   EXPECT_THAT(Broken(), ElementsAre(kDurable));
 }
 
+TEST_F(JudgeTest, WrittenKeyThatNobodyTriedToReadBack) {
+  options_.ends_with_read_back = options_.cluster_down_allowed = true;
+  Get("");
+  EXPECT_THAT(Broken(), IsEmpty());
+  Set(1);
+  EXPECT_THAT(Broken(), ElementsAre(kDurable));
+}
+
 TEST_F(JudgeTest, UnknownWriteAppliesAtAnyLaterTimeButOnlyOnce) {
   Set(1, "-UNCERTAIN why"), Set(2), Get("2"), Get("1");
   EXPECT_THAT(Broken(), IsEmpty());
@@ -135,6 +143,13 @@ TEST_F(JudgeTest, OnceRepeatsShareOneOutcome) {
   SetV(1, "", 0, 50), Get("1"), SetV(2, ":8"), SetV(1, ":7", 0, 50), Get("2");
   EXPECT_THAT(Broken(), IsEmpty());
   SetV(1, ":9", 0, 50);
+  EXPECT_THAT(Broken(), ElementsAre(kAtMostOnce));
+}
+
+TEST_F(JudgeTest, OnceRepeatOfAnAnsweredWriteMayBePutOffButNotRefused) {
+  SetV(1, "-OOM full", 0, 50), SetV(1, ":7", 0, 50), SetV(1, "-TRYAGAIN 10 busy", 0, 50);
+  EXPECT_THAT(Broken(), IsEmpty());
+  SetV(1, "-OOM full", 0, 50);
   EXPECT_THAT(Broken(), ElementsAre(kAtMostOnce));
 }
 
@@ -203,7 +218,7 @@ TEST_F(JudgeTest, WatchedWriteAppliesOnlyIfNothingChanged) {
 
 TEST_F(JudgeTest, UndocumentedReplies) {
   for (const char* reply : {"-LOADING", "-TRYAGAIN soon", "-MOVED 9 host:1", "-CONFLICT 3",
-                            "-CLUSTERDOWN lost", "$6\r\n1:2:zz", ":1"}) {
+                            "-CLUSTERDOWN lost", "$6\r\n1:2:zz", ":1", "-ERR internal error"}) {
     history_.clear();
     Ask({}, reply);
     EXPECT_THAT(Broken(), ElementsAre(kDocumentedReplies)) << reply;
@@ -244,6 +259,30 @@ TEST_F(JudgeTest, MeasuresHowLongWritesWentUnserved) {
   EXPECT_THAT(Broken(), ElementsAre(kAvailable));
   options_.stranded = {0};
   EXPECT_THAT(Broken(), IsEmpty());
+}
+
+TEST_F(JudgeTest, AvailabilityThatWasNotJudgedIsNotCalledKept) {
+  Set(1);
+  EXPECT_THAT(Describe(Judge(history_)), testing::ContainsRegex("available +not judged"));
+  options_.available_within = 2s;
+  EXPECT_THAT(Describe(Judge(history_, options_)), testing::ContainsRegex("available +kept"));
+}
+
+TEST_F(JudgeTest, AServedSlotDoesNotEndTheOutageOfItsNeighbour) {
+  options_.available_within = 2s;
+  const auto story = [&](int refusals, Duration apart) {
+    history_.clear();
+    for (int i = 0; i < refusals; ++i) {
+      Ask({.key = 1, .slot = 1}, "-TRYAGAIN 10 no owner"), Get("");
+      now_ += apart;
+    }
+    return Broken();
+  };
+  EXPECT_THAT(story(15, 200ms), ElementsAre(kAvailable));
+  EXPECT_THAT(story(15, 100ms), IsEmpty());
+  // These may be separate outages, or a few requests that an old map sent to a dead server.
+  EXPECT_THAT(story(15, 1s), IsEmpty());
+  EXPECT_THAT(story(6, 500ms), IsEmpty());
 }
 
 TEST_F(JudgeTest, BeingSentRoundInCirclesIsAnOutage) {

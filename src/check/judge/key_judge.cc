@@ -30,7 +30,11 @@ class KeyJudge {
       if (op.Answered() || op.outcome == Outcome::kTorn) return;
       attempt = &op;
     }
-    if (attempt == nullptr) return;
+    if (attempt == nullptr) {
+      const auto write = std::ranges::find_if_not(sent, &Operation::IsRead);
+      if (!options_.ends_with_read_back || write == sent.end()) return;
+      return Report(Promise::kDurable, "was never read back", *write, {});
+    }
     if (attempt->outcome == Outcome::kClusterDown && options_.cluster_down_allowed) return;
     Report(Promise::kDurable, "could not be read back", *attempt, {});
   }
@@ -42,7 +46,11 @@ class KeyJudge {
     history.reserve(sent.size());
     absl::flat_hash_map<uint64_t, size_t> index_of;
     for (const Operation& op : sent) {
-      if (op.Refused()) continue;
+      if (op.Refused()) {
+        const auto first = index_of.find(op.once);
+        if (first != index_of.end()) CheckRefusedRepeat(history[first->second], op);
+        continue;
+      }
       const size_t index =
           op.once == 0 ? history.size() : index_of.emplace(op.once, history.size()).first->second;
       if (index == history.size()) {
@@ -54,6 +62,14 @@ class KeyJudge {
       history[index].connection = 0;
     }
     return history;
+  }
+
+  // A repeat may be sent elsewhere or put off, but OOM would tell that the write was not applied.
+  void CheckRefusedRepeat(const Operation& merged, const Operation& repeat) {
+    if (repeat.outcome == Outcome::kRefused && merged.Answered() &&
+        merged.completed < repeat.invoked) {
+      Report(Promise::kAtMostOnce, "the repeat of an answered write was refused", repeat, {merged});
+    }
   }
 
   void MergeAnswer(Operation& merged, const Operation& repeat) {

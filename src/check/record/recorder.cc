@@ -18,6 +18,8 @@ constexpr Duration kFirstMapWithin = 5s;
 constexpr Duration kTurn = 2ms;
 // After a stall of the recorder's own, the requests that it missed are dropped, not sent at once.
 constexpr Duration kBacklogMax = 50ms;
+// Often enough for the judge to take a slot's failures for one outage.
+constexpr Duration kProbeEvery = 200ms;
 constexpr size_t kReadBackInFlightMax = 256;
 constexpr Duration kReadBackStallMax = 10s;
 constexpr int kOdditiesShownMax = 5;
@@ -57,10 +59,15 @@ class Recorder {
   void Load() {
     const Duration gap(static_cast<int64_t>(1e9 / options_.rate));
     Instant due = Now();
+    Instant probe_at = due;
     for (const Instant end = due + options_.length; due < end && !hooks_.interrupted();) {
       const Instant now = Now();
       for (due = std::max(due, now - kBacklogMax); due <= now; due += gap) {
         Send(*workload_.Next(Now()), random_() % 100 < options_.stale_percent);
+      }
+      if (now >= probe_at) {
+        probe_at = now + kProbeEvery;
+        for (Request& probe : workload_.Probes(Now())) Send(std::move(probe), false);
       }
       Turn();  // However long the burst took, or a busy recorder would send and never read.
       while (Now() < now + kTurn) Turn();

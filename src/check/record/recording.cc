@@ -13,7 +13,7 @@ static_assert(std::is_trivially_copyable_v<Operation> && sizeof(Operation) == 88
               "A change to Operation needs a new kMagic");
 
 using Text = std::array<char, 64>;
-constexpr Text kMagic{"gimbal check recording 3\n"};
+constexpr Text kMagic{"gimbal check recording 4\n"};
 constexpr Text kWallClock{"wall clock"};
 
 struct Header {
@@ -22,6 +22,7 @@ struct Header {
   uint64_t key_names_hash = 0;
   uint32_t recorder = 0;
   uint32_t finished = 0;
+  uint64_t operations = 0;
 };
 
 template <typename T>
@@ -50,7 +51,10 @@ absl::Status CheckHeaders(std::span<const std::string> paths, const JudgeOptions
     std::ifstream file(path, std::ios::binary);
     Header header;
     if (!Read(file, header) || header.magic != kMagic) return refuse("is not a recording");
-    if (!header.finished) return refuse("was cut short");
+    const uint64_t size = file.seekg(0, std::ios::end).tellg();
+    if (!header.finished || size != sizeof header + header.operations * sizeof(Operation)) {
+      return refuse("was cut short");
+    }
     if (!first) first = header;
     if (header.key_names_hash != first->key_names_hash) {
       return refuse("has another --prefix, --slots, --hot-keys or --compound");
@@ -64,15 +68,16 @@ absl::Status CheckHeaders(std::span<const std::string> paths, const JudgeOptions
   return absl::OkStatus();
 }
 
-// False if a file holds something that no recorder writes.
+// False if a file holds something that no recorder writes, or cannot be read to its end.
 bool ForEachOperation(std::span<const std::string> paths,
                       absl::FunctionRef<void(const Operation&)> visit) {
   for (const std::string& path : paths) {
     std::ifstream file(path, std::ios::binary);
-    file.seekg(sizeof(Header));
-    for (Operation op; Read(file, op); visit(op)) {
-      if (op.slot >= kSlotCount || op.verb > Verb::kIncr || op.outcome > Outcome::kMalformed ||
-          op.completed < op.invoked) {
+    Header header;
+    if (!Read(file, header)) return false;
+    for (Operation op; header.operations-- > 0; visit(op)) {
+      if (!Read(file, op) || op.slot >= kSlotCount || op.verb > Verb::kIncr ||
+          op.outcome > Outcome::kMalformed || op.completed < op.invoked) {
         return false;
       }
     }
@@ -96,11 +101,15 @@ absl::StatusOr<RecordingWriter> RecordingWriter::Create(const std::string& path,
   return writer;
 }
 
-void RecordingWriter::Add(const Operation& op) { Write(file_, op); }
+void RecordingWriter::Add(const Operation& op) {
+  Write(file_, op);
+  ++operations_;
+}
 
 absl::Status RecordingWriter::Finish() {
   file_.seekp(offsetof(Header, finished));
   Write(file_, uint32_t{1});
+  Write(file_, operations_);
   return file_.flush() ? absl::OkStatus() : absl::DataLossError("cannot write the recording");
 }
 
@@ -108,12 +117,14 @@ absl::StatusOr<Verdict> JudgeRecordings(std::span<const std::string> paths, Judg
                                         size_t operations_in_memory_max) {
   if (absl::Status status = CheckHeaders(paths, options); !status.ok()) return status;
   std::array<size_t, kRangeCount> counts{};
+  options.ends_with_read_back = true;
   options.origin = Instant::max();
   const bool sound = ForEachOperation(paths, [&](const Operation& op) {
     ++counts[op.slot / kSlotsPerRange];
     options.origin = std::min(options.origin, op.invoked);
   });
-  if (!sound) return absl::InvalidArgumentError("a recording is damaged");
+  absl::Status damaged = absl::InvalidArgumentError("a recording is damaged");
+  if (!sound) return damaged;
 
   Verdict verdict;
   for (size_t first = 0, end = 0; first < kRangeCount; first = end) {
@@ -123,9 +134,10 @@ absl::StatusOr<Verdict> JudgeRecordings(std::span<const std::string> paths, Judg
     }
     std::vector<Operation> part;
     part.reserve(total);
-    ForEachOperation(paths, [&](const Operation& op) {
+    const bool read = ForEachOperation(paths, [&](const Operation& op) {
       if (op.slot >= first * kSlotsPerRange && op.slot < end * kSlotsPerRange) part.push_back(op);
     });
+    if (!read) return damaged;
     Judge(std::move(part), options, verdict);
   }
   return verdict;

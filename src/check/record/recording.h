@@ -19,11 +19,13 @@ class RecordingWriter {
                                                 const WorkloadOptions& workload, bool wall_clock);
 
   void Add(const Operation& op);
-  // A recording that was never finished lacks writes that others saw, and is not judged.
+  // A recording that was never finished lacks writes that others saw, and is not judged. Nor is one
+  // that has lost its end since.
   absl::Status Finish();
 
  private:
   std::ofstream file_;
+  uint64_t operations_ = 0;
 };
 
 // Judges the recordings as one history, a few ranges of slots at a time so that memory does not

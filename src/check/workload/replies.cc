@@ -98,7 +98,8 @@ Outcome InterpretError(std::string_view error, bool plain, Operation& op) {
   if (code == "TRYAGAIN" && (numbered || plain)) return Outcome::kTryAgain;
   if (code == "CLUSTERDOWN") return Outcome::kClusterDown;
   if (code == "UNCERTAIN") return Outcome::kUncertain;
-  const bool refusal = code == "OOM" || code == "ERR" || code == "NOAUTH";
+  // Every request of the workload is legal, so ERR is never right.
+  const bool refusal = code == "OOM" || code == "NOAUTH";
   const bool redis_refusal = code == "ASK" || code == "LOADING" || code == "MASTERDOWN" ||
                              code == "NOREPLICAS" || code == "READONLY";
   return refusal || (plain && redis_refusal) ? Outcome::kRefused : Outcome::kMalformed;

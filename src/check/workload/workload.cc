@@ -72,18 +72,29 @@ Workload::KeyUse& Workload::Use(KeyId key) {
 }
 
 std::optional<Request> Workload::Next(Instant now) {
+  // Every key is tried once before any is tried again, or lost keys would take all the time.
+  if (reading_back_ && !written_.empty()) {
+    Operation op = DrawRead(written_.back());
+    op.read_back = true;
+    written_.pop_back();
+    return Issue(op, now);
+  }
   while (!repeats_.empty() && repeats_.begin()->first <= now) {
     const Operation op = repeats_.begin()->second;
     repeats_.erase(repeats_.begin());
     if (op.once == 0 || now - first_sent_.at(op.once) < kRepeatWithin) return Issue(op, now);
     first_sent_.erase(op.once);
   }
-  if (!reading_back_) return Issue(Draw(now), now);
-  if (written_.empty()) return std::nullopt;
-  Operation op = DrawRead(written_.back());
-  op.read_back = true;
-  written_.pop_back();
-  return Issue(op, now);
+  if (reading_back_) return std::nullopt;
+  return Issue(Draw(now), now);
+}
+
+std::vector<Request> Workload::Probes(Instant now) {
+  std::vector<Request> probes;
+  for (const auto& [kind, key] : suspects_) {
+    if (!Busy(key, now)) probes.push_back(Issue(kind.second ? DrawRead(key) : DrawWrite(key), now));
+  }
+  return probes;
 }
 
 void Workload::StartReadBack() {
@@ -221,7 +232,18 @@ Operation Workload::Finish(const Request& request, Operation result, EndpointId 
     use.version_seen_before = std::exchange(use.version_seen, result.version);
   }
   PlanRepeat(request.op, result);
+  UpdateSuspects(result);
   return result;
+}
+
+void Workload::UpdateSuspects(const Operation& result) {
+  const std::pair kind(result.slot / kSlotsPerRange, result.IsRead());
+  if (result.outcome == Outcome::kOk) {
+    const auto suspect = suspects_.find(kind);
+    if (suspect != suspects_.end() && suspect->second == result.key) suspects_.erase(suspect);
+  } else if (!result.Answered() && result.outcome != Outcome::kAborted) {
+    suspects_.try_emplace(kind, result.key);
+  }
 }
 
 void Workload::PlanRepeat(const Operation& sent, const Operation& result) {

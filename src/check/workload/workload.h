@@ -54,6 +54,10 @@ class Workload {
 
   // Always has a request, until the read-back starts; then nothing while none is due.
   std::optional<Request> Next(Instant now);
+  // Asks again for keys whose requests failed and that have not been served since: for one read and
+  // one write in each range at most. A driver that sends these regularly, besides the others, sees
+  // an outage that is too narrow for requests at random to show.
+  std::vector<Request> Probes(Instant now);
 
   // `reply` is a whole RESP2 reply to each of the commands, as received.
   Operation OnReply(const Request& request, EndpointId from, std::string_view reply, Instant now);
@@ -91,6 +95,7 @@ class Workload {
   Request Issue(Operation op, Instant now);
   Operation Finish(const Request& request, Operation result, EndpointId endpoint, Instant now);
   void PlanRepeat(const Operation& sent, const Operation& result);
+  void UpdateSuspects(const Operation& result);
 
   WorkloadOptions options_;
   std::mt19937_64 random_;
@@ -101,6 +106,8 @@ class Workload {
   absl::btree_multimap<Instant, Operation> repeats_;
   // When each ONCE request that may still be repeated was first sent.
   absl::flat_hash_map<uint64_t, Instant> first_sent_;
+  // The keys to probe, by their range and by whether a read failed.
+  absl::btree_map<std::pair<size_t, bool>, KeyId> suspects_;
   bool reading_back_ = false;
   size_t unread_ = 0;
 };

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 
 #include "check/judge/judge.h"
 #include "check/record/recording.h"
@@ -163,6 +164,50 @@ TEST(Workload, KeepsToItsSlots) {
     const Slot slot = SlotOfKey(workload.Next({})->commands[0][1]);
     ASSERT_TRUE(slot >= 100 && slot <= 600) << slot;
   }
+}
+
+TEST(Workload, KeysThatAreLostDoNotKeepOthersFromBeingReadBack) {
+  Workload workload({});
+  Instant now{};
+  for (int i = 0; i < 2000; ++i) workload.OnNotSent(*workload.Next(now), 1, now);
+  workload.StartReadBack();
+  std::set<KeyId> tried;
+  // Each refusal takes so long that its retry is due before the next request.
+  for (size_t i = 0; i < workload.KeysLeftToReadBack(); ++i) {
+    const Request request = *workload.Next(now += 100ms);
+    tried.insert(workload.OnReply(request, 1, "-CLUSTERDOWN lost\r\n", now).key);
+  }
+  EXPECT_EQ(tried.size(), workload.KeysLeftToReadBack());
+}
+
+TEST(Workload, GoesOnAskingForAKeyThatFailedUntilItIsServed) {
+  Workload workload({});
+  const Instant now{};
+  Request read = *workload.Next(now);
+  while (read.op.verb != Verb::kGet) read = *workload.Next(now);
+  EXPECT_TRUE(workload.Probes(now + 1s).empty());
+  workload.OnReply(read, 1, "-TRYAGAIN 10 no owner\r\n", now + 1s);
+  for (const char* reply : {"-TRYAGAIN 10 no owner\r\n", "$-1\r\n"}) {
+    const std::vector<Request> probes = workload.Probes(now + 2s);
+    ASSERT_EQ(probes.size(), 1);
+    EXPECT_TRUE(probes[0].op.key == read.op.key && probes[0].op.IsRead());
+    workload.OnReply(probes[0], 1, reply, now + 2s);
+  }
+  EXPECT_TRUE(workload.Probes(now + 3s).empty());
+}
+
+TEST(Recording, IsRefusedOnceItHasLostItsEnd) {
+  const std::vector<std::string> paths = {fmt::format("{}short-{}", testing::TempDir(), getpid())};
+  auto writer = RecordingWriter::Create(paths[0], {}, false);
+  for (const Operation& op : Exercise(1, Bug::kNone)) writer->Add(op);
+  ASSERT_TRUE(writer->Finish().ok());
+  EXPECT_TRUE(JudgeRecordings(paths, {}).ok());
+  const uintmax_t size = std::filesystem::file_size(paths[0]);
+  for (const size_t lost : {size_t{1}, sizeof(Operation)}) {
+    std::filesystem::resize_file(paths[0], size - lost);
+    EXPECT_FALSE(JudgeRecordings(paths, {}).ok()) << lost;
+  }
+  std::filesystem::remove(paths[0]);
 }
 
 TEST(Recording, IsJudgedInPartsAsItWouldBeWholeOnceFinished) {

@@ -24,6 +24,7 @@ struct Flags {
   check::JudgeOptions judge;
   std::string record_to;
   std::string outages;
+  bool outages_allowed = false;
   bool no_judge = false;
   bool json = false;
 };
@@ -68,6 +69,7 @@ json ToJson(const check::Verdict& verdict) {
                  {"keys", verdict.keys},
                  {"acknowledged_writes", verdict.acknowledged_writes},
                  {"slowest_answer_ms", verdict.slowest_answer / 1.0ms},
+                 {"availability_judged", verdict.availability_judged},
                  {"examples", json::array()}};
   for (size_t i = 0; i < check::kOutcomeCount; ++i) {
     result["outcomes"][NameOf(static_cast<check::Outcome>(i))] = verdict.outcomes[i];
@@ -95,6 +97,10 @@ json ToJson(const check::Verdict& verdict) {
 absl::Status JudgeAndPrint(Flags flags) {
   if (!flags.outages.empty()) {
     if (auto status = ReadOutages(flags.outages, flags.judge.outages); !status.ok()) return status;
+  }
+  if (!flags.judge.available_within && !flags.outages_allowed &&
+      !flags.judge.cluster_down_allowed) {
+    flags.judge.available_within = 2s;
   }
   const auto verdict = check::JudgeRecordings(flags.recordings, flags.judge);
   if (!verdict.ok()) return verdict.status();
@@ -185,12 +191,16 @@ void DefineJudging(CLI::App& app, Flags& flags) {
   AddTimeFlag(app, "--expiry-slack-ms", 1ms, judge.expiry_slack,
               "The most that the servers' wall clocks differ; 50");
   AddTimeFlag(app, "--available-within-ms", 1ms, judge.available_within,
-              "Fail if a range goes unserved for longer");
+              "Fail if a slot goes unserved for longer [2000]");
+  app.add_flag(
+         "--allow-outages", flags.outages_allowed,
+         "More failed than the 2 s are promised for; only measure how long slots were unserved")
+      ->excludes("--available-within-ms");
   app.add_option("--stranded", judge.stranded,
                  "A recorder on the wrong side of a cut, whose failures show no unavailability")
       ->allow_extra_args(false);
   app.add_flag("--allow-clusterdown", judge.cluster_down_allowed,
-               "More copies were lost than the promises cover");
+               "More copies were lost than the promises cover; implies --allow-outages");
   app.add_flag("--json", flags.json, "Print the verdict as JSON");
 }
 

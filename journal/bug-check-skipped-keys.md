@@ -1,0 +1,13 @@
+# `gimbal check` skipped keys and said "durable"
+
+- Row: W20
+- State: fixed
+- Cost: none
+
+With one tablet lost and `--allow-clusterdown`, the check missed hundreds of lost keys in the sound tablets, and exited with 0.
+
+There were two causes. In the last reading the workload put retries before first attempts, so the keys of the lost tablet took all the time
+until the recorder gave up. And the judge passed a written key that nobody had tried to read.
+
+Now every key is tried once before any is tried again, and a written key with no attempt breaks `durable`. The simulator's histories are judged
+by the same rule. `Workload.KeysThatAreLostDoNotKeepOthersFromBeingReadBack` and `JudgeTest.WrittenKeyThatNobodyTriedToReadBack` fail without the two parts.
