@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import signal
 import socket
 import subprocess
@@ -17,6 +18,7 @@ def port(tmp_path):
     ports = PortBlock(500)
     yield ports.first
     run_gimbal("local", "down", "--dir", tmp_path)
+    run_gimbal("local", "down", "--dir", tmp_path, "--force")
     ports.release()
 
 
@@ -67,6 +69,26 @@ def test_down_waits_for_slow_servers_to_save(tmp_path, port):
     assert result.returncode == 0, result.stderr
     with contextlib.closing(Client(port)) as client:
         assert client.call("GET", "k") == "kept"
+
+
+def test_down_fails_and_keeps_the_data_while_the_disks_are_full(tmp_path, port):
+    def limit_files(size):
+        for file in tmp_path.glob("s*/pid"):
+            with contextlib.suppress(ProcessLookupError):
+                resource.prlimit(int(file.read_text()), resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    assert up(tmp_path, port).returncode == 0
+    limit_files(20_000)
+    with contextlib.closing(Client(port)) as client:
+        assert client.call("SET", "k", "x" * 100_000) == "OK"
+    result = run_gimbal("local", "down", "--dir", tmp_path)
+    assert result.returncode == 1 and "--force" in result.stderr
+
+    limit_files(resource.RLIM_INFINITY)
+    wait_until(lambda: run_gimbal("local", "down", "--dir", tmp_path).returncode == 0, "the disks to work again")
+    assert up(tmp_path, port).returncode == 0
+    with contextlib.closing(Client(port)) as client:
+        assert client.call("GET", "k") == "x" * 100_000
 
 
 def test_up_after_a_crash_leaves_the_recovery_to_the_operator(tmp_path, port):

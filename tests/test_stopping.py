@@ -1,14 +1,16 @@
 """Every way of stopping servers short of killing them, and of starting them again, keeps every write."""
 
 import os
+import resource
 import signal
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
-from harness import wait_until
-from test_disk import Counters, shut_down, start, values, write
+from harness import GIMBAL, wait_until
+from test_disk import Counters, put_back, shut_down, start, values, wait_on_disk, write
 
 
 def terminate(processes, gap=0):
@@ -122,3 +124,69 @@ def test_two_live_servers_are_unavailable(new_cluster):
     assert "gimbal recover" not in cluster.gimbal("status").stdout
     cluster["s3"].start()
     cluster.wait_settled()
+
+
+def quiet_cluster(new_cluster, **shape):
+    """Its disks have everything, and are not written to again until the servers stop."""
+    cluster = new_cluster(servers=3, **shape)
+    write(cluster, "precious")
+    wait_on_disk(cluster, "precious")
+    return cluster
+
+
+def limit_files(server, size):
+    resource.prlimit(server.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+
+def begin_shutdown(cluster):
+    return subprocess.Popen([GIMBAL, "shutdown", "--at", cluster.at], stderr=subprocess.PIPE, text=True)
+
+
+def test_a_server_whose_disk_fills_up_in_a_shutdown_stays_until_it_has_saved(new_cluster):
+    cluster = quiet_cluster(new_cluster)
+    limit_files(cluster["s1"], 50_000)
+    result = cluster.gimbal("shutdown")
+    assert result.returncode == 1 and "stay until they have saved: s1." in result.stderr
+    # This is the first signal, not a second.
+    cluster["s1"].terminate()
+    for other in cluster.servers[1:]:
+        assert other.wait() == 0
+        put_back(cluster, other.name)
+    limit_files(cluster["s1"], resource.RLIM_INFINITY)
+    assert cluster["s1"].wait() == 0
+
+    start(cluster.servers)
+    cluster.wait_settled()
+    assert values(cluster) == {"precious"}
+
+
+def test_a_forced_shutdown_stops_a_server_that_cannot_save(new_cluster):
+    cluster = quiet_cluster(new_cluster)
+    limit_files(cluster["s1"], 50_000)
+    assert cluster.admin("shutdown", "--force") == {"saved": ["s2", "s3"], "unsaved": ["s1"]}
+    assert [server.wait() for server in cluster.servers] == [0, 0, 0]
+
+
+def test_shutdown_waits_for_a_servers_slowest_shard(new_cluster):
+    cluster = quiet_cluster(new_cluster, threads=2)
+    with cluster["s1"].thread_stopped("disk"):
+        shutdown = begin_shutdown(cluster)
+        for other in cluster.servers[1:]:
+            assert other.wait() == 0
+        with pytest.raises(subprocess.TimeoutExpired):
+            shutdown.wait(2)
+    assert shutdown.communicate()[1] == "" and shutdown.returncode == 0
+    assert cluster["s1"].wait() == 0
+
+
+def test_shutdown_fails_if_a_server_crashes_in_it_and_is_restarted(new_cluster):
+    cluster = quiet_cluster(new_cluster)
+    crasher, slow = cluster["s1"], cluster["s2"]
+    limit_files(crasher, 50_000)
+    with slow.thread_stopped("disk"):
+        shutdown = begin_shutdown(cluster)
+        assert cluster["s3"].wait() == 0
+        crasher.restart()
+        wait_until(lambda: cluster.server_status("s1")["state"] == "up", "the restart")
+    assert "s1" in shutdown.communicate()[1] and shutdown.returncode == 1
+    assert slow.wait() == 0

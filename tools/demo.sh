@@ -5,7 +5,7 @@ set -euo pipefail
 
 PATH=$(dirname "$(realpath "$1")"):$PATH
 dir=$(mktemp -d -t gimbal-demo.XXXXXX)
-trap 'gimbal local down --dir "$dir" >/dev/null 2>&1; rm -rf "$dir"' EXIT
+trap 'gimbal local down --force --dir "$dir" >/dev/null 2>&1; rm -rf "$dir"' EXIT
 
 say() { printf '\n== %s\n' "$*"; }
 

@@ -109,6 +109,35 @@ void ALeaverThatCannotSaveExitsOnceItIsReplaced(Story& s) {
   SetHealth(s.cluster.disk(NumberOf(owner)), FakeFolder::Health::kSound);
 }
 
+// The other servers come back, and must not wait for it for ever.
+void AServerThatCannotSaveInAShutdownStaysUntilItIsReplaced(Story& s) {
+  s.losses = Losses::kBeyondPromise;
+  s.See("SET k precious", "+OK");
+  s.traffic.Hush();
+  s.RunFor(2s);
+  const NodeId owner = s.tablet().Owner();
+  const auto may_exit = [&] {
+    const std::optional<Departure>& departure = s.cluster.ShardOf(owner).departure();
+    return !departure || departure->MayExit();
+  };
+  SetHealth(s.cluster.disk(NumberOf(owner)), FakeFolder::Health::kFailing);
+  const absl::Status told = s.Insist([](Admin& admin, auto done) { admin.ShutDown(false, done); });
+  Expect(told.ok(), "the shutdown was refused: {}", told.ToString());
+  s.RunFor(5s);
+  Expect(!may_exit(), "it would exit with a copy that is needed");
+  for (ServerProcess& server : s.cluster.servers()) {
+    if (&server != &s.ServerOf(owner)) s.faults.Crash(server);
+  }
+  s.faults.EndAll();
+  s.RunFor(30s);
+  s.Await("it to be replaced", may_exit);
+  s.Crash(owner);
+  SetHealth(s.cluster.disk(NumberOf(owner)), FakeFolder::Health::kSound);
+  s.faults.EndAll();
+  s.AwaitSettled();
+  s.See("GET k", "precious");
+}
+
 void ACappedMoveDoesNotHoldALeaver(Story& s) {
   s.See(fmt::format("SET k {}", std::string(100'000, 'x')), "+OK");
   const NodeId source = s.tablet().Owner();
@@ -178,6 +207,9 @@ std::vector<Script> DepartureStories() {
            {.disks = true}},
           {"a-leaver-that-cannot-save-exits-once-it-is-replaced",
            ALeaverThatCannotSaveExitsOnceItIsReplaced,
+           {.disks = true}},
+          {"a-server-that-cannot-save-in-a-shutdown-stays-until-it-is-replaced",
+           AServerThatCannotSaveInAShutdownStaysUntilItIsReplaced,
            {.disks = true}},
           {"a-capped-move-does-not-hold-a-leaver", ACappedMoveDoesNotHoldALeaver},
           {"a-leaver-is-not-recruited", ALeaverIsNotRecruited},

@@ -25,6 +25,7 @@ uint64_t DrawClusterId(uint64_t seed) { return std::mt19937_64(seed)() | 1; }
 Term::Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, MetaStore& store,
            const Recorded& recorded)
     : config_(config),
+      outbox_(outbox),
       ledger_({config.key_prefix}, senses.real_clock, store, recorded,
               [this](const MapUpdate& update) { publisher_.Publish(update); }),
       publisher_(senses.clock, outbox, ledger_.map(), recorded.updates),
@@ -70,6 +71,19 @@ void Term::Decide() {
   RenewWornTablets(context_);
   MergeTablets(context_);
   NoteUnavailable();
+  RepeatStopAnyway();
+}
+
+void Term::RepeatStopAnyway() {
+  std::erase_if(forced_to_stop_, [this](ServerId id) {
+    return !context_.map().IsLive(id) || context_.Server(id).state != ServerState::kStopping;
+  });
+  for (const ServerId id : forced_to_stop_) {
+    if (!context_.reports.Hears(id)) continue;
+    for (size_t shard = 0; shard < context_.reports.Find(id)->shards.size(); ++shard) {
+      outbox_.Send({id, static_cast<uint16_t>(shard)}, StopAnyway{id});
+    }
+  }
 }
 
 void Term::NoteUnavailable() {
@@ -162,7 +176,11 @@ void Term::Recover(Reply<std::vector<SlotRange>> reply) {
 }
 
 void Term::ShutDown(bool force, Done done) {
-  ConfirmWhenRecorded(coordination::ShutDown(context_, force), std::move(done));
+  const absl::Status told = coordination::ShutDown(context_, force);
+  for (const auto& [id, server] : context_.map().servers()) {
+    if (force && server.state == ServerState::kStopping) forced_to_stop_.insert(id);
+  }
+  ConfirmWhenRecorded(told, std::move(done));
 }
 
 void Term::ConfirmWhenRecorded(const absl::Status& status, Done done) {

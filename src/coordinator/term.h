@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "coordinator/admin.h"
@@ -60,12 +61,14 @@ class Term : public Admin {
  private:
   void ReviewAmnesia();
   void NoteUnavailable();
+  void RepeatStopAnyway();
 
   void ConfirmWhenRecorded(const absl::Status& status, Done done);
   template <typename T>
   void ReplyWhenRecorded(absl::StatusOr<T> result, Reply<T> reply);
 
   const CoordinatorConfig& config_;
+  Outbox& outbox_;
   Ledger ledger_;
   Publisher publisher_;
   Draft draft_;
@@ -80,6 +83,9 @@ class Term : public Admin {
   bool amnesia_is_certain_ = false;
   size_t unavailable_ = 0;
   Instant next_upkeep_;
+  // It is not recorded: after a takeover these servers stay until they have saved, or the operator
+  // insists again.
+  std::set<ServerId> forced_to_stop_;
 };
 
 }  // namespace gimbal::coordination

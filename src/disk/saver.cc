@@ -141,6 +141,7 @@ void Saver::Work() {
 
   const Sweep sweep = *std::exchange(sweep_, std::nullopt);
   if (!completed_.empty() && completed_.front() == NameOf(*copy)) completed_.pop_front();
+  if (copy->saved.run != sweep.image.run) caught_up_at_ = stream_.position();
   FinishImage(*copy, sweep.image);
   if (copy->IsComplete()) slots_.FreeOlderThan(*copy);
 }

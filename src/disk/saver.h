@@ -37,6 +37,8 @@ class Saver final : public CopyWatcher {
 
   // Some copy is missing writes on disk, and has to be swept again.
   bool IsCatchingUp() const;
+  // The same, until those sweeps have been synced.
+  bool IsBehindOnDisk() const { return IsCatchingUp() || stream_.done() < caught_up_at_; }
   // The stream has every copy as it is in memory.
   bool IsExact() const { return stream_.run() != 0 && !IsCatchingUp() && completed_.empty(); }
   // Whether complete copies of them all are synced.
@@ -81,6 +83,8 @@ class Saver final : public CopyWatcher {
   StreamPosition needed_from_ = 0;
   // From a loss of blocks until every copy has been swept again.
   bool keeps_everything_ = false;
+  // Where the latest sweep of a copy that was behind ended.
+  StreamPosition caught_up_at_ = 0;
 
   // Each logged byte earns a byte of sweeping.
   int64_t credit_ = 0;

@@ -138,7 +138,7 @@ void ShardDisk::Advance(Instant now) {
   } else if (stream_.done() > done) {
     progressed_at_ = now;
   }
-  if (closing_ && IsWriting() && saver_.IsExact()) WriteClosed(kAncestorsMax);
+  if (closing_ && IsWriting() && saver_.IsExact()) WriteClosed();
   if (IsWriting()) stream_.RetryIfFailing();
   if (now - flushed_at_ >= kFlushInterval || closing_) {
     stream_.Flush();
@@ -166,7 +166,7 @@ void ShardDisk::Close() {
     return;
   }
   stream_.KeepLoadedStamp();
-  WriteClosed(kAncestorsWithoutMapMax);
+  WriteClosed();
 }
 
 bool ShardDisk::HasGivenUp() const {
@@ -174,7 +174,8 @@ bool ShardDisk::HasGivenUp() const {
          context_.clock.Now() - progressed_at_ > kClosingPatience;
 }
 
-void ShardDisk::WriteClosed(size_t ancestors_max) {
+void ShardDisk::WriteClosed() {
+  const size_t ancestors_max = awaits_map_ ? kAncestorsWithoutMapMax : kAncestorsMax;
   item::Closed closed{.incarnations = status_.heir_of};
   closed.incarnations.insert(closed.incarnations.begin(), context_.self.server);
   closed.incarnations.resize(std::min(closed.incarnations.size(), ancestors_max));
@@ -192,7 +193,7 @@ void ShardDisk::WriteClosed(size_t ancestors_max) {
 
 std::string ShardDisk::Trouble() const {
   std::string trouble = stream_.Trouble(context_.clock.Now());
-  if (trouble.empty() && IsWriting() && saver_.IsCatchingUp()) return "the disk is catching up";
+  if (trouble.empty() && IsWriting() && saver_.IsBehindOnDisk()) return "the disk is catching up";
   return trouble;
 }
 

@@ -50,10 +50,11 @@ class ShardDisk {
  private:
   ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loaded loaded);
 
-  bool IsWriting() const { return !awaits_map_ && !closed_at_; }
+  // Without a map it writes only to make up for a failed attempt at closing the stream.
+  bool IsWriting() const { return (!awaits_map_ || closing_) && !closed_at_; }
   std::string Trouble() const;
   void DisownLoadedCopies();
-  void WriteClosed(size_t ancestors_max);
+  void WriteClosed();
 
   Context& context_;
   Tablets& tablets_;

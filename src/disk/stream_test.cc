@@ -252,6 +252,15 @@ TEST_F(StreamTest, AHungDiskCostsBoundedMemoryAndIsCaughtUpWith) {
   EXPECT_EQ(CountLatest(folder_), kSlots);
 }
 
+TEST_F(StreamTest, ADiskIsBehindUntilItsNewSweepsAreSynced) {
+  Run(2000, /*disk_runs=*/false);
+  scribe_.WriteQueued();
+  while (saver_.IsCatchingUp()) Run(1, /*disk_runs=*/false);
+  EXPECT_TRUE(saver_.IsBehindOnDisk());
+  Run(2);
+  EXPECT_FALSE(saver_.IsBehindOnDisk());
+}
+
 TEST_F(StreamTest, CopiesStartedWhileBehindAreWrittenBeforeItCountsAsExact) {
   Run(2000, /*disk_runs=*/false);
   slots_.StartCopy(kSlots, Version{1});

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "wire/disk_status.h"
 
 namespace gimbal {
 namespace {
@@ -85,10 +86,10 @@ void StreamWriter::RetryIfFailing() {
 }
 
 std::string StreamWriter::Trouble(Instant now) const {
-  if (!failure_.empty()) return "the disk is failing: " + failure_;
+  if (!failure_.empty()) return fmt::format("{}: {}", kDiskIsFailing, failure_);
   const Duration lag = handed_.empty() ? Duration{} : now - handed_.front().at;
   if (run_ != 0 && lag < kLagAlarm) return "";
-  return fmt::format("the disk is slow: it is {:.0f} s behind", lag / 1.0s);
+  return fmt::format("{}: it is {:.0f} s behind", kDiskIsSlow, lag / 1.0s);
 }
 
 void StreamWriter::BeginNewStream() {

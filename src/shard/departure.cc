@@ -33,7 +33,7 @@ void Departure::Advance(Instant now) {
 Departure::Stage Departure::FindStoppedStage() const {
   if (disk_ == nullptr || disk_->IsClosed()) return Stage::kMayExit;
   if (!disk_->HasGivenUp() && stage_ != Stage::kCannotSave) return Stage::kSaving;
-  const bool stays = IsNeeded() && !Planted("departure.exits_without_saving");
+  const bool stays = IsNeeded() && !forced_ && !Planted("departure.exits_without_saving");
   return stays ? Stage::kCannotSave : Stage::kMayExit;
 }
 

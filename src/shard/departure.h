@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -41,7 +42,9 @@ class Departure {
   // The active coordinator answers each report of a server that is leaving.
   void OnCoordinatorHeard(Instant now);
   // The shard has been sealed, and its disk is closing.
-  void OnStopped() { stage_ = Stage::kSaving; }
+  void OnStopped() { stage_ = std::max(stage_, Stage::kSaving); }
+  // The operator would rather lose what the disk cannot save than have the server stay.
+  void OnForced() { forced_ = true; }
   void Advance(Instant now);
 
   // It can change back, if the server is given a tablet again before it has stopped.
@@ -62,6 +65,7 @@ class Departure {
   const ShardDisk* const disk_;
   Stage stage_ = Stage::kHandingOver;
   bool answered_ = false;
+  bool forced_ = false;
   Instant heard_at_;
   Instant needed_at_;
   Instant next_review_;

@@ -89,7 +89,9 @@ bool Shard::FollowsTheMap() const {
 
 void Shard::OnMessage(NodeId from, const Message& message) {
   const auto lock = Lock();
-  if (!TakesPart() && !(FollowsTheMap() && std::holds_alternative<MapUpdate>(message))) return;
+  const bool heeds = TakesPart() || std::holds_alternative<StopAnyway>(message) ||
+                     (FollowsTheMap() && std::holds_alternative<MapUpdate>(message));
+  if (!heeds) return;
   served_a_peer_ |= IsOnBehalfOfAClient(message);
   std::visit(
       [this, from](const auto& body) {
@@ -110,7 +112,10 @@ void Shard::On(NodeId from, const MapUpdate& update) {
     has_seen_full_replication_ = IsFullyReplicated(map()) || Planted("ready.ignores_repairs");
   }
   store_.SetCluster(map().cluster());
-  if (IsShuttingDown()) return Stop();
+  if (IsShuttingDown()) {
+    AskToLeave();
+    return StopToLeave();
+  }
   const bool took_part = TakesPart();
   if (disk_ != nullptr) disk_->OnMapChanged();
   if (!TakesPart()) return;
@@ -122,6 +127,12 @@ void Shard::On(NodeId from, const MapUpdate& update) {
 
 void Shard::On(NodeId from, const MapChecked& checked) {
   if (from.IsCoordinator() && map_follower_.OnChecked(checked)) waitlist_.OnChanged(kAllSlots);
+}
+
+void Shard::On(NodeId from, const StopAnyway& order) {
+  if (from.IsCoordinator() && order.server == options_.server.id && stopped_ && departure_) {
+    departure_->OnForced();
+  }
 }
 
 void Shard::On(NodeId from, const Ping& ping) {

@@ -82,10 +82,10 @@ class Shard : private TabletEvents, private NodeView {
   // departure() tells when it may stop.
   void AskToLeave();
   // Stops, once the departures of all the server's shards allow that. They then tell when the
-  // process may exit.
+  // process may exit. The shard takes both steps by itself when the map says so.
   void StopToLeave();
   const std::optional<Departure>& departure() const { return departure_; }
-  // Seals everything and falls silent to its peers, for good; it also does so when the map says.
+  // Seals everything and falls silent to its peers, for good.
   // Turns should go on until the disk, if there is one, is closed.
   void Stop();
   bool stopped() const { return stopped_; }
@@ -120,6 +120,7 @@ class Shard : private TabletEvents, private NodeView {
   void On(NodeId from, const MapUpdate& update);
   void On(NodeId from, const MapWanted& wanted) { map_follower_.OnWanted(from, wanted); }
   void On(NodeId from, const MapChecked& checked);
+  void On(NodeId from, const StopAnyway& order);
   void On(NodeId from, const Outcome& outcome);
   void On(NodeId from, const Ping& ping);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/fields.h"
@@ -23,6 +24,10 @@ struct Holding {
 };
 
 enum class DiskState : uint8_t { kNone, kOpen, kClosed };
+
+// How DiskStatus::trouble begins, in the cases that may not end by themselves.
+inline constexpr std::string_view kDiskIsFailing = "the disk is failing";
+inline constexpr std::string_view kDiskIsSlow = "the disk is slow";
 
 struct DiskStatus {
   DiskState state = DiskState::kNone;

@@ -1,6 +1,6 @@
 #pragma once
 
-// What shards tell the coordinators. All that comes back is MapUpdate and MapChecked.
+// What shards tell the coordinators. All that comes back is MapUpdate, MapChecked and StopAnyway.
 
 #include <cstdint>
 #include <map>
@@ -202,6 +202,13 @@ struct MapChecked {
   MapVersion version = 0;
   Duration age{};
   GIMBAL_FIELDS(check_sent_at, version, age)
+};
+
+// From the active coordinator, after `gimbal shutdown --force`: the server may exit even if its
+// disk cannot save its copies.
+struct StopAnyway {
+  ServerId server{};
+  GIMBAL_FIELDS(server)
 };
 
 }  // namespace gimbal

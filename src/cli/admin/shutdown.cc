@@ -2,9 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <map>
+#include <string>
+
 #include "cli/admin/admin_command.h"
 #include "cli/display.h"
 #include "cli/subcommand.h"
+#include "io/system_clock.h"
+#include "wire/disk_status.h"
 
 namespace gimbal {
 namespace {
@@ -13,9 +18,71 @@ struct Flags : AdminFlags {
   bool force = false;
 };
 
+// A server stays for as long as it cannot save, but the command must end.
+constexpr Duration kFailingDiskPatience = 8s;
+constexpr Duration kSlowDiskPatience = 30s;
+
+// What has become of each server, over all the statuses seen. A status alone forgets a server that
+// was told to stop, once it has been restarted or another coordinator has taken over.
+class Fates {
+ public:
+  enum class Fate { kSaving, kSaved, kUnsaved, kRunning };
+
+  // A forced server gives a failing disk up by itself, so it is waited for as a slow one is.
+  explicit Fates(bool force)
+      : failing_patience_(force ? kSlowDiskPatience : kFailingDiskPatience) {}
+
+  void Note(const Json& status) {
+    for (const Json& server : status["servers"]) {
+      const std::string name = server["name"];
+      const Json& disk = server["disk"];
+      if (disk["stopping"] && disk["closed"]) {
+        fates_[name] = Fate::kSaved;
+      } else if (server["state"] == NameOf(ServerState::kStopping)) {
+        if (fates_[name] != Fate::kSaved) fates_[name] = Fate::kSaving;
+        for (const Json& alarm : disk["alarms"]) NoteAlarm(name, alarm);
+      } else if (server["state"] != NameOf(ServerState::kDown)) {
+        fates_[name] = Fate::kRunning;
+      } else if (fates_.contains(name) ? fates_[name] != Fate::kSaved : disk["stopping"] == true) {
+        fates_[name] = Fate::kUnsaved;
+      }
+    }
+  }
+
+  Json Names(Fate fate) const {
+    Json names = Json::array();
+    for (const auto& [name, its_fate] : fates_) {
+      if (its_fate == fate) names.push_back(name);
+    }
+    return names;
+  }
+
+  // Empty unless some server has had trouble with its disk for too long.
+  const std::string& stuck() const { return stuck_; }
+
+ private:
+  void NoteAlarm(const std::string& name, const std::string& alarm) {
+    const bool fails = alarm.starts_with(kDiskIsFailing);
+    if (!fails && !alarm.starts_with(kDiskIsSlow)) return;
+    const Instant now = SystemClock().Now();
+    const Instant since = troubled_since_.try_emplace(name, now).first->second;
+    if (now - since < (fails ? failing_patience_ : kSlowDiskPatience)) return;
+    stuck_ = fmt::format("{} says that {}", name, alarm);
+  }
+
+  const Duration failing_patience_;
+  std::map<std::string, Fate> fates_;
+  std::map<std::string, Instant> troubled_since_;
+  std::string stuck_;
+};
+
 std::string Describe(const Json& result) {
-  return fmt::format("Saved and stopped: {}. The coordinators and etcd can now be stopped too.",
-                     ShowNames(result["saved"]));
+  const std::string unsaved =
+      result["unsaved"].empty()
+          ? ""
+          : fmt::format(" Stopped without saving: {}.", ShowNames(result["unsaved"]));
+  return fmt::format("Saved and stopped: {}.{} The coordinators and etcd can now be stopped too.",
+                     ShowNames(result["saved"]), unsaved);
 }
 
 Action Define(CLI::App& app) {
@@ -37,22 +104,32 @@ const Subcommand kShutdown("shutdown", "Save everything to disk, and stop every 
 }  // namespace
 
 absl::StatusOr<Json> ShutDownServers(AdminClient& client, bool force, Duration patience) {
+  using enum Fates::Fate;
+  Fates fates(force);
+  auto before = client.Get("/v1/status", patience);
+  if (!before.ok()) return before;
+  fates.Note(*before);
   auto told = client.Post("/v1/shutdown", Json::object({{"force", force}}), patience);
   if (!told.ok()) return told;
-  Json saved;
-  Json unsaved;
-  const auto status = Follow(client, "/v1/status", [&](const Json& now) {
-    saved = unsaved = Json::array();
-    for (const Json& server : now["servers"]) {
-      if (!server["disk"]["stopping"]) continue;
-      const bool closed = server["disk"]["closed"];
-      if (!closed && server["state"] != NameOf(ServerState::kDown)) return false;
-      (closed ? saved : unsaved).push_back(server["name"]);
-    }
-    return true;
+  auto status = Follow(client, "/v1/status", [&](const Json& now) {
+    fates.Note(now);
+    return fates.Names(kSaving).empty() || !fates.stuck().empty();
   });
   if (!status.ok()) return status;
-  if (unsaved.empty() || force) return Json{{"saved", saved}, {"unsaved", unsaved}};
+  if (const Json saving = fates.Names(kSaving); !saving.empty()) {
+    return absl::AbortedError(fmt::format(
+        "{}. These have stopped serving, and stay until they have saved: {}. Do not switch them "
+        "off: mend the disks and run this again, or give their data up by --force",
+        fates.stuck(), ShowNames(saving)));
+  }
+  if (const Json running = fates.Names(kRunning); !running.empty()) {
+    return absl::AbortedError(fmt::format(
+        "these were started during the shutdown, and are running: {}. If they crashed before that, "
+        "they have not saved everything. See their logs, and run this again to stop them",
+        ShowNames(running)));
+  }
+  const Json unsaved = fates.Names(kUnsaved);
+  if (unsaved.empty() || force) return Json{{"saved", fates.Names(kSaved)}, {"unsaved", unsaved}};
   return absl::DataLossError(
       fmt::format("these stopped without saying that they had saved everything: {}. See their logs",
                   ShowNames(unsaved)));

@@ -78,12 +78,17 @@ void BeginDaemon(const std::string& name) {
 void HandleSignals(const SignalHandlers& handlers) {
   const sigset_t signals = HandledSignals();
   const timespec gap{.tv_nsec = Duration(5ms).count()};
+  bool signalled = false;
   for (bool leaving = false; !leaving || !handlers.has_left();) {
-    const int signal = sigtimedwait(&signals, nullptr, leaving ? &gap : nullptr);
+    siginfo_t details{};
+    const int signal = sigtimedwait(&signals, &details, leaving ? &gap : nullptr);
     if (signal == SIGHUP) {
       LogReload(handlers.reload());
     } else if (signal > 0) {
-      if (std::exchange(leaving, true)) return spdlog::warn("stopping at once");
+      if (details.si_code != SI_QUEUE && std::exchange(signalled, true)) {
+        return spdlog::warn("stopping at once");
+      }
+      if (std::exchange(leaving, true)) continue;
       spdlog::info("stopping on SIG{}", sigabbrev_np(signal));
       handlers.leave();
     }

@@ -27,7 +27,8 @@ struct SignalHandlers {
   std::function<bool()> has_left;
 };
 
-// Returns when the service has left, or on a second SIGTERM or SIGINT.
+// Returns when the service has left, or on a second SIGTERM or SIGINT. One that is sent by
+// sigqueue() asks the service to leave but is not counted, so it can safely be repeated.
 void HandleSignals(const SignalHandlers& handlers);
 
 template <typename Service, typename Options>

@@ -1,3 +1,4 @@
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <csignal>
@@ -14,6 +15,7 @@
 #include "io/system_clock.h"
 #include "node/server/cpus.h"
 #include "node/server/server.h"
+#include "wire/disk_status.h"
 
 namespace gimbal {
 
@@ -32,6 +34,7 @@ struct Flags {
   std::string dir;
   LocalOptions options;
   bool json = false;
+  bool force = false;
 };
 
 volatile std::sig_atomic_t interrupted = 0;
@@ -214,17 +217,52 @@ bool CoordinatorRuns(const fs::path& dir, const LocalOptions& shape) {
   return LocalPlan::For(shape).ok() && LocalProcess(dir / "c1").RunningPid();
 }
 
+// DATA_LOSS if some server has ended without saving. After any other error, those that have not
+// saved are still running.
+absl::Status SaveServers(const Flags& flags, const LocalOptions& shape) {
+  std::vector<LocalProcess> servers;
+  for (int i = 1; i <= shape.servers; ++i) {
+    LocalProcess server(fs::path(flags.dir) / fmt::format("s{}", i));
+    if (server.RunningPid()) servers.push_back(std::move(server));
+  }
+  Json saved = Json::array();
+  if (CoordinatorRuns(flags.dir, shape)) {
+    AdminClient client(LocalPlan::For(shape)->coordinators, LoginFor(flags.dir, shape));
+    const auto result = ShutDownServers(client, flags.force, 1s);
+    if (result.ok()) saved = (*result)["saved"];
+    // Any other obstacle does not keep the servers from saving when they are signalled.
+    if (absl::StrContains(result.status().ToString(), std::string(kDiskIsFailing))) {
+      return result.status();
+    }
+  }
+  if (flags.force) return absl::OkStatus();
+  LocalProcess::AskToLeave(servers);
+  absl::Status all;
+  for (const LocalProcess& server : servers) {
+    const std::string name = server.folder().filename();
+    const std::string last = server.LastLogLine();
+    if (server.RunningPid()) {
+      return absl::AbortedError(
+          fmt::format("{} has not saved its data, and is left running; --force stops it anyway. "
+                      "Its log ends: {}",
+                      name, last));
+    }
+    if (last.ends_with(kSavedEverything) || std::ranges::count(saved, Json(name)) > 0) continue;
+    all.Update(absl::DataLossError(fmt::format(
+        "{} stopped without saying that it had saved everything. Its log ends: {}", name, last)));
+  }
+  return all;
+}
+
 absl::Status Down(const Flags& flags) {
   const std::vector<LocalProcess> processes = LocalProcess::In(flags.dir);
   if (processes.empty()) return absl::NotFoundError("no cluster was started in " + flags.dir);
   const auto stopped = std::ranges::count_if(
       processes, [](const LocalProcess& p) { return p.RunningPid().has_value(); });
-  if (const auto shape = ReadShape(flags.dir); shape && CoordinatorRuns(flags.dir, *shape)) {
-    // If this fails, the servers still save what they have when they are signalled.
-    AdminClient client(LocalPlan::For(*shape)->coordinators, LoginFor(flags.dir, *shape));
-    ShutDownServers(client, true, 1s).IgnoreError();
-  }
-  LocalProcess::Stop(processes);
+  const auto shape = ReadShape(flags.dir);
+  absl::Status saved = shape ? SaveServers(flags, *shape) : absl::OkStatus();
+  if (saved.ok() || absl::IsDataLoss(saved) || flags.force) LocalProcess::Stop(processes);
+  if (!saved.ok() && !flags.force) return saved;
   fmt::print("{}\n", flags.json ? Json::object({{"stopped", stopped}}).dump()
                                 : fmt::format("Stopped {} processes.", stopped));
   return absl::OkStatus();
@@ -257,6 +295,7 @@ Action Define(CLI::App& app) {
     verb->add_flag("--json", flags->json, "Print the result as JSON");
   }
   AddUpFlags(*up, flags->options);
+  down->add_flag("--force", flags->force, "Even if some server cannot save its data");
   up->footer("Example:\n  gimbal local up --dir /tmp/gimbal --servers 6 --memory 512M");
   down->footer("Example:\n  gimbal local down --dir /tmp/gimbal");
   app.footer(

@@ -51,6 +51,14 @@ bool HasExited(pid_t pid) {
   return true;
 }
 
+std::vector<pid_t> PidsOf(const std::vector<LocalProcess>& processes) {
+  std::vector<pid_t> pids;
+  for (const LocalProcess& process : processes) {
+    if (const auto pid = process.RunningPid()) pids.push_back(*pid);
+  }
+  return pids;
+}
+
 void SignalAndWait(std::vector<pid_t>& pids, std::initializer_list<int> signals) {
   for (const pid_t pid : pids) {
     for (const int signal : signals) kill(pid, signal);
@@ -74,11 +82,15 @@ std::vector<LocalProcess> LocalProcess::In(const fs::path& cluster) {
   return processes;
 }
 
+void LocalProcess::AskToLeave(const std::vector<LocalProcess>& servers) {
+  std::vector<pid_t> pids = PidsOf(servers);
+  // A queued signal never counts as the second one; see HandleSignals().
+  for (const pid_t pid : pids) sigqueue(pid, SIGTERM, {});
+  SignalAndWait(pids, {});
+}
+
 void LocalProcess::Stop(const std::vector<LocalProcess>& processes) {
-  std::vector<pid_t> pids;
-  for (const LocalProcess& process : processes) {
-    if (const auto pid = process.RunningPid()) pids.push_back(*pid);
-  }
+  std::vector<pid_t> pids = PidsOf(processes);
   // The second signal tells a server not to wait for others to take its data.
   SignalAndWait(pids, {SIGINT, SIGTERM});
   SignalAndWait(pids, {SIGKILL});

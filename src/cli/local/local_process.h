@@ -22,6 +22,10 @@ class LocalProcess {
   // Asks them all to stop, and insists after a while.
   static void Stop(const std::vector<LocalProcess>& processes);
 
+  // Asks servers to leave, in a way that never makes one give its data up. Returns when they have
+  // exited, or after a while.
+  static void AskToLeave(const std::vector<LocalProcess>& servers);
+
   // It outlives this program.
   absl::Status Start(const std::vector<std::string>& command) const;
 

@@ -61,15 +61,16 @@ void Roster::AwaitTheStopped() {
 }
 
 std::string_view Roster::WhyDown(const ServerInfo& server) const {
+  const bool stopping = server.state == ServerState::kStopping;
+  // Even if it is still heard, as one is whose disk cannot save: it will never serve again.
+  if (stopping && restarting_since_ && context_.clock.Now() - *restarting_since_ >= kRestartTime) {
+    return "it has not been started again";
+  }
   const Duration unheard = context_.reports.Unheard(server.id);
   if (server.state == ServerState::kDown || unheard < kUnheard) return "";
 
   const bool restarted = context_.reports.HasHeardRival(server);
-  if (server.state == ServerState::kStopping && !restarted) {
-    const bool late =
-        restarting_since_ && context_.clock.Now() - *restarting_since_ >= kRestartTime;
-    return late ? "it has not been started again" : "";
-  }
+  if (stopping && !restarted) return "";
   const ServerVerdict verdict = context_.detector.VerdictOn(server.id);
   if (verdict == ServerVerdict::kDown) return "neither its peers nor the coordinator hear it";
   if (restarted) return "it has been restarted";

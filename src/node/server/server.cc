@@ -243,6 +243,9 @@ Server::~Server() {
   http_.reset();
   relay_.StopThread();
   for (const auto& shard : shards_) shard->Stop();
+  bool saved = loaded_;
+  for (const auto& shard : shards_) saved = shard->AwaitEnd() && saved;
+  if (saved) spdlog::info(kSavedEverything);
 }
 
 }  // namespace gimbal

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <memory>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "io/net/resolver.h"
@@ -37,6 +38,9 @@ struct ServerOptions {
 
 // How many ports a server may use, from its --port up.
 constexpr int ServerPortCount(int threads) { return 2 * threads + 2; }
+
+// The last line in the log of a server that has stopped cleanly. `gimbal local down` looks for it.
+inline constexpr std::string_view kSavedEverything = "it has saved everything, and exits";
 
 // A running server: a new incarnation, which serves until it is destroyed.
 class Server {

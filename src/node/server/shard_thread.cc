@@ -31,12 +31,13 @@ ShardOptions CountedBy(KernelCounts& kernel, ShardOptions options) {
   return options;
 }
 
-// Each shard hears of a shutdown, but a second signal would mean to stop at once.
+// The process then leaves as on SIGTERM. A queued signal never counts as the second one, which
+// would stop it with its copies unsaved.
 void StopTheProcess() {
   static std::once_flag once;
   std::call_once(once, [] {
     spdlog::info("the cluster is shutting down");
-    kill(getpid(), SIGTERM);
+    sigqueue(getpid(), SIGTERM, {});
   });
 }
 
@@ -58,9 +59,12 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, Bulk
       map_log_({setup.shard.server.id, setup.shard.index}),
       thread_(&ShardThread::Run, this, setup.shard.index) {}
 
-ShardThread::~ShardThread() {
+ShardThread::~ShardThread() { AwaitEnd(); }
+
+bool ShardThread::AwaitEnd() {
   Stop();
-  thread_.join();
+  if (thread_.joinable()) thread_.join();
+  return disk_ != nullptr && shard_.disk()->IsClosed();
 }
 
 void ShardThread::AskToLeave() {
@@ -81,6 +85,7 @@ void ShardThread::FollowDeparture() {
   }
   may_stop_ = departure.MayStop();
   may_exit_ = departure.MayExit();
+  if (shard_.IsShuttingDown()) StopTheProcess();
 }
 
 void ShardThread::SetUsers(Users users) {
@@ -108,14 +113,12 @@ void ShardThread::Run(uint16_t index) {
        .run_slice = [this] { bulk_.Work(*this, shard_.store(), clock_); }});
   shard_.inbox().Open([this] { loop_.Post([] {}); });
   const CpuWaitClock waits;
-  while (!stopping_ && !(shard_.stopped() && shard_.IsShuttingDown())) {
+  while (!stopping_) {
     Turn();
     if (shard_.departure()) FollowDeparture();
     if (shard_.scheduler().WantsCpuWait()) NoteCpuWait(waits.Read());
   }
   shard_.inbox().Close();
-  may_stop_ = may_exit_ = true;
-  if (!stopping_) StopTheProcess();
   shard_.Stop();
   if (disk_ != nullptr) CloseDisk();
 }

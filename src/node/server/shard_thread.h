@@ -51,6 +51,8 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
 
   // It saves its state, and ends; the destructor waits for that.
   void Stop();
+  // Stops it and waits. Returns whether its disk has all of its last state.
+  bool AwaitEnd();
 
   // Has the shard copy its figures between two requests. Thread-safe.
   std::future<Vitals> AskForVitals();
