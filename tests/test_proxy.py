@@ -8,6 +8,7 @@ import re
 import resource
 import signal
 import socket
+import time
 
 import pytest
 
@@ -72,6 +73,24 @@ def test_versions_and_a_clients_own_once_pass_through(proxy):
     assert proxy.call("GETV", "k") == ["a", version]
     assert proxy.call("DELV", "k", "IFVERSION", version) > version
     assert proxy.pipeline([("ONCE", 1, 2, 0, "INCR", "n")] * 2) == [1, 1]
+
+
+def test_a_repeat_that_waited_for_a_paused_proxy_is_not_passed_on(cluster, proxy):
+    write = ("ONCE", 1, 1, 0, "INCR", "n")
+    assert proxy.call(*write) == 1
+    cluster["p1"].pause()
+    proxy.send(*write)
+    # The proxy cannot tell how much of the 60 s its client had used, so it allows itself only 8.
+    time.sleep(8.5)
+    cluster["p1"].resume()
+    assert proxy.read().code == "UNCERTAIN"
+    wait_until(lambda: proxy.call(*write) == 1, "the first outcome")
+
+
+def test_a_write_is_not_passed_on_after_its_deadline(proxy):
+    now = proxy.call("GIMBAL", "DEADLINE")
+    assert proxy.pipeline([("GIMBAL", "DEADLINE", now - 1), ("SET", "k", 1)])[1].code == "UNCERTAIN"
+    assert proxy.call("GET", "k") is None
 
 
 def test_a_watch_holds_across_a_move_and_notices_a_write(cluster, proxy):

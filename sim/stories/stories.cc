@@ -7,7 +7,7 @@ std::vector<Case> Stories() {
   for (const auto& scripts :
        {FillingStories(), HandoverStories(), CoordinatorStories(), LossStories(), DiskStories(),
         MemoryStories(), ReturnStories(), CompoundStories(), CostStories(), WayStories(),
-        LimpStories(), DepartureStories()}) {
+        LimpStories(), DepartureStories(), RepeatStories()}) {
     for (const Script& script : scripts) {
       cases.push_back({fmt::format("story/{}", script.name), [script](World& world) {
                          Story story(world, script.shape);

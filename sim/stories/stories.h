@@ -23,6 +23,7 @@ std::vector<Script> CostStories();
 std::vector<Script> LossStories();
 std::vector<Script> DiskStories();
 std::vector<Script> MemoryStories();
+std::vector<Script> RepeatStories();
 std::vector<Script> ReturnStories();
 std::vector<Script> WayStories();
 std::vector<Script> LimpStories();

@@ -26,6 +26,9 @@ class Process : public Clock {
   // The true time at which Now() reaches `deadline`, or an earlier one if that is far off.
   Instant TrueTimeOf(Instant deadline) const;
 
+  // As an operator or NTP would. The monotonic clock is not affected.
+  void StepWallClock(Duration by) { wall_skew_ += by; }
+
   World& world() const { return world_; }
   Host host() const { return host_; }
   const std::string& name() const { return name_; }
@@ -46,7 +49,7 @@ class Process : public Clock {
   const std::string name_;
   const Instant origin_;
   const int64_t drift_ppm_;
-  const Duration wall_skew_;
+  Duration wall_skew_;
   State state_ = State::kRunning;
   std::vector<Loop*> loops_;
 };

@@ -35,6 +35,12 @@ struct Gathering {
 struct Client::Parts {
   explicit Parts(Options options) : router(reactor, std::move(options)) {}
 
+  // Two processes that shared a connection would take each other's replies.
+  Reactor& OwnReactor() {
+    if (reactor.LeaveParent()) router.AfterFork();
+    return reactor;
+  }
+
   Reactor reactor;
   Router router;
   ObjectPool<Gathering> gatherings;
@@ -140,11 +146,11 @@ bool Client::Execute(const Transaction& transaction, Callback done, Timeout time
 }
 
 void Client::Poll(Duration wait) {
-  parts_->reactor.Poll(wait);
+  parts_->OwnReactor().Poll(wait);
   parts_->router.StartBatch();
 }
 
-int Client::descriptor() const { return parts_->reactor.descriptor(); }
+int Client::descriptor() const { return parts_->OwnReactor().descriptor(); }
 Duration Client::NextTimeout() const { return parts_->reactor.NextTimeout(); }
 bool Client::ready() const { return parts_->router.ready(); }
 const std::string& Client::last_trouble() const { return parts_->router.last_trouble(); }

@@ -16,6 +16,10 @@ constexpr size_t kNameBytesMax = 16;
 
 char Lower(char c) { return c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c; }
 
+bool Is(std::string_view word, std::string_view lower) {
+  return std::ranges::equal(word, lower, {}, Lower);
+}
+
 Kinds ListKinds() {
   Kinds kinds;
   const auto add = [&](CommandKind kind, std::initializer_list<std::string_view> names) {
@@ -70,17 +74,30 @@ CommandKind KindOf(std::string_view name) {
 
 CommandKind KindOf(Words command) {
   if (command.empty()) return CommandKind::kOfAConnection;
-  const bool is_transaction =
-      std::ranges::equal(command[0], std::string_view("transact"), {}, Lower);
-  return is_transaction ? KindOfTransaction(command) : KindOf(command[0]);
+  return Is(command[0], "transact") ? KindOfTransaction(command) : KindOf(command[0]);
 }
 
 bool HasItsOwnName(Words command) {
-  return !command.empty() && std::ranges::equal(command[0], std::string_view("once"), {}, Lower);
+  if (command.empty()) return false;
+  const size_t options = Is(command[0], "setv") ? 3 : Is(command[0], "delv") ? 2 : 0;
+  if (options == 0) return Is(command[0], "once");
+  return std::ranges::any_of(command.subspan(std::min(options, command.size())),
+                             [](std::string_view word) { return Is(word, "once"); });
+}
+
+bool CarriesAName(Words command) {
+  if (command.size() < 3 || !Is(command[0], "transact")) return HasItsOwnName(command);
+  const size_t watches = std::min(CountIn(command[2]), command.size());
+  for (size_t at = 3 + 2 * watches; at < command.size();) {
+    const size_t length = std::min(CountIn(command[at]), command.size() - at - 1);
+    if (HasItsOwnName(command.subspan(at + 1, length))) return true;
+    at += 1 + length;
+  }
+  return false;
 }
 
 std::string_view FirstKeyOf(Words command) {
-  const size_t position = 1 + (HasItsOwnName(command) ? kWordsOfOnce : 0);
+  const size_t position = 1 + (!command.empty() && Is(command[0], "once") ? kWordsOfOnce : 0);
   return position < command.size() ? command[position] : std::string_view();
 }
 

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/time.h"
 #include "gimbal/client.h"
 
 namespace gimbal::client {
@@ -34,8 +35,14 @@ CommandKind KindOf(Words command);
 // Before the words of the command that it carries.
 inline constexpr size_t kWordsOfOnce = 4;
 
-// Whether the command is a ONCE already.
+// Whether the command is a ONCE already, or a SETV or DELV with that option.
 bool HasItsOwnName(Words command);
+
+// The same, or it is a TRANSACT with such a command in it.
+bool CarriesAName(Words command);
+
+// A caller who names a write may have sent it first 60 s ago, and servers remember it for 72 s.
+inline constexpr Duration kTimeoutOfARepeatMax = 8s;
 
 // The key that selects its slot. It is empty for a command that has too few words.
 std::string_view FirstKeyOf(Words command);

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "client/net/reactor.h"
 #include "client/resp_reader.h"
 
 namespace gimbal::client {
@@ -81,6 +82,10 @@ class FakeShard {
   bool paused = false;
   // If not, it is a server of an older release.
   bool multiplexes = true;
+  // Its clock is this far ahead of the client's. Without one, it is of an older release.
+  std::optional<Duration> clock_ahead = 1000h;
+  // For each of `received`, the connection's deadline then, on the client's clock.
+  std::vector<Instant> deadlines;
   // Data commands and ASKING, with spaces between the words.
   std::vector<std::string> received;
 
@@ -92,6 +97,7 @@ class FakeShard {
     bool closed = false;
     // Of the next request, once it is multiplexed.
     std::optional<int> number;
+    Instant deadline = Instant::max();
   };
 
   void Answer(Connection& connection, const RespValue& words, const std::string& map) {
@@ -100,12 +106,23 @@ class FakeShard {
       if (multiplexes) connection.number = 0;
       return;
     }
-    const std::string reply = ReplyTo(words, map);
+    const bool is_deadline = words.elements.size() > 1 && words.elements[1].text == "DEADLINE";
+    const std::string reply = is_deadline ? SetDeadline(connection, words) : ReplyTo(words, map);
+    deadlines.resize(received.size(), connection.deadline);
     if (!connection.number) {
       connection.output += reply;
     } else if (const int number = (*connection.number)++; reply != kHold) {
       connection.output += fmt::format(":{}\r\n{}", number, reply);
     }
+  }
+
+  std::string SetDeadline(Connection& connection, const RespValue& words) const {
+    if (!clock_ahead) return "-ERR unknown subcommand\r\n";
+    if (words.elements.size() > 2) {
+      const int64_t ms = std::stoll(std::string(words.elements[2].text));
+      connection.deadline = Instant(ms * 1ms - *clock_ahead);
+    }
+    return fmt::format(":{}\r\n", (Reactor::Now() + *clock_ahead).time_since_epoch() / 1ms);
   }
 
   std::string ReplyTo(const RespValue& words, const std::string& map) {

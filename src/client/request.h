@@ -70,6 +70,10 @@ struct Request {
     ~Owner() = default;
   };
 
+  // A server runs no attempt at a write later than this after the request's deadline. It leaves
+  // room for what the client does not know of the server's clock.
+  static constexpr Duration kLatenessMax = 2s;
+
   Request(Reactor& reactor, Owner& owner)
       : owner(owner), alarm(reactor, [this] { this->owner.OnAlarm(*this); }) {}
 

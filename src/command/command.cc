@@ -7,6 +7,7 @@
 #include "command/arguments.h"
 #include "command/data/handlers.h"
 #include "command/multi/multi.h"
+#include "command/node/handlers.h"
 #include "command/node/map_replies.h"
 #include "command/table.h"
 #include "command/unsupported.h"
@@ -227,7 +228,14 @@ Route Commands::Resolve(Args& args, ClientState& client, Reply& reply) {
     client.multi.refused |= client.multi.open;
   } else if (client.multi.open || route.command->in_multi == InMulti::kExecutes) {
     route = ResolveForTransaction(route, args, client, reply);
+  } else if (route.command->on_node == handlers::GimbalDeadline) {
+    // It applies to the very next request, so it must be neither held nor turned away.
+    WorkMeter meter;
+    NodeCall call{args, node_, users_, client, *map_replies_, slow_log_, meter, reply};
+    handlers::GimbalDeadline(call);
+    return {};
   }
+  route.deadline = client.writes_deadline;
   return route;
 }
 

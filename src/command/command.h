@@ -37,6 +37,8 @@ struct ClientState {
   bool skips_filling = false;
   // It has sent GIMBAL MULTIPLEX.
   bool multiplexed = false;
+  // From GIMBAL DEADLINE, for the writes that follow it.
+  Instant writes_deadline = Instant::max();
   Rights rights = Rights::kReadWrite;
   uint8_t wrong_passwords = 0;
   // Whom it has logged in as, if anyone, and which list of users that was last checked against.
@@ -78,6 +80,8 @@ class NodeView {
   virtual const ServerInfo& Server() const = 0;
   virtual const ClusterMap& Map() const = 0;
   virtual NodeFacts Facts() const = 0;
+  // The same for all the shards of a server.
+  virtual Instant MonotonicNow() const = 0;
   // A few records' part of the digest of this shard's complete copy as a member, if it has one.
   virtual std::optional<DigestPart> DigestOf(Slot slot, uint32_t hash_from) const = 0;
   // A scan misses the slots that move during it, so the balancer is told to wait.
@@ -103,6 +107,8 @@ struct Route {
   bool watches = false;
   // For a step of a procedure, which writes no reply.
   Procedure* procedure = nullptr;
+  // A write must not run after this.
+  Instant deadline = Instant::max();
 };
 
 // Whether two requests for the same slot may read or write the same key. The answer is yes for a

@@ -38,7 +38,11 @@ of the request within 60 s returns the first outcome and changes nothing, across
 the same in every repeat; with a later one, a repeat may be applied again.
 
 The command `ONCE` does the same for any other write, as in `ONCE 7 1 0 INCR visits`, and with `TRANSACT` for a whole
-transaction. The reply is stored for 75 s on three servers, and counts against their memory.
+transaction. The reply is stored for 75 s on three servers, and counts against their memory. A server that has
+been paused, has received the slot lately, or has a wrong wall clock keeps it for longer, and never for less than 72 s.
+
+A repeat that is delayed on its way could arrive after that. To rule this out, read the server's clock with
+`GIMBAL DEADLINE`, and give the connection a deadline on it, as Gimbal's client, proxy and tools do.
 
 ## Errors
 

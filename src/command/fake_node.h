@@ -88,6 +88,7 @@ class FakeNode : public NodeView, private Transaction {
   const ServerInfo& Server() const override { return server; }
   const ClusterMap& Map() const override { return map; }
   NodeFacts Facts() const override { return {.keys = records_.size()}; }
+  Instant MonotonicNow() const override { return Instant(now * 1ms); }
   void OnScan() override {}
   std::optional<DigestPart> DigestOf(Slot slot, uint32_t /*hash_from*/) const override {
     return slot % 2 == 0 ? std::optional(DigestPart{slot}) : std::nullopt;

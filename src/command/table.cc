@@ -281,7 +281,11 @@ constexpr Command kCluster[] = {
     Node("gimbal|multiplex", 2, h::GimbalMultiplex,
          "Lets the connection reach every shard of the server. Later requests have no order, and "
          "each reply follows an integer: the number of its request, counted from 0. Only commands "
-         "on keys (not WATCH), PING and GIMBAL MAP are allowed after it.",
+         "on keys (not WATCH), PING, GIMBAL MAP and GIMBAL DEADLINE are allowed after it.",
+         kOwn),
+    Node("gimbal|deadline [ms]", -2, h::GimbalDeadline,
+         "Returns the server's monotonic clock in milliseconds. With `ms`, the connection's later "
+         "writes to keys run only until that clock passes it, and get UNCERTAIN afterwards.",
          kOwn),
     Node("gimbal|scan cursor [MATCH pattern] [COUNT n] [TYPE type]", -3, h::GimbalScan,
          "As SCAN, but it passes over no slot, so one cursor covers the whole cluster, also during "

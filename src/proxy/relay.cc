@@ -103,8 +103,11 @@ bool SendToCluster(const RelayedRequest& request, Duration timeout, client::Clie
 }
 
 void WriteResult(const RelayedRequest& request, const client::Result& result, Reply& reply) {
-  if (result.outcome == Outcome::kTimedOut) return WriteTimeOut(request, result.error, reply);
-  if (result.outcome == Outcome::kUncertain) {
+  const bool is_late = result.outcome == Outcome::kTimedOut;
+  // TRYAGAIN would invite a repeat that is older still.
+  const bool is_too_old = is_late && request.too_old_at < request.deadline;
+  if (is_late && !is_too_old) return WriteTimeOut(request, result.error, reply);
+  if (result.outcome == Outcome::kUncertain || is_too_old) {
     return reply.Error(
         fmt::format("UNCERTAIN the write may or may not be applied: {}", result.error));
   }

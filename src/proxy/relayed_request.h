@@ -46,6 +46,8 @@ struct RelayedRequest {
   uint64_t round = 0;
   Instant arrived;
   Instant deadline;
+  // For a write: later, the cluster may have forgotten that an earlier attempt was applied.
+  Instant too_old_at = Instant::max();
   HeldArgs args;
   std::string reply;
   // What the session has counted for it.

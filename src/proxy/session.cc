@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "client/command_kinds.h"
 #include "command/arguments.h"
 #include "command/multi/multi.h"
 #include "command/table.h"
@@ -53,6 +54,17 @@ bool NamesItsKeys(const Command& command) { return !command.reads_whole_slot; }
 void AddKeys(const Command& command, Args args, RelayedRequest& request, KeyOrder& order) {
   const KeyPositions keys = command.keys;
   for (size_t i = keys.first; i <= keys.LastOf(args); i += keys.step) order.Add(request, args[i]);
+}
+
+// Whether the client has named the write, and so may have sent it before.
+bool MayBeARepeat(RelayedRequest::Form form, Args args) {
+  if (form != RelayedRequest::Form::kExec) return client::CarriesAName(args);
+  bool is_named = false;
+  ForEachQueued(ExecArguments::Of(args).queued, [&](Args queued) {
+    is_named |= client::HasItsOwnName(queued);
+    return true;
+  });
+  return is_named;
 }
 
 bool IsSameRead(const RelayedRequest& one, const RelayedRequest& other) {
@@ -223,6 +235,11 @@ RelayedRequest& Session::Enqueue(Form form, Args args, bool is_read) {
   request.round = round_;
   request.arrived = now_;
   request.deadline = DeadlineFor(request, now_);
+  if (!is_read) request.too_old_at = client_.writes_deadline;
+  if (!is_read && MayBeARepeat(form, args)) {
+    request.too_old_at = std::min(
+        request.too_old_at, services_.pauses.EarliestArrival(now_) + client::kTimeoutOfARepeatMax);
+  }
   request.args.Assign(args);
   return request;
 }
@@ -240,11 +257,17 @@ Instant Session::DeadlineFor(const RelayedRequest& request, Instant now) const {
 }
 
 void Session::Send(RelayedRequest& request) {
+  if (now_ >= request.too_old_at) {
+    Finish(request, request.round,
+           {.outcome = Outcome::kUncertain, .error = "this attempt is too old to be run"});
+    return;
+  }
   const bool may_go = now_ < request.deadline && (request.bytes <= kSmallBytesMax ||
                                                   services_.orphaned_bytes < kOrphanedBytesMax);
-  if (may_go &&
-      SendToCluster(request, request.deadline - now_, services_.cluster,
-                    [this, &request](const auto& result) { OnResult(request, result); })) {
+  if (may_go && SendToCluster(request, std::min(request.deadline, request.too_old_at) - now_,
+                              services_.cluster, [this, &request](const auto& result) {
+                                OnResult(request, result);
+                              })) {
     request.state = State::kSent;
     request.round = round_;
     ++in_flight_;

@@ -13,6 +13,7 @@
 #include "command/command.h"
 #include "gimbal/client.h"
 #include "proxy/key_order.h"
+#include "proxy/pauses.h"
 #include "proxy/relayed_request.h"
 
 namespace gimbal::proxy {
@@ -45,6 +46,7 @@ struct SessionServices {
   Traffic traffic;
   // Of the requests that the library still holds for connections that have closed.
   size_t orphaned_bytes = 0;
+  Pauses pauses;
 };
 
 // One client's conversation with the proxy. Commands without keys are answered here, by the code

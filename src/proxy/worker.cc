@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -57,7 +58,9 @@ void Worker::Turn() {
   FinishConnectionsTurns();
   std::erase_if(orphans_, [](const auto& session) { return !session->HasRequestsInFlight(); });
   if (leave_by_) has_left_ = connections_.empty() || loop_.Now() >= *leave_by_;
-  loop_.Poll(services_.woken.empty() ? loop_.Now() + cluster_.NextTimeout() : Instant{});
+  sessions_.pauses.NoteRunning(clock_.Now());
+  const Duration sleep = std::min(cluster_.NextTimeout(), Pauses::kInterval);
+  loop_.Poll(services_.woken.empty() ? loop_.Now() + sleep : Instant{});
 }
 
 void Worker::FinishConnectionsTurns() {

@@ -72,6 +72,7 @@ class Worker final : private NodeView, private Watcher {
   const ServerInfo& Server() const override { return self_; }
   const ClusterMap& Map() const override { return map_; }
   NodeFacts Facts() const override;
+  Instant MonotonicNow() const override { return clock_.Now(); }
   std::optional<DigestPart> DigestOf(Slot /*slot*/, uint32_t /*hash_from*/) const override {
     return std::nullopt;
   }

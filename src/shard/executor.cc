@@ -30,6 +30,10 @@ bool HasNotRun(const Wait& wait) {
   return wait.what == Wait::For::kChange || wait.what == Wait::For::kKey;
 }
 
+bool IsTooLate(const Route& route, const Clock& clock) {
+  return route.writes && route.deadline != Instant::max() && clock.Now() > route.deadline;
+}
+
 // A write that cannot be ordered is not run, since its work would be thrown away. A cheap one need
 // not wait for a claim, because it may fit in the allowance.
 bool WouldWaitForRoom(const Owner& owner, const Executor::Attempt& attempt) {
@@ -104,6 +108,11 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
     if (fill.IsLost(slot)) return ReplyLost(slot, fill.lost_at, reply);
   }
 
+  if (IsTooLate(call.route, context_.clock) && !Planted("write.runs_past_its_deadline")) {
+    // Another attempt may have been applied, and its outcome forgotten.
+    reply.Error("UNCERTAIN this attempt came after its deadline, and was not run");
+    return {};
+  }
   if (call.route.writes && call.route.procedure == nullptr &&
       WouldWaitForRoom(static_cast<Owner&>(replica), attempt)) {
     return HoldForRoom(slot);

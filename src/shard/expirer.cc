@@ -22,6 +22,7 @@ constexpr size_t kPendingEntriesMax = 256;
 void Expirer::Advance(Instant now) {
   if (now < next_grant_at_) return;
   next_grant_at_ = now + kGrantInterval;
+  ages_.Advance(now, tablets_.replicas());
   slots_due_ = std::min(slots_due_ + kSlotsPerGrant, kSlotCount);
 }
 
@@ -45,10 +46,13 @@ bool Expirer::ExpireSome(Slot slot, WallMs now) {
       owner != nullptr && owner->CanOrder() && owner->log().entries().size() < kPendingEntriesMax;
 
   std::vector<std::string> once_keys;
+  const Version old_through = ages_.OldThrough(slot);
   transaction_.Begin(*state.replica, slot, *state.copy, SlotTransaction::View::kLatest);
   state.copy->records->VisitExpired(now, [&](const Record& record) {
     if (record.key.space == KeySpace::kOnce) {
-      once_keys.emplace_back(record.key.bytes);
+      if (record.version <= old_through || Planted("once.forgotten_by_the_wall_clock")) {
+        once_keys.emplace_back(record.key.bytes);
+      }
     } else if (may_log) {
       // Deletes it, unless a pending entry has replaced it.
       transaction_.Get(record.key);

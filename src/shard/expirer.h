@@ -2,6 +2,7 @@
 
 #include <cstddef>
 
+#include "shard/log_ages.h"
 #include "tablet/slots/slot_transaction.h"
 #include "tablet/tablets.h"
 
@@ -26,6 +27,7 @@ class Expirer {
   Context& context_;
   Tablets& tablets_;
   SlotTransaction transaction_;
+  LogAges ages_;
   Slot next_slot_ = 0;
   size_t slots_due_ = 0;
   Instant next_grant_at_ = Instant::min();

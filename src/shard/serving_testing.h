@@ -129,6 +129,14 @@ class ServingTest : public testing::Test, Clock, Outbox {
     }
   }
 
+  // With time for work in the background.
+  void Idle(Duration time) {
+    for (const Instant end = now_ + time; now_ < end;) {
+      Turns(1, 10ms);
+      shard_.FinishTurn(std::nullopt, [] {});
+    }
+  }
+
   size_t ClientsWith(std::string_view prefix) const {
     return std::ranges::count_if(clients_,
                                  [&](const Client& one) { return one.output.starts_with(prefix); });
@@ -136,11 +144,14 @@ class ServingTest : public testing::Test, Clock, Outbox {
 
   uint64_t WritesRun() const { return shard_.tablets().slots()[SlotOfKey("h")].writes; }
 
+  MemoryPool& pool() { return pool_; }
+
   bool backups_acknowledge_ = true;
+  WallMs wall_ = 1;
 
  private:
   Instant Now() const override { return now_; }
-  WallMs WallNow() const override { return 1; }
+  WallMs WallNow() const override { return wall_; }
 
   void Send(NodeId to, const Message& message) override {
     constexpr Room kRoomy{1024 * kMiB, 64 * kMiB};

@@ -133,6 +133,7 @@ class Shard : private TabletEvents, private NodeView {
   const ServerInfo& Server() const override { return options_.server; }
   const ClusterMap& Map() const override { return map(); }
   NodeFacts Facts() const override;
+  Instant MonotonicNow() const override { return context_.clock.Now(); }
   std::optional<DigestPart> DigestOf(Slot slot, uint32_t hash_from) const override;
   void OnScan() override { reporter_.OnScan(); }
 

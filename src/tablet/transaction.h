@@ -25,8 +25,8 @@ class Transaction {
  public:
   virtual ~Transaction() = default;
 
-  // The live record, this transaction's own writes included; never a tombstone, never expired.
-  // The view lasts until the transaction ends.
+  // The live record, this transaction's own writes included; never a tombstone, and never a user's
+  // record that has expired. The view lasts until the transaction ends.
   std::optional<Record> Get(const Key& key) { return GetSince(key, Version{}); }
   // For a key that cannot have been written until after `since`. It needs no pull if the copy goes
   // back that far.

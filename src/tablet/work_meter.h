@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -56,6 +57,12 @@ class WorkMeter {
       throw Exhausted{.reply_too_large = true};
     }
     Charge(15ns + Times(bytes / 2, 1ns));
+  }
+
+  // For a part of the reply that must be given however little memory is left for replies.
+  void AllowReply(size_t bytes) {
+    if (budget_.is_congested) return;
+    budget_.reply_bytes = std::min(budget_.reply_bytes + bytes, kReplyBytesMax);
   }
 
   // After a stop, this includes the charge that did not fit.

@@ -11,12 +11,18 @@
 #include <utility>
 
 #include "client/net/remote.h"
+#include "client/resp_writer.h"
 
 namespace gimbal::client {
 namespace {
 
 constexpr std::string_view kPing = "*1\r\n$4\r\nPING\r\n";
 constexpr std::string_view kMultiplex = "*2\r\n$6\r\nGIMBAL\r\n$9\r\nMULTIPLEX\r\n";
+constexpr std::string_view kAskForClock = "*2\r\n$6\r\nGIMBAL\r\n$8\r\nDEADLINE\r\n";
+
+// Writes whose deadlines lie this close together share the earliest, and those that come this soon
+// after a question for the clock share its answer.
+constexpr Duration kDeadlineStep = 500ms;
 
 // One large request or reply must not leave its size behind at every connection.
 constexpr size_t kKeptBytesMax = size_t{256} * 1024;
@@ -62,6 +68,7 @@ void Pipeline::Open() {
   const Instant now = Reactor::Now();
   for (const std::string& command : remote_.greeting()) SendAside(command, now);
   if (remote_.IsWholeServer()) Queue(nullptr, Kind::kMultiplex, kMultiplex, now);
+  if (remote_.sets_deadlines()) AskForClock(now);
   FlushSoon();
 }
 
@@ -69,8 +76,52 @@ void Pipeline::CloseIfIdle() {
   if (unanswered_ == 0) Reset();
 }
 
+void Pipeline::Abandon() {
+  if (opened_) Fail();
+}
+
 void Pipeline::Send(Request& request, Instant now) {
-  Queue(&request, request.IsRead() ? Kind::kRead : Kind::kOther, request.encoded, now);
+  Open();
+  if (!request.IsWrite() || !remote_.sets_deadlines() || lacks_clock_) {
+    return Queue(&request, request.IsRead() ? Kind::kRead : Kind::kOther, request.encoded, now);
+  }
+  if (clock_.IsFresh(now)) return QueueWrite(request, now);
+  if (!clock_asked_ || now - *clock_asked_ > kDeadlineStep) AskForClock(now);
+  held_.push_back({&request, *clock_asked_});
+}
+
+void Pipeline::AskForClock(Instant now) {
+  clock_asked_ = now;
+  Queue(nullptr, Kind::kClock, kAskForClock, now);
+}
+
+void Pipeline::OnClock(Instant asked, Instant now) {
+  if (reply_.type == RespValue::Type::kInteger) clock_.Note(reply_.integer, asked, now);
+  lacks_clock_ = !clock_.known();
+  if (clock_asked_ && *clock_asked_ <= asked) clock_asked_.reset();
+  while (!held_.empty() && held_.front().asked <= asked) {
+    Request& request = *held_.front().request;
+    held_.pop_front();
+    if (request.progress.finished || now >= request.deadline) {
+      request.owner.OnBroken(request, remote_, /*sent=*/false);
+    } else {
+      QueueWrite(request, now);
+    }
+  }
+}
+
+void Pipeline::QueueWrite(Request& request, Instant now) {
+  if (clock_.known()) {
+    const int64_t latest = clock_.ReachedBy(request.deadline + Request::kLatenessMax);
+    if (!deadline_ms_ || *deadline_ms_ > latest || *deadline_ms_ < latest - kDeadlineStep / 1ms) {
+      // A little early, so that a better reading of the clock need not change it.
+      deadline_ms_ = std::max<int64_t>(latest - kDeadlineStep / 10ms, 0);
+      std::string command;
+      AppendCommand({"GIMBAL", "DEADLINE", std::to_string(*deadline_ms_)}, command);
+      Queue(nullptr, Kind::kClock, command, now);
+    }
+  }
+  Queue(&request, Kind::kOther, request.encoded, now);
 }
 
 void Pipeline::SendAside(std::string_view encoded, Instant now) {
@@ -231,6 +282,7 @@ void Pipeline::OnAnswered(size_t index, Instant now) {
     if (reply_.type == RespValue::Type::kStatus) first_number_ = 0;
     remote_.NoteMultiplexed(first_number_.has_value());
   }
+  if (attempt.kind == Kind::kClock) OnClock(attempt.sent, now);
   if (attempt.request != nullptr) {
     attempt.request->owner.OnReply(*attempt.request, remote_, reply_, now - attempt.sent);
   }
@@ -249,6 +301,10 @@ void Pipeline::Reset() {
   opened_ = wrote_ = false;
   tls_.reset();
   window_ = {};
+  clock_ = {};
+  lacks_clock_ = false;
+  clock_asked_.reset();
+  deadline_ms_.reset();
   gathered_.clear();
   output_.clear();
   encrypted_.clear();
@@ -262,6 +318,9 @@ void Pipeline::Fail() {
   const bool sent = wrote_;
   remote_.NoteBroken(tls_ == nullptr ? "" : tls_->error());
   Reset();
+  for (const HeldWrite& held : std::exchange(held_, {})) {
+    held.request->owner.OnBroken(*held.request, remote_, /*sent=*/false);
+  }
   for (const Attempt& attempt : std::exchange(awaited_, {})) {
     if (attempt.kind == Kind::kRead) remote_.speed().NoteReadEnded();
     if (attempt.request != nullptr && attempt.kind != Kind::kAnswered) {

@@ -9,6 +9,7 @@
 
 #include "client/net/reactor.h"
 #include "client/net/send_window.h"
+#include "client/net/server_clock.h"
 #include "client/request.h"
 #include "crypto/tls.h"
 
@@ -22,6 +23,10 @@ namespace gimbal::client {
 // Then each comes after the number of its request. A read that a later request has overtaken is
 // waiting for something other than the server, such as a failover, so it says nothing of the
 // server's speed.
+//
+// A write that has left cannot be called back, and may wait in a buffer until the servers have
+// forgotten that another attempt was applied. So with Gimbal's policy it follows a deadline on the
+// server's clock, and waits here if that clock must be read first.
 class Pipeline final : Reactor::Socket {
  public:
   Pipeline(Reactor& reactor, Remote& remote, size_t index);
@@ -31,18 +36,20 @@ class Pipeline final : Reactor::Socket {
   // Connects ahead of need.
   void Open();
   void CloseIfIdle();
+  // As if it had broken, if it is open.
+  void Abandon();
   void Send(Request& request, Instant now);
   // A command whose reply is of no interest.
   void SendAside(std::string_view encoded, Instant now);
   void SendPing(Instant now);
   void FlushSoon();
 
-  size_t depth() const { return unanswered_; }
+  size_t depth() const { return unanswered_ + held_.size(); }
   // When the oldest unanswered command was sent; the end of time if there is none.
   Instant busy_since() const { return awaited_.empty() ? Instant::max() : awaited_.front().sent; }
 
  private:
-  enum class Kind : uint8_t { kRead, kPing, kMultiplex, kOther, kAnswered };
+  enum class Kind : uint8_t { kRead, kPing, kMultiplex, kClock, kOther, kAnswered };
 
   struct Attempt {
     Request* request;  // Null for an aside.
@@ -56,10 +63,19 @@ class Pipeline final : Reactor::Socket {
     bool IsTimed() const { return kind == Kind::kRead || kind == Kind::kPing; }
   };
 
+  struct HeldWrite {
+    Request* request;
+    // When the question was sent whose answer it waits for.
+    Instant asked;
+  };
+
   void OnReady(uint32_t epoll_events) override;
   void Flush() override;
 
   void Queue(Request* request, Kind kind, std::string_view encoded, Instant now);
+  void AskForClock(Instant now);
+  void OnClock(Instant asked, Instant now);
+  void QueueWrite(Request& request, Instant now);
   void Release();
   bool Write();
   bool Read(bool until_closed);
@@ -82,6 +98,14 @@ class Pipeline final : Reactor::Socket {
   std::unique_ptr<TlsSession> tls_;
   SendWindow window_;
   Reactor::Alarm window_opens_;
+  ServerClock clock_;
+  // The server is of an older release, and takes no deadlines.
+  bool lacks_clock_ = false;
+  // When the latest question for the clock was sent, while that is unanswered.
+  std::optional<Instant> clock_asked_;
+  // The deadline that the server was given last, on its clock.
+  std::optional<int64_t> deadline_ms_;
+  std::deque<HeldWrite> held_;
   // The last `gathered_count_` of `awaited_`, which are not yet in `output_`.
   std::string gathered_;
   size_t gathered_count_ = 0;

@@ -1,11 +1,15 @@
 #include "client/net/reactor.h"
 
+#include <fcntl.h>
 #include <poll.h>
+#include <pthread.h>
 #include <sys/epoll.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <utility>
+
+#include "io/system_clock.h"
 
 namespace gimbal::client {
 namespace {
@@ -40,7 +44,23 @@ Reactor::Reactor() : epoll_(epoll_create1(EPOLL_CLOEXEC)), read_buffer_(kReadBuf
 
 Reactor::~Reactor() { close(epoll_); }
 
-Instant Reactor::Now() { return Instant{std::chrono::steady_clock::now().time_since_epoch()}; }
+Instant Reactor::Now() { return SystemClock().Now(); }
+
+uint64_t Reactor::Forks() {
+  // It is written only while the child has a single thread.
+  static uint64_t forks = 0;
+  [[maybe_unused]] static const int counting = pthread_atfork(nullptr, nullptr, [] { ++forks; });
+  return forks;
+}
+
+bool Reactor::LeaveParent() {
+  if (std::exchange(forks_, Forks()) == Forks()) return false;
+  // The number stays, since the caller may have kept it.
+  const int own = epoll_create1(EPOLL_CLOEXEC);
+  if (dup3(own, epoll_, O_CLOEXEC) < 0) close(std::exchange(epoll_, -1));
+  close(own);
+  return true;
+}
 
 void Reactor::Poll(Duration wait) {
   Flush();

@@ -50,7 +50,14 @@ class Reactor {
   Reactor(const Reactor&) = delete;
   ~Reactor();
 
+  // It goes on counting while the machine is suspended, as the servers' clocks do.
   static Instant Now();
+  // It changes in the child of a fork(), from when the first reactor was made.
+  static uint64_t Forks();
+
+  // Returns true, once, in the child of a fork(). The reactor then no longer watches the sockets
+  // that it shared with the parent, and their owners must close them.
+  bool LeaveParent();
 
   void Poll(Duration wait);
   Duration NextTimeout() const;
@@ -73,6 +80,7 @@ class Reactor {
   void RingAlarms(Instant now);
 
   int epoll_;
+  uint64_t forks_ = Forks();
   Instant polled_at_;
   Alarm::Queue alarms_;
   std::vector<Socket*> unflushed_;

@@ -91,6 +91,10 @@ void Remote::Open() {
   OpenNext();
 }
 
+void Remote::AbandonConnections() {
+  for (const auto& pipeline : pipelines_) pipeline->Abandon();
+}
+
 void Remote::OpenNext() {
   pipelines_[opened_++]->Open();
   if (opened_ < pipelines_.size()) opening_.Set(Reactor::Now() + kOpeningInterval);
@@ -168,6 +172,11 @@ bool Remotes::AddServer(std::optional<HostAndPort> first, int64_t shards) {
     FindOrAdd({first->host, static_cast<uint16_t>(first->port + i)}, 0).SetServer(server);
   }
   return true;
+}
+
+void Remotes::AfterFork() {
+  resolver_ = Resolver();
+  for (Remote& remote : all_) remote.AbandonConnections();
 }
 
 Remote& Remotes::FindOrAdd(HostAndPort address, uint16_t ports) {

@@ -25,6 +25,8 @@ struct RemoteSettings {
   bool is_timed = false;
   // See SendWindow.
   bool gathers = false;
+  // See Pipeline.
+  bool sets_deadlines = false;
 };
 
 // Somewhere that a client sends requests, with its connections and its speed. It is either one
@@ -53,6 +55,8 @@ class Remote {
   void SetServer(Remote& server);
   // Connects ahead of need, since a handshake would hurt most during a move or a failure.
   void Open();
+  // As if they had broken.
+  void AbandonConnections();
 
   // Requests of one batch share a connection; others take an idle one if there is any. Returns
   // false if the remote has just failed or is far behind.
@@ -70,6 +74,7 @@ class Remote {
   std::optional<int> Connect(size_t pipeline);
   const std::vector<std::string>& greeting() const { return settings_.greeting; }
   bool gathers() const { return settings_.gathers; }
+  bool sets_deadlines() const { return settings_.sets_deadlines; }
   bool is_timed() const { return settings_.is_timed; }
   void NoteMultiplexed(bool agreed) { multiplexes_ = agreed; }
   void NoteBroken(std::string tls_error);
@@ -117,6 +122,9 @@ class Remotes {
   // Notes that a server's shards listen on `shards` ports, from this one up. Returns false if that
   // cannot be.
   bool AddServer(std::optional<HostAndPort> first, int64_t shards);
+
+  // In the child of a fork(), gives up the connections and look-ups that are the parent's.
+  void AfterFork();
 
   // Each shard's Preferred() in turn; null if there are none.
   Remote* Next() {

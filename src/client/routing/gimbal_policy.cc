@@ -2,7 +2,9 @@
 // will not make them wait. Writes go to the owner, under a name.
 
 #include <algorithm>
+#include <optional>
 #include <random>
+#include <utility>
 #include <vector>
 
 #include "client/resp_writer.h"
@@ -36,9 +38,7 @@ class GimbalPolicy final : public RoutingPolicy {
         gather_(options.gather),
         hedging_(options.hedge_share),
         chooser_(std::random_device()()) {
-    std::random_device entropy;
-    last_write_.client = std::uniform_int_distribution<uint64_t>()(entropy);
-    random_.seed(entropy());
+    random_.seed(std::random_device()());
     probe_interval_ = Jittered(kProbeInterval);
   }
 
@@ -48,9 +48,15 @@ class GimbalPolicy final : public RoutingPolicy {
     AppendCommand({"CLIENT", "CAPA", "SKIP-FILLING"}, settings.greeting.emplace_back());
     settings.is_timed = true;
     settings.gathers = gather_;
+    settings.sets_deadlines = true;
   }
 
   void Prepare(const Operation& operation, const SlotRoutes& routes, Request& request) override {
+    // Parent and child must not give different writes the same name.
+    if (std::exchange(named_at_forks_, Reactor::Forks()) != Reactor::Forks()) {
+      std::random_device entropy;
+      last_write_.client = std::uniform_int_distribution<uint64_t>()(entropy);
+    }
     last_write_.sequence += request.IsWrite();
     last_write_.since = routes.filling() ? routes.ReachedBy(request.slot) : 0;
     EncodeOperation(operation, last_write_, request.encoded);
@@ -185,6 +191,8 @@ class GimbalPolicy final : public RoutingPolicy {
   std::vector<CopyChooser::Copy> copies_;
   std::vector<Remote*> chosen_;
   WriteName last_write_{};
+  // Reactor::Forks() when the client's part of the names was drawn.
+  std::optional<uint64_t> named_at_forks_;
   std::minstd_rand random_;
 };
 

@@ -5,6 +5,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "client/command_kinds.h"
 #include "client/login.h"
 #include "client/resp_writer.h"
 #include "client/routing/copy_chooser.h"
@@ -95,7 +96,9 @@ Request& Router::Start(const Operation& operation, Instant now) {
   request.verb = operation.verb;
   request.in_order = operation.verb == Verb::kAskShard;
   request.slot = SlotOfKey(operation.key);
-  request.deadline = now + std::min(operation.timeout.value_or(options_.timeout), kTimeoutMax);
+  const bool may_be_a_repeat = request.IsWrite() && CarriesAName(operation.words);
+  request.deadline = now + std::min(operation.timeout.value_or(options_.timeout),
+                                    may_be_a_repeat ? kTimeoutOfARepeatMax : kTimeoutMax);
   request.batch = batch_;
   request.progress = {};
   request.encoded.clear();

@@ -23,6 +23,7 @@ class Router final : Request::Owner, Reactor::Socket {
   bool Submit(const Operation& operation, Client::Callback done);
   // What is submitted from now on need not share connections with what came before.
   void StartBatch() { ++batch_; }
+  void AfterFork() { remotes_.AfterFork(); }
 
   bool ready() const { return routes_.loaded(); }
   size_t unfinished() const { return unfinished_; }

@@ -12,7 +12,7 @@ namespace {
 
 constexpr uint64_t kVersionMax = uint64_t{1} << 53;
 
-// The promised 60 s, and a margin: the next owner's clock may be ahead of this one's.
+// The promised 60 s, and a margin. A member keeps it for longer if LogAges says so.
 constexpr WallMs kOnceKeptMs = 60'000 + 15'000;
 
 // Client, then sequence number.
@@ -85,6 +85,8 @@ bool RepeatOutcome(OutcomeKey key, Version since, Transaction& transaction, Repl
       reply.Error("UNCERTAIN the request was applied, but its reply has expired");
       return true;
     }
+    // OOM would say that the write was not applied.
+    transaction.meter().AllowReply(record->value.size());
     reply.Raw(record->value);
     if (record->value.size() < kValueBytesMax) return true;
   }

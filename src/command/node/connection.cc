@@ -178,6 +178,16 @@ void GimbalMultiplex(NodeCall& call) {
   call.reply.Ok();
 }
 
+void GimbalDeadline(NodeCall& call) {
+  if (call.args.size() > 3) return call.reply.Error(kSyntaxError);
+  if (call.args.size() == 3) {
+    const std::optional<int64_t> ms = ParseInteger<int64_t>(call.args[2]);
+    if (!ms || *ms < 0 || *ms > Duration::max() / 1ms) return call.reply.Error(kNotAnInteger);
+    call.client.writes_deadline = Instant(*ms * 1ms);
+  }
+  call.reply.Integer(call.node.MonotonicNow().time_since_epoch() / 1ms);
+}
+
 void ClientInfo(NodeCall& call) {
   const ClientState& client = call.client;
   call.reply.Text(fmt::format("id={} name={} flags={} db=0 resp={} lib-name={} lib-ver={}\n",

@@ -14,7 +14,7 @@ namespace handlers {
 // connection.cc
 NodeHandler Ok, Ping, Echo, Quit, Select, Hello, Auth, ReadOnly, ReadWrite;
 NodeHandler ClientId, ClientGetName, ClientSetName, ClientSetInfo, ClientCapa, ClientInfo;
-NodeHandler GimbalMultiplex;
+NodeHandler GimbalMultiplex, GimbalDeadline;
 
 // cluster.cc
 NodeHandler ClusterSlots, ClusterShards, ClusterNodes, ClusterInfo, ClusterMyId, ClusterKeySlot;

@@ -97,8 +97,9 @@ std::optional<Record> SlotTransaction::DoGet(const Key& key, Version since) {
   looked_up_ = true;
   auto record = Find(key, since);
   if (record && record->IsTombstone()) record.reset();
+  // A ONCE record counts until the Expirer has erased it, which takes more than a wall clock.
+  if (key.space == KeySpace::kOnce && !Planted("once.hidden_by_the_wall_clock")) return record;
   if (record && record->expires_at != 0 && record->ExpiredAt(Now())) {
-    // Nobody relies on an old ONCE record's absence, so each member forgets those by itself.
     if (key.space == KeySpace::kUser && !Planted("read.trusts_the_wall_clock")) Delete(key);
     record.reset();
   }

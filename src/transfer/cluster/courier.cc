@@ -81,7 +81,13 @@ absl::Status Courier::RunRound() {
   Batches batches = PickBatches();
   std::map<Endpoint, absl::Status> sent;
   for (const auto& [to, slots] : batches) {
-    const absl::StatusOr<Link*> link = LinkTo(to);
+    const bool writes = jobs_[slots.front()].front().writes;
+    absl::StatusOr<Link*> link = LinkTo(to);
+    if (absl::Status read = link.ok() && writes ? (*link)->ReadClock() : absl::OkStatus();
+        !read.ok()) {
+      links_.erase(to);
+      link = read;
+    }
     if (!link.ok()) {
       // Its server's other shards would each take as long to fail.
       setback_ = link.status();
@@ -89,7 +95,7 @@ absl::Status Courier::RunRound() {
     }
     std::string commands;
     for (const Slot slot : slots) commands += jobs_[slot].front().command;
-    sent[to] = (*link)->Send(commands);
+    sent[to] = writes ? (*link)->SendWrites(commands) : (*link)->Send(commands);
   }
   for (const auto& [to, status] : sent) {
     if (absl::Status ended = Collect(to, batches[to], status); !ended.ok()) return ended;
@@ -103,6 +109,7 @@ absl::Status Courier::Collect(const Endpoint& from, const std::vector<Slot>& slo
   for (const Slot slot : slots) {
     const auto reply = sent.ok() ? links_.at(from).Receive() : sent;
     sent = reply.status();
+    if (!sent.ok()) links_.at(from).WaitUntilSettled();
     std::deque<Job>& queue = jobs_[slot];
     if (!reply.ok() || (*reply)->type == RespValue::Type::kError) {
       const std::string error =

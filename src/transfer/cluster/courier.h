@@ -23,6 +23,9 @@ struct CourierOptions {
 // Takes bulk commands to their slots' owners, through moves and failovers, in order within a slot.
 // It goes in rounds: each shard gets a small batch, and then as long a rest as the round took. So a
 // request waits behind one batch at most, and the busier the cluster the slower this goes.
+//
+// Writes carry a deadline. If they go unanswered, nothing more is done until it has passed, so that
+// they cannot undo anything later.
 class Courier {
  public:
   struct Job {
@@ -31,6 +34,8 @@ class Courier {
     size_t cost = 0;
     // It does no harm to run it again, when the first outcome is not known.
     bool repeatable = true;
+    // The same for all the jobs of a courier.
+    bool writes = true;
   };
   // Gets each reply that is no error, and may add jobs.
   using OnReply = std::function<absl::Status(Slot slot, const RespValue& reply)>;

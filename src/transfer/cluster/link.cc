@@ -1,8 +1,11 @@
 #include "transfer/cluster/link.h"
 
 #include <fmt/format.h>
+#include <sys/socket.h>
 
 #include <algorithm>
+#include <thread>
+#include <utility>
 
 #include "client/cluster_replies.h"
 #include "client/login.h"
@@ -16,6 +19,8 @@ namespace {
 constexpr Duration kPatience = 5s;
 // For a reply that is overdue before it is looked for, and so should be in the socket.
 constexpr Duration kLastChance = 20ms;
+// What a byte may take to arrive on a slow link, of 1 Mbit/s.
+constexpr Duration kTimePerByte = 8us;
 
 }  // namespace
 
@@ -23,6 +28,9 @@ absl::StatusOr<Link> Link::Open(const Endpoint& to, const client::Login& login) 
   const absl::StatusOr<Address> address = Address::Resolve(to);
   absl::StatusOr<Socket> socket = address.ok() ? Socket::Connect(*address) : address.status();
   if (!socket.ok()) return socket.status();
+  // Otherwise the kernel would go on sending what is unacknowledged, long after the link is gone.
+  const linger abort_on_close{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket->fd(), SOL_SOCKET, SO_LINGER, &abort_on_close, sizeof abort_on_close);
   Link link(to, {*std::move(socket), TlsFor(login).Dial(to.host)});
   const std::vector<std::string> auth = AuthCommand(login);
   std::string greeting;
@@ -47,7 +55,43 @@ absl::Status Link::Send(std::string_view commands) {
   return absl::OkStatus();
 }
 
+absl::Status Link::ReadClock() {
+  const Instant asked = SystemClock().Now();
+  if (lacks_clock_ || clock_.IsFresh(asked)) return absl::OkStatus();
+  const auto reply = Call({"GIMBAL", "DEADLINE"});
+  if (!reply.ok()) return reply.status();
+  if ((*reply)->type == RespValue::Type::kInteger) {
+    clock_.Note((*reply)->integer, asked, SystemClock().Now());
+  }
+  lacks_clock_ = !clock_.known();
+  return absl::OkStatus();
+}
+
+absl::Status Link::SendWrites(std::string_view commands) {
+  if (!clock_.known()) return Send(commands);
+  const Instant now = SystemClock().Now();
+  deadline_sent_at_ = now;
+  settled_at_ = now + kPatience + std::ssize(commands) * kTimePerByte;
+  std::string bytes;
+  AppendCommand({"GIMBAL", "DEADLINE", std::to_string(clock_.ReachedBy(settled_at_) - 1)}, bytes);
+  return Send(bytes.append(commands));
+}
+
+void Link::WaitUntilSettled() const {
+  std::this_thread::sleep_for(settled_at_ - SystemClock().Now());
+}
+
 absl::StatusOr<const RespValue*> Link::Receive() {
+  if (const std::optional<Instant> sent_at = std::exchange(deadline_sent_at_, std::nullopt)) {
+    auto reply = ReceiveAny();
+    if (!reply.ok()) return reply;
+    if ((*reply)->type != RespValue::Type::kInteger) return Broken();
+    clock_.Note((*reply)->integer, *sent_at, SystemClock().Now());
+  }
+  return ReceiveAny();
+}
+
+absl::StatusOr<const RespValue*> Link::ReceiveAny() {
   while (true) {
     const RespRead read = ReadResp(std::string_view(stream_.input()).substr(consumed_), reply_);
     if (read.status == RespRead::Status::kMalformed) return Broken();

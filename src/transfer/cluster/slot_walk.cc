@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "client/resp_writer.h"
+#include "command/table.h"
 
 namespace gimbal::transfer {
 namespace {
@@ -14,7 +15,7 @@ constexpr size_t kStepCost = 32 * 1024;
 constexpr double kCursorEnd = 4294967296.0;
 
 Courier::Job StepFrom(std::string_view command, Slot slot, int64_t cursor) {
-  Courier::Job job{.cost = kStepCost};
+  Courier::Job job{.cost = kStepCost, .writes = FindCommand(command)->access == Access::kWrite};
   AppendCommand({command, ShortKeyOf(slot), std::to_string(cursor)}, job.command);
   return job;
 }

@@ -40,7 +40,8 @@ struct Options {
   std::vector<std::string> seeds;
   Login login;
   Policy policy = Policy::kGimbal;
-  // For a request with all its retries. At most 50 s, as servers remember a write for 60.
+  // For a request with all its retries. At most 50 s, as servers remember a write for 60; and
+  // at most 8 s for a command with a ONCE of the caller's own, which may be a repeat already.
   std::chrono::nanoseconds timeout = std::chrono::seconds(3);
   // To each server, or with Policy::kStock to each shard. Requests are pipelined, so one is best
   // unless a single client needs more than one of a server's threads.
@@ -125,6 +126,9 @@ struct Counters {
 //
 // A call returns false, and its callback never runs, if `requests_max` would be exceeded.
 // Destroying the client drops the callbacks of unfinished requests.
+//
+// After a fork() outside a callback, parent and child may both go on using it. The child makes
+// connections of its own, and must ask for descriptor() before it waits on that again.
 class Client {
  public:
   using Callback = std::function<void(const Result&)>;

@@ -1,0 +1,120 @@
+// No attempt at a write may run as a new one.
+
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <atomic>
+
+#include "client/client_testing.h"
+#include "client/net/server_clock.h"
+
+namespace {
+
+std::atomic<int> seconds_suspended = 0;
+
+}  // namespace
+
+// Stands in for libc's. CLOCK_MONOTONIC, unlike this one, stands still while a machine is
+// suspended.
+extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  const auto result = static_cast<int>(syscall(SYS_clock_gettime, clock, time));
+  if (clock == CLOCK_BOOTTIME) time->tv_sec += seconds_suspended;
+  return result;
+}
+
+namespace gimbal::client {
+namespace {
+
+using testing::ElementsAre;
+using testing::MatchesRegex;
+
+TEST_F(ClientTest, EveryAttemptAtAWriteHasADeadlineOnItsServersClock) {
+  SetMembers({0, 1, 2});
+  shards_[1].clock_ahead = 5h;
+  Connect();
+  shards_[0].script = {std::string(FakeShard::kHangUp), Redirect("MOVED", 1)};
+  shards_[1].usual = ":5\r\n";
+  const Instant began = Reactor::Now();
+  const bool accepted = client_->Set("k", "v", Keep());
+  const Instant submitted = Reactor::Now();
+  EXPECT_EQ(Await(accepted).version, 5);
+  const auto in_time = testing::AllOf(testing::Gt(began), testing::Le(submitted + 32s));
+  EXPECT_THAT(shards_[0].deadlines, ElementsAre(in_time, in_time));
+  EXPECT_THAT(shards_[1].deadlines, ElementsAre(in_time));
+}
+
+TEST_F(ClientTest, AnOlderServerGetsWritesWithoutADeadlineButNoneThatHasEnded) {
+  SetMembers({1});
+  shards_[1].clock_ahead.reset();
+  shards_[1].paused = true;
+  shards_[1].usual = ":5\r\n";
+  Connect();
+  const std::array<std::string_view, 2> words{"INCR", "n"};
+  EXPECT_NE(Await(client_->Call(words, Keep(), 10ms)).outcome, Outcome::kOk);
+  shards_[1].paused = false;
+  EXPECT_EQ(Set().version, 5);
+  EXPECT_THAT(shards_[1].received, ElementsAre(testing::StartsWith("SETV")));
+}
+
+TEST_F(ClientTest, ACallersOwnNameGetsNoSecondOneAndLittleTime) {
+  SetMembers({0});
+  Connect();
+  Await(client_->Call({"ONCE", "7", "1", "0", "INCR", "k"}, Keep()));
+  Await(client_->Call({"SETV", "k", "v", "NX", "ONCE", "7", "2"}, Keep()));
+  Await(client_->Call({"delv", "k", "once", "7", "3"}, Keep()));
+  Await(client_->Execute(Transaction().Add({"GET", "k"}).Add({"DELV", "k", "ONCE", "7", "4"}),
+                         Keep()));
+  EXPECT_THAT(shards_[0].deadlines, testing::Each(testing::Le(Reactor::Now() + 10s)));
+  Await(client_->Call({"SETV", "once", "once"}, Keep()));
+  EXPECT_THAT(shards_[0].received,
+              ElementsAre("ONCE 7 1 0 INCR k", "SETV k v NX ONCE 7 2", "delv k once 7 3",
+                          MatchesRegex("ONCE .* TRANSACT .*"), MatchesRegex("ONCE .* once once")));
+}
+
+TEST_F(ClientTest, AForkedChildHasItsOwnNamesAndConnections) {
+  SetMembers({0});
+  Connect();
+  shards_[0].script = {":1\r\n", ":2\r\n", ":3\r\n"};
+  EXPECT_EQ(Set().version, 1);
+  const pid_t child = fork();
+  if (child == 0) {
+    uint64_t version = 0;
+    if (!client_->Set("k", "v", [&](const Result& result) { version = result.version; })) _exit(1);
+    while (client_->unfinished() > 0) client_->Poll(1ms);
+    _exit(version == 2 ? 0 : 1);
+  }
+  // The parent polls too, and so would take the child's replies from a shared connection.
+  int status = -1;
+  RunUntil([&] { return waitpid(child, &status, WNOHANG) == child; });
+  EXPECT_EQ(status, 0);
+  EXPECT_EQ(Set().version, 3);
+  ASSERT_THAT(shards_[0].received, testing::SizeIs(3));
+  EXPECT_NE(shards_[0].received[1], shards_[0].received[2]);
+}
+
+TEST_F(ClientTest, AWriteIsNotRepeatedAfterALongSuspension) {
+  SetMembers({0});
+  Connect();
+  shards_[0].script = {"-UNCERTAIN x\r\n", ":2\r\n"};
+  const bool accepted = client_->Set("k", "v", Keep());
+  RunUntil([&] { return !shards_[0].received.empty(); });
+  seconds_suspended += 100;
+  EXPECT_EQ(Await(accepted).outcome, Outcome::kUncertain);
+  EXPECT_THAT(shards_[0].received, testing::SizeIs(1));
+}
+
+TEST(ServerClock, NeverGuessesTooHighAndKeepsItsBestReading) {
+  const Instant start{1h};
+  ServerClock clock;
+  EXPECT_FALSE(clock.IsFresh(start));
+  clock.Note(5000, start, start + 100ms);
+  EXPECT_EQ(clock.ReachedBy(start + 10'100ms), 5000 + 9800);
+  // This reply lay unread for ten seconds.
+  clock.Note(6000, start + 1s, start + 11s);
+  EXPECT_EQ(clock.ReachedBy(start + 10'100ms), 5000 + 9800);
+  EXPECT_TRUE(clock.IsFresh(start + 20s));
+  EXPECT_FALSE(clock.IsFresh(start + 30s));
+}
+
+}  // namespace
+}  // namespace gimbal::client

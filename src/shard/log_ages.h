@@ -1,0 +1,34 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/slot.h"
+#include "base/time.h"
+#include "tablet/log/replicas.h"
+
+namespace gimbal {
+
+// Tells which entries of a shard's logs are so old that no repeat of their requests can still come.
+// It asks no wall clock, since one that is wrong would have a repeat run as a new write. It counts
+// only time in which the shard ran, since a repeat may wait in the socket of one that is paused.
+class LogAges {
+ public:
+  void Advance(Instant now, const Replicas& replicas);
+
+  // This shard has known for 72 s or more that the slot's entries up to here are committed.
+  Version OldThrough(Slot slot) const;
+
+ private:
+  struct CommitPoint {
+    SlotRange slots;
+    Version commit;
+  };
+
+  // One for each of the latest intervals, the oldest first. Each is in the order of the slots.
+  std::deque<std::vector<CommitPoint>> notes_;
+  Instant next_note_at_ = Instant::min();
+};
+
+}  // namespace gimbal
