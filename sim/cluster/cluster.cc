@@ -108,7 +108,7 @@ void Cluster::OnMap(const ClusterMap& map) {
   const bool rebuilt = map.cluster() != map_->cluster() && !map.tablets().empty();
   const bool newer =
       map.version() > map_->version() && (map.cluster() == map_->cluster() || map_->version() == 0);
-  if (!newer && !rebuilt) return;
+  if (!observes_maps || (!newer && !rebuilt)) return;
   if (world_.trace.Shows(Verbosity::kEvents)) NarrateChanges(map);
   map_ = std::make_shared<ClusterMap>(map);
   if (on_new_map) on_new_map();

@@ -63,6 +63,8 @@ class Cluster {
   const Tablet& TabletOf(Slot slot) const { return *map_->FindTablet(slot); }
   // Called inside a coordinator's turn, when map() has changed.
   std::function<void()> on_new_map;
+  // False while etcd holds an old map, whose successors are not the truth.
+  bool observes_maps = true;
 
   bool IsRunning(NodeId node) const;
   // Every tablet has three complete copies on running servers, and nothing more is planned for it.

@@ -45,6 +45,9 @@ constexpr Version Next(Version version) { return Version{static_cast<uint64_t>(v
 constexpr Version StartOf(Epoch epoch) {
   return Version{static_cast<uint64_t>(epoch) << kSequenceBits};
 }
+constexpr Version EndOf(Epoch epoch) {
+  return Version{static_cast<uint64_t>(StartOf(epoch)) | kSequenceMax};
+}
 constexpr Epoch EpochOf(Version version) {
   return Epoch{static_cast<uint32_t>(static_cast<uint64_t>(version) >> kSequenceBits)};
 }

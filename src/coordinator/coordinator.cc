@@ -50,7 +50,7 @@ class Coordinator::Parts {
       outbox.Send(from, MapUpdate{map().cluster(), report.map_version, report.map_version});
     }
     const bool news = !report.replicas.empty() || !report.silent.empty() || report.leaving ||
-                      !map().IsLive(from.server) || report.map_version > map().version();
+                      !map().IsLive(from.server) || !map().DescendsFrom(report.map_version);
     if (news) Hurry();
   }
 

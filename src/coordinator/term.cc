@@ -18,7 +18,7 @@ namespace {
 
 constexpr Duration kUpkeepInterval = 1s;
 
-uint64_t DrawClusterId(uint64_t seed) { return std::mt19937_64(seed)() | 1; }
+uint64_t DrawNonZero(uint64_t seed) { return std::mt19937_64(seed)() | 1; }
 
 }  // namespace
 
@@ -29,7 +29,7 @@ Term::Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, Meta
       ledger_({config.key_prefix}, senses.real_clock, store, recorded,
               [this](const MapUpdate& update) { publisher_.Publish(update); }),
       publisher_(senses.clock, outbox, ledger_.map(), recorded.updates),
-      draft_(senses.clock, recorded.map, DrawClusterId(config.seed + recorded.head.term)),
+      draft_(senses.clock, recorded.map, DrawNonZero(config.seed + recorded.head.term)),
       context_{senses.clock,     senses.reports, senses.detector, senses.load,
                senses.latencies, draft_,         senses.events},
       roster_(context_, recorded.notes),

@@ -78,6 +78,16 @@ std::vector<Holding> ListHoldings(const SlotTable& slots) {
   return holdings;
 }
 
+// A coordinator of format 3 gives a map that it rebuilds a new number, and names the disks as
+// donors of tablets that have never settled, though their epochs begin above 1000.
+bool IsWantedByAnOlderRebuild(const ClusterMap& map, NodeId self) {
+  return map.former_cluster() == 0 && std::ranges::any_of(map.tablets(), [&](const Tablet& tablet) {
+           const bool is_rebuilt = tablet.settled == Epoch{} && tablet.epoch > Epoch{1000};
+           return (is_rebuilt || Planted("disk.donates_foreign_files")) &&
+                  Includes(tablet.donors, self);
+         });
+}
+
 }  // namespace
 
 ShardDisk::ShardDisk(Context& context, Tablets& tablets, const std::string& server,
@@ -107,10 +117,7 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
 void ShardDisk::OnMapChanged() {
   const ClusterMap& map = context_.map;
   if (!awaits_map_ || !load_status_.ok() || map.tablets().empty()) return;
-  // A map that was rebuilt from the disks has another cluster's number, but names them as donors.
-  const bool wanted = std::ranges::any_of(
-      map.tablets(), [&](const Tablet& tablet) { return Includes(tablet.donors, context_.self); });
-  if (map.cluster() != status_.cluster && !wanted) {
+  if (map.cluster() != status_.cluster && !IsWantedByAnOlderRebuild(map, context_.self)) {
     DisownLoadedCopies();
   } else if (IsAheadOf(Status(), map)) {
     return;

@@ -5,6 +5,14 @@
 namespace gimbal {
 namespace {
 
+// Each takes 16 bytes of a snapshot. A rollback goes unnoticed only if this many terms have changed
+// the map before any server that saw the forgotten maps is back.
+constexpr size_t kSkipsKeptMax = 256;
+
+bool AnyContains(const std::vector<SkippedVersions>& skipped, MapVersion version) {
+  return std::ranges::any_of(skipped, [&](const auto& range) { return range.Contains(version); });
+}
+
 bool StartsEarlier(const Tablet* a, const Tablet* b) { return a->slots.first < b->slots.first; }
 
 // The tablets that result from laying `changed` over `old`, in slot order.
@@ -71,10 +79,16 @@ bool ClusterMap::IsRestoring(const Tablet& tablet) const {
          (needs_donors && std::ranges::any_of(tablet.donors, is_down));
 }
 
+bool ClusterMap::DescendsFrom(MapVersion version) const {
+  return version <= version_ && !AnyContains(skipped_, version);
+}
+
 bool ClusterMap::Apply(const MapUpdate& update) {
   const bool snapshot = update.from == 0;
   if (update.to <= version_ || update.from > version_) return false;
-  if (version_ != 0 && update.cluster != cluster_) return false;
+  const bool is_rebuilt = snapshot && tablets_.empty() && update.former_cluster == cluster_;
+  if (version_ != 0 && update.cluster != cluster_ && !is_rebuilt) return false;
+  if (AnyContains(update.skipped, version_)) return false;
 
   const auto keeps_its_slots = [&](const Tablet& tablet) {
     const Tablet* old = FindTablet(tablet.slots.first);
@@ -93,7 +107,15 @@ bool ClusterMap::Apply(const MapUpdate& update) {
     for (const Tablet* tablet : laid) tablets.push_back(*tablet);
     tablets_ = std::move(tablets);
   }
-  if (snapshot) servers_.clear();
+  if (snapshot) {
+    servers_.clear();
+    skipped_.clear();
+    former_cluster_ = update.former_cluster;
+  }
+  for (const SkippedVersions& range : update.skipped) {
+    if (skipped_.empty() || skipped_.back().before < range.before) skipped_.push_back(range);
+    if (skipped_.size() > kSkipsKeptMax) skipped_.erase(skipped_.begin());
+  }
   for (const ServerInfo& server : update.servers) servers_[server.id] = server;
   for (const ServerId id : update.servers_removed) servers_.erase(id);
   cluster_ = update.cluster;
@@ -105,6 +127,8 @@ bool ClusterMap::Apply(const MapUpdate& update) {
 MapUpdate ClusterMap::Snapshot() const {
   MapUpdate snapshot{.cluster = cluster_, .to = version_, .tablets = tablets_};
   snapshot.balancer_on = balancer_on_;
+  snapshot.skipped = skipped_;
+  snapshot.former_cluster = former_cluster_;
   for (const auto& [id, server] : servers_) snapshot.servers.push_back(server);
   return snapshot;
 }

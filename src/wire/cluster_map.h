@@ -110,8 +110,19 @@ struct Tablet {
   bool AwaitsAnAbsentee() const { return move == MoveId{} && rate_max != 0 && !absentees.empty(); }
 };
 
-// Counts the changes to the map, from 0 for an empty one, across coordinators.
+// Rises with each change to the map, from 0 for an empty one, across coordinators.
 using MapVersion = uint64_t;
+
+// Each term begins by skipping a random number of versions, which none of the map's ancestors can
+// have had. Whoever has seen one of them shows that etcd was rolled back, however far the map has
+// counted since.
+struct SkippedVersions {
+  MapVersion after = 0;
+  MapVersion before = 0;
+  GIMBAL_FIELDS(after, before)
+
+  bool Contains(MapVersion version) const { return after < version && version < before; }
+};
 
 // All that changed between two maps, as it is in the later one; so it also serves any map in
 // between. From version 0 it is a snapshot, which replaces any older map.
@@ -126,13 +137,24 @@ struct MapUpdate {
   // They replace the tablets that they overlap, and cover those entirely.
   std::vector<Tablet> tablets;
   bool balancer_on = false;
-  GIMBAL_FIELDS(cluster, from, to, servers, servers_removed, tablets, balancer_on)
+  // Those since `from`, oldest first.
+  std::vector<SkippedVersions> skipped;
+  // A map that is rebuilt from the disks takes their cluster's number. This is the one that it had
+  // until then, while it had no tablets.
+  uint64_t former_cluster = 0;
+  GIMBAL_FIELDS(cluster, from, to, servers, servers_removed, tablets, balancer_on, skipped,
+                former_cluster)
+  static constexpr size_t kFieldsAdded = 2;
 };
 
 class ClusterMap {
  public:
   uint64_t cluster() const { return cluster_; }
+  uint64_t former_cluster() const { return former_cluster_; }
   MapVersion version() const { return version_; }
+  const std::vector<SkippedVersions>& skipped() const { return skipped_; }
+  // False if a map of this cluster with that version cannot be this one or an ancestor of it.
+  bool DescendsFrom(MapVersion version) const;
   bool balancer_on() const { return balancer_on_; }
   const std::map<ServerId, ServerInfo>& servers() const { return servers_; }
   // In slot order. Empty before `gimbal init`; afterwards they cover every slot.
@@ -159,7 +181,9 @@ class ClusterMap {
 
  private:
   uint64_t cluster_ = 0;
+  uint64_t former_cluster_ = 0;
   MapVersion version_ = 0;
+  std::vector<SkippedVersions> skipped_;
   bool balancer_on_ = false;
   std::map<ServerId, ServerInfo> servers_;
   std::vector<Tablet> tablets_;

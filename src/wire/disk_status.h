@@ -51,13 +51,14 @@ struct DiskStatus {
                 heir_of, holdings)
 };
 
-// Whether the disk was written under a later map than this one, so that etcd must have forgotten.
+// Whether the disk was written under a map that is neither this one nor an ancestor of it, so that
+// etcd must have forgotten.
 inline bool IsAheadOf(const DiskStatus& disk, const ClusterMap& map) {
   const auto is_ahead = [&](const Holding& held) {
     return std::ranges::any_of(map.Overlapping(held.slots),
                                [&](const Tablet& tablet) { return tablet.epoch < held.epoch; });
   };
-  return (disk.cluster == map.cluster() && disk.map_version > map.version()) ||
+  return (disk.cluster == map.cluster() && !map.DescendsFrom(disk.map_version)) ||
          std::ranges::any_of(disk.holdings, is_ahead);
 }
 

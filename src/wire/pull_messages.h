@@ -100,6 +100,7 @@ struct SlotPart {
   Slot slot = 0;
   PullCursor from;
   // The donor's commit point. Writes up to it may have replaced records that the sweep owed.
+  // kRefused: where the newest log on the donor's disk ends; see Copy::LogEnd().
   Version commit{};
   GIMBAL_FIELDS(status, next, version, record_count, records, slot, from, commit)
 

@@ -57,6 +57,17 @@ bool AreOneWholeCluster(const Context& context, const std::vector<Holder>& holde
   return clusters.size() == 1 && HoldAll(holders, kAllSlots, Epoch{});
 }
 
+MapVersion NewestMapOnDisks(const Context& context, uint64_t cluster) {
+  MapVersion newest = 0;
+  for (const auto& [id, server] : context.reports.servers()) {
+    for (const Reports::Shard& shard : server.shards) {
+      const DiskStatus& disk = shard.report.disk;
+      if (disk.cluster == cluster) newest = std::max(newest, disk.map_version);
+    }
+  }
+  return newest;
+}
+
 // As if `ghost` had had every slot in the epoch `lost`, and an operator had accepted its loss.
 absl::StatusOr<std::vector<Tablet>> RebuildTablets(const Context& context,
                                                    const std::set<Slot>& ends, NodeId ghost,
@@ -101,6 +112,11 @@ absl::StatusOr<std::vector<SlotRange>> RebuildMap(const Context& context) {
   if (!tablets.ok()) return tablets.status();
 
   Mark("coordinator.rebuilt_the_map");
+  // So the files stay the cluster's own, its keys keep their order, and its clients stay with it.
+  const uint64_t cluster = context.reports.Latest(all.front().node)->disk.cluster;
+  if (!Planted("rebuild.keeps_the_drawn_number")) {
+    context.draft.ContinueCluster(cluster, NewestMapOnDisks(context, cluster));
+  }
   context.draft.PutServer(ghost);
   context.draft.PutTablets(*std::move(tablets));
   context.draft.SetBalancer(true);

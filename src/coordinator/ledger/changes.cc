@@ -12,6 +12,9 @@ void Changes::Add(const MapUpdate& update) {
 MapUpdate Changes::ToUpdate(const ClusterMap& map, MapVersion from, MapVersion to) const {
   MapUpdate update{.cluster = map.cluster(), .from = from, .to = to};
   update.balancer_on = map.balancer_on();
+  for (const SkippedVersions& range : map.skipped()) {
+    if (range.before > from) update.skipped.push_back(range);
+  }
   for (const ServerId id : servers_) {
     if (const ServerInfo* server = map.FindServer(id)) {
       update.servers.push_back(*server);

@@ -1,16 +1,31 @@
 #include "coordinator/ledger/draft.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
+#include "base/marks.h"
 
 namespace gimbal::coordination {
+namespace {
 
-Draft::Draft(const Clock& clock, const ClusterMap& recorded, uint64_t cluster)
+// A term skips this many and up to as many again, so that it is most unlikely to use a version that
+// a forgotten term has used.
+constexpr MapVersion kSkippedByATerm = MapVersion{1} << 24;
+// More than 500 terms skip. A server that misses the recovery may have seen later maps than others.
+constexpr MapVersion kSkippedByARebuild = MapVersion{1} << 34;
+
+}  // namespace
+
+Draft::Draft(const Clock& clock, const ClusterMap& recorded, uint64_t random)
     : clock_(clock),
       map_(recorded),
-      cluster_(recorded.version() == 0 ? cluster : recorded.cluster()),
-      taken_version_(recorded.version()) {
+      cluster_(recorded.version() == 0 ? random : recorded.cluster()),
+      taken_version_(recorded.version()),
+      next_version_(taken_version_ + 1) {
+  if (recorded.version() > 0 && !Planted("coordinator.skips_no_versions")) {
+    next_version_ += kSkippedByATerm + random % kSkippedByATerm;
+  }
   for (const Tablet& tablet : map_.tablets()) proposed_at_[tablet.slots.first] = clock_.Now();
 }
 
@@ -29,6 +44,19 @@ void Draft::PutTablets(std::vector<Tablet> tablets) {
   Apply({.tablets = std::move(tablets)}, map_.balancer_on());
 }
 
+void Draft::ContinueCluster(uint64_t cluster, MapVersion seen) {
+  CHECK(map_.tablets().empty());
+  MapUpdate snapshot = map_.Snapshot();
+  snapshot.former_cluster = std::exchange(cluster_, cluster);
+  snapshot.cluster = cluster;
+  snapshot.skipped.clear();
+  ++snapshot.to;
+  CHECK(map_.Apply(snapshot));
+  changes_.Add(snapshot);
+  next_version_ = std::max(next_version_, seen) + kSkippedByARebuild;
+  takes_a_snapshot_ = true;
+}
+
 void Draft::Apply(MapUpdate update, bool balancer_on) {
   update.cluster = cluster_;
   update.from = map_.version();
@@ -41,8 +69,14 @@ void Draft::Apply(MapUpdate update, bool balancer_on) {
 Batch Draft::TakeBatch() {
   Batch batch{.waiters = std::exchange(waiters_, {})};
   if (!changes_.empty()) {
-    batch.update = std::exchange(changes_, {}).ToUpdate(map_, taken_version_, taken_version_ + 1);
-    ++taken_version_;
+    batch.update = std::exchange(changes_, {}).ToUpdate(map_, taken_version_, next_version_);
+    if (std::exchange(takes_a_snapshot_, false)) {
+      batch.update = map_.Snapshot();
+      batch.update->to = next_version_;
+    } else if (next_version_ > taken_version_ + 1) {
+      batch.update->skipped.push_back({taken_version_, next_version_});
+    }
+    taken_version_ = next_version_++;
   }
   // The notes that do not fit go with the next batch.
   size_t bytes = 0;

@@ -15,13 +15,14 @@ namespace gimbal::coordination {
 // servers never see it. It ends with the term, so nothing is ever undone.
 class Draft {
  public:
-  // `cluster` is used if nothing is recorded yet.
-  Draft(const Clock& clock, const ClusterMap& recorded, uint64_t cluster);
+  // `random` gives the cluster's number if nothing is recorded yet, and otherwise how many versions
+  // the term skips.
+  Draft(const Clock& clock, const ClusterMap& recorded, uint64_t random);
 
   // Its version() means nothing. A change of tablets invalidates references to tablets.
   const ClusterMap& map() const { return map_; }
   // The first version that will have the changes made so far.
-  MapVersion version() const { return taken_version_ + (changes_.empty() ? 0 : 1); }
+  MapVersion version() const { return changes_.empty() ? taken_version_ : next_version_; }
   // Since this coordinator first saw the tablet's epoch.
   Duration Age(const Tablet& tablet) const;
 
@@ -30,6 +31,9 @@ class Draft {
   // They must cover the tablets that they overlap.
   void PutTablets(std::vector<Tablet> tablets);
   void SetBalancer(bool on) { Apply({}, on); }
+  // The map, which has no tablets yet, goes on as that of a cluster which etcd has forgotten. Its
+  // next version will be far above `seen`.
+  void ContinueCluster(uint64_t cluster, MapVersion seen);
   // An empty value deletes the note.
   void PutNote(const std::string& name, std::string value) { notes_[name] = std::move(value); }
   void WhenRecorded(Admin::Done done) { waiters_.push_back(std::move(done)); }
@@ -42,8 +46,10 @@ class Draft {
 
   const Clock& clock_;
   ClusterMap map_;
-  const uint64_t cluster_;
+  uint64_t cluster_;
   MapVersion taken_version_;
+  MapVersion next_version_;
+  bool takes_a_snapshot_ = false;
   // By first slot.
   std::map<Slot, Instant> proposed_at_;
 

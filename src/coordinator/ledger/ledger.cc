@@ -86,7 +86,9 @@ void Ledger::Resign() {
 
 void Ledger::AddUpdate(const MapUpdate& update, MetaTxn& last) {
   update_bytes_stored_ += EncodedBytes(update);
-  if (++updates_stored_ <= kUpdatesStoredMax && update_bytes_stored_ <= kMapBytesMax) {
+  // The updates from before a rebuild have another cluster's number, so they must go.
+  if (++updates_stored_ <= kUpdatesStoredMax && update_bytes_stored_ <= kMapBytesMax &&
+      update.former_cluster == 0) {
     last.puts.push_back({keys_.MapKey(update.to), ToStored(update)});
     return;
   }

@@ -26,6 +26,7 @@ Publisher::Publisher(const Clock& clock, Outbox& outbox, const ClusterMap& map,
     : clock_(clock), outbox_(outbox), map_(map), recent_(updates.begin(), updates.end()) {}
 
 void Publisher::Publish(const MapUpdate& update) {
+  if (update.from == 0) recent_.clear();
   recent_.push_back(update);
   while (recent_.size() > kRecentMax) recent_.pop_front();
   prepared_.clear();

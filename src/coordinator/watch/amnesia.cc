@@ -13,7 +13,7 @@ constexpr std::string_view kWayBack =
     "Nothing is changed meanwhile; see \"etcd has lost its data\" in docs/operations.md";
 
 bool IsAheadOf(const Reports::Server& server, const ClusterMap& map) {
-  return server.map_version > map.version() ||
+  return !map.DescendsFrom(server.map_version) ||
          std::ranges::any_of(server.shards, [&](const Reports::Shard& shard) {
            return shard.report.disk.cluster == map.cluster() && IsAheadOf(shard.report.disk, map);
          });

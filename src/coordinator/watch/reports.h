@@ -83,7 +83,8 @@ class Reports {
 
 // It has the map of another cluster.
 inline bool IsForeign(const Reports::Server& server, const ClusterMap& map) {
-  return server.map_version > 0 && server.cluster != map.cluster();
+  return server.map_version > 0 && server.cluster != map.cluster() &&
+         server.cluster != map.former_cluster();
 }
 
 }  // namespace gimbal::coordination

@@ -43,6 +43,23 @@ size_t BytesUntilReplaced(const Copy* copy) {
   return old_bytes - std::min(old_bytes, copy->records->NeededBytes());
 }
 
+Version NewerOrShorter(Version log_end, Version other) {
+  return EpochOf(log_end) == EpochOf(other) && !Planted("rebuild.takes_the_longest_log")
+             ? std::min(log_end, other)
+             : std::max(log_end, other);
+}
+
+// A rebuilt map has no history whose logs a handover could choose from, and yet an acknowledged
+// write may be only a pending entry on the backups' disks. It is in the log of every member, so the
+// shortest has it; and no copy of that epoch can be taken to that point without having it.
+Version WhereToGoOnFrom(const Tablet& lineage, const SlotTask& task) {
+  const bool is_rebuilt = lineage.settled == Epoch{};
+  const bool has_a_tail = task.shortest_log != EndOf(EpochOf(task.shortest_log));
+  if (!is_rebuilt || !has_a_tail || Planted("rebuild.drops_pending_entries"))
+    return task.best_offer;
+  return std::max(task.best_offer, task.shortest_log);
+}
+
 }  // namespace
 
 void BulkPuller::Advance() {
@@ -178,7 +195,7 @@ void BulkPuller::GiveUp(Fill& fill, const Tablet& lineage, SlotTask task) {
   // Only the owner may skip a gap; the backups then take its word, and so end up the same.
   if (lineage.accept_loss && lineage.Owner() == context_.self) {
     Mark("fill.accepted_a_gap");
-    fills_.Extend(fill, task.slot, task.best_offer);
+    fills_.Extend(fill, task.slot, WhereToGoOnFrom(lineage, task));
     // A slot serves, by priority pulls, as soon as its gap is skipped; so do that for all first.
     if (!slots_[task.slot].copy->IsComplete()) {
       fill.ready.push_back(std::move(fill.ready.front()));
@@ -267,6 +284,7 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     SlotTask again{.slot = task.slot, .refused = std::move(task.refused)};
     again.refused.push_back(pull.donor);
     again.best_offer = std::max(task.best_offer, part.version);
+    again.shortest_log = NewerOrShorter(task.shortest_log, part.commit);
     fill.ready.push_back(std::move(again));
     pull.tasks.pop_front();
     return true;

@@ -62,6 +62,14 @@ Version Donor::FurthestBefore(Slot slot, Version since) const {
   return furthest;
 }
 
+Version Donor::LoadedLogEnd(Slot slot, Version since) const {
+  Version end{};
+  for (const Copy* copy = slots_[slot].copy.get(); copy != nullptr; copy = copy->older.get()) {
+    if (copy->loaded && copy->since < since) end = std::max(end, copy->LogEnd());
+  }
+  return end;
+}
+
 void Donor::OnKeyPull(NodeId from, const KeyPull& pull) {
   Prefetcher prefetcher(slots_, SlotStore::Purpose::kFind);
   for (const KeyAsk& ask : pull.asks) {
@@ -106,7 +114,8 @@ SlotPart Donor::NextPart(SlotAsk& ask, size_t bytes, GatherList& records) {
     return {.status = SlotPart::Status::kRefused,
             .version = FurthestBefore(ask.slot, ask.since),
             .slot = ask.slot,
-            .from = from};
+            .from = from,
+            .commit = LoadedLogEnd(ask.slot, ask.since)};
   }
   const bool suffices = copy->horizon <= ask.kept && copy->horizon < ask.since;
   const Version after = suffices ? copy->horizon : Version{};

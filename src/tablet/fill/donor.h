@@ -41,6 +41,7 @@ class Donor {
   Copy* BestCopy(Slot slot, Version since);
   bool Reaches(SlotState& state, Copy& copy, Version since);
   Version FurthestBefore(Slot slot, Version since) const;
+  Version LoadedLogEnd(Slot slot, Version since) const;
   SlotPart NextPart(SlotAsk& ask, size_t bytes, GatherList& records);
 
   Context& context_;

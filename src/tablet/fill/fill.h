@@ -25,6 +25,9 @@ struct SlotTask {
   Nodes refused;
   // The furthest that those who refused could reach.
   Version best_offer{};
+  // Of the logs that they loaded from disk, the end of the shortest among those of the newest
+  // epoch.
+  Version shortest_log{};
 };
 
 // What one replica still lacks.

@@ -86,7 +86,10 @@ std::optional<LogTail> ChooseForPiece(const Tablet& proposal, SlotRange piece,
     if (best->installed >= earlier.epoch) return Narrow(*best, piece, answers);
     Mark("handover.fell_back");
   }
-  return LogTail{.slots = piece};  // No epoch has ever served.
+  if (proposal.settled == Epoch{}) return LogTail{.slots = piece};  // No epoch has ever served.
+  // One has, so those who answered have lost their copies, or the map is out of date.
+  if (!proposal.accept_loss || proposal.history.empty()) return std::nullopt;
+  return TailAfterLoss(proposal, piece, proposal.history.front());
 }
 
 }  // namespace

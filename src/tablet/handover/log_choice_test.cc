@@ -50,6 +50,14 @@ TEST(ChooseLog, FallsBackPastAnEpochWithAMemberNeverInstalled) {
   EXPECT_EQ(tails->front().pending.size(), 2U) << "the longest log abandons nothing";
 }
 
+TEST(ChooseLog, NeverTakesSlotsThatHaveSettledForNew) {
+  Tablet proposal = AfterAStalledProposal();
+  const SealAnswers without_copies{{kC, {Tail(0, {})}}};
+  EXPECT_TRUE(ChooseLog(proposal, without_copies));
+  proposal.settled = Epoch{5};
+  EXPECT_FALSE(ChooseLog(proposal, without_copies));
+}
+
 TEST(ChooseLog, WaitsOnlyForPromisesToMembersThatWereNotSealed) {
   LogTail tail = Tail(6, At(6, 2));
   tail.promises = {{kD, 300ms}, {kC, 400ms}};

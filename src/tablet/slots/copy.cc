@@ -8,8 +8,13 @@
 
 namespace gimbal {
 
-Version Copy::Reach() const {
-  return lacks_tail ? through : Version{static_cast<uint64_t>(StartOf(Next(installed))) - 1};
+Version Copy::Reach() const { return lacks_tail ? through : EndOf(installed); }
+
+Version Copy::LogEnd() const {
+  if (lacks_tail) return EndOf(installed);
+  // Entries that the epoch inherited commit at its start.
+  return std::max(
+      {StartOf(installed), through, pending.empty() ? through : pending.back().version});
 }
 
 void Copy::RememberDeletions() {

@@ -84,6 +84,10 @@ struct Copy {
   // The latest commit point that CatchUp() can take a sealed copy to.
   Version Reach() const;
 
+  // Where a sealed copy's log ends, with its pending entries. No later write of its epoch has been
+  // acknowledged. If it lacks its tail, that is known only of the end of the epoch.
+  Version LogEnd() const;
+
   // Sets the horizon, if the copy is complete and has none.
   void RememberDeletions();
   void ForgetDeletions();

@@ -68,7 +68,7 @@ void SlotTable::NoteAdopted(Copy& copy) {
 bool SlotTable::FoldIntoOlder(Slot slot, bool after_loss) {
   const Copy& newer = *slots_[slot].copy;
   Copy& older = *newer.older;
-  // A map that was rebuilt from the disks is of a new cluster, with another order of keys.
+  // A map that a coordinator of format 3 has rebuilt has another order of keys.
   if (!older.records->HashesLike(*newer.records)) return false;
   if (newer.records->MemoryBytes() > (after_loss ? kFoldedAfterLossBytesMax : kFoldedBytesMax))
     return false;
