@@ -246,25 +246,40 @@ void ALostMachineTakesOneCopy(Story& s) {
   ExpectCopiesOnThreeMachines(s);
 }
 
+// A link whose queue is full delivers a few old answers, and drops the rest. Each gap between them
+// is too short by itself to count as a broken link.
+void ATrickleOfLateAnswersHidesNoBrokenLink(Story& s) {
+  const NodeId owner = s.tablet().Owner();
+  const Instant began = s.world.now();
+  const auto dropped = s.Lose<Pong>([&](const Envelope& envelope) {
+    return envelope.to == owner && (s.world.now() - began) % 300ms < 225ms;
+  });
+  const auto queued = s.Hold<Pong>(kPromise + 20ms, To(owner));
+  ExpectServiceBy(s, began + kRecoveryBound);
+  s.Saw("peer.answered_too_late");
+}
+
 }  // namespace
 
 std::vector<Script> CoordinatorStories() {
-  return {{"handover-needs-no-coordinator", HandoverNeedsNoCoordinator},
-          {"a-paused-coordinator-ejects-nobody", APausedCoordinatorEjectsNobody},
-          {"only-what-is-recorded-is-published", OnlyWhatIsRecordedIsPublished},
-          {"a-deaf-coordinator-is-replaced", ADeafCoordinatorIsReplaced},
-          {"a-deaf-owner-and-an-unheard-coordinator", ADeafOwnerAndAnUnheardCoordinator},
-          {"the-map-is-asked-of-another-peer", TheMapIsAskedOfAnotherPeer},
-          {"a-name-stays-with-its-holder", ANameStaysWithItsHolder},
-          {"a-server-with-no-peers-is-missed", AServerWithNoPeersIsMissed},
-          {"an-overtaken-capped-move-still-ends", AnOvertakenCappedMoveStillEnds},
-          {"a-rebalance-waits-for-calm-after-a-repair", ARebalanceWaitsForCalmAfterARepair},
-          {"a-lost-machine-takes-one-copy", ALostMachineTakesOneCopy, {.servers_per_machine = 3}},
-          {"etcd-is-rolled-back", EtcdIsRolledBack},
-          {"etcd-is-emptied", EtcdIsEmptied},
-          {"a-standby-starts-from-a-snapshot", AStandbyStartsFromASnapshot},
-          {"a-worn-epoch-is-renewed", AWornEpochIsRenewed},
-          {"a-capped-move-uses-its-whole-cap", ACappedMoveUsesItsWholeCap}};
+  return {
+      {"a-trickle-of-late-answers-hides-no-broken-link", ATrickleOfLateAnswersHidesNoBrokenLink},
+      {"handover-needs-no-coordinator", HandoverNeedsNoCoordinator},
+      {"a-paused-coordinator-ejects-nobody", APausedCoordinatorEjectsNobody},
+      {"only-what-is-recorded-is-published", OnlyWhatIsRecordedIsPublished},
+      {"a-deaf-coordinator-is-replaced", ADeafCoordinatorIsReplaced},
+      {"a-deaf-owner-and-an-unheard-coordinator", ADeafOwnerAndAnUnheardCoordinator},
+      {"the-map-is-asked-of-another-peer", TheMapIsAskedOfAnotherPeer},
+      {"a-name-stays-with-its-holder", ANameStaysWithItsHolder},
+      {"a-server-with-no-peers-is-missed", AServerWithNoPeersIsMissed},
+      {"an-overtaken-capped-move-still-ends", AnOvertakenCappedMoveStillEnds},
+      {"a-rebalance-waits-for-calm-after-a-repair", ARebalanceWaitsForCalmAfterARepair},
+      {"a-lost-machine-takes-one-copy", ALostMachineTakesOneCopy, {.servers_per_machine = 3}},
+      {"etcd-is-rolled-back", EtcdIsRolledBack},
+      {"etcd-is-emptied", EtcdIsEmptied},
+      {"a-standby-starts-from-a-snapshot", AStandbyStartsFromASnapshot},
+      {"a-worn-epoch-is-renewed", AWornEpochIsRenewed},
+      {"a-capped-move-uses-its-whole-cap", ACappedMoveUsesItsWholeCap}};
 }
 
 }  // namespace gimbal::sim

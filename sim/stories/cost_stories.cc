@@ -173,10 +173,26 @@ void ADonorWhoseRequestsSufferSlowsDown(Story& s) {
   s.See("GET 0", "$80000");
 }
 
+// Each of the three donors misses one pull. Timeouts that doubled each time would take 350 ms.
+void ALostPullDoesNotSlowTheNextDonor(Story& s) {
+  s.traffic.Hush();
+  s.See("SET k v", "+OK");
+  const auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider());
+  s.RunFor(200ms);
+  int pulls = 0;
+  const auto lost = s.Lose<KeyPull>([&](const Envelope&) { return ++pulls <= 3; });
+  const Awaited reply = s.Begin("GET k");
+  s.RunFor(250ms);
+  Expect(pulls == 4, "{} pulls were sent", pulls);
+  s.See(reply, "v");
+}
+
 }  // namespace
 
 std::vector<Script> CostStories() {
-  return {{"priority-pulls-are-batched", PriorityPullsAreBatched},
+  return {{"a-lost-pull-does-not-slow-the-next-donor", ALostPullDoesNotSlowTheNextDonor},
+          {"priority-pulls-are-batched", PriorityPullsAreBatched},
           {"no-key-is-pulled-twice-at-once", NoKeyIsPulledTwiceAtOnce},
           {"a-donor-that-answers-is-not-avoided", ADonorThatAnswersIsNotAvoided},
           {"a-move-reads-only-its-own-slots", AMoveReadsOnlyItsOwnSlots},

@@ -311,10 +311,27 @@ void ADeafMemberGetsNoPromise(Story& s) {
          "writes stalled for {} ms", outage / 1ms);
 }
 
+// The first move finds the cut. The second goes through the backups, which reach both sides.
+void AMoveAcrossAKnownCutCausesNoPause(Story& s) {
+  const Nodes old = s.tablet().members;
+  ServerNumber target = s.Outsider();
+  while (s.SharesATablet(target, old)) target = s.Outsider();
+  s.faults.Cut(target, NumberOf(old.front()));
+  const Slot last = s.tablet().slots.last;
+  s.Move({.slots = {last, last}, .to = NameOf(target)});
+  s.RunFor(kRecoveryBound);
+  s.Scenario::Move({.slots = Story::kSlots, .to = NameOf(target)});
+  const Duration outage = s.WatchFor(kRecoveryBound);
+  Expect(outage <= 20ms, "writes stalled for {} ms", outage / 1ms);
+  Expect(NumberOf(s.tablet().Owner()) == target, "the move was left undone");
+}
+
 }  // namespace
 
 std::vector<Script> HandoverStories() {
   return {
+      {"a-move-across-a-known-cut-causes-no-pause", AMoveAcrossAKnownCutCausesNoPause},
+
       {"reads-pass-writes-while-an-owner-is-replaced", ReadsPassTheOwnersOwnWritesInAFailover<0>},
       {"reads-pass-writes-while-a-backup-is-replaced", ReadsPassTheOwnersOwnWritesInAFailover<1>},
       {"write-caught-by-a-handover-is-answered", WriteCaughtByAHandoverIsAnswered},

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 #include <iterator>
+#include <numeric>
+#include <set>
 
 #include "sim/stories/stories.h"
 
@@ -223,15 +225,30 @@ void ACopyIsSplitToFit(Story& s) {
 // A slot of a third of a server's budget cannot be split, and fits nowhere as things stand.
 void CrashWithASlotThatFitsNowhere(Story& s) {
   Ballast(s, {Story::kSlot}, kBallastBytesMax).FillTo(0.1);
-  // The servers that have no copy of it are filled to about three quarters.
-  std::vector<Slot> slots;
-  for (const Tablet& tablet : s.cluster.map().tablets()) {
-    if (tablet.slots.Contains(Story::kSlot)) continue;
-    for (int slot = tablet.slots.first; slot <= tablet.slots.last; slot += 40) {
-      slots.push_back(slot);
+  const auto slots_of = [&](auto is_wanted) {
+    std::vector<Slot> slots;
+    for (const Tablet& tablet : s.cluster.map().tablets()) {
+      if (tablet.slots.Contains(Story::kSlot) || !is_wanted(tablet)) continue;
+      for (int slot = tablet.slots.first; slot <= tablet.slots.last; slot += 40) {
+        slots.push_back(slot);
+      }
+    }
+    return slots;
+  };
+  Ballast(s, slots_of([](const Tablet&) { return true; }), kBallastBytesMax).FillTo(0.75);
+  // That is an average, so a server that is left with room for the slot is given more.
+  const SlotTable& owner = s.cluster.ShardOf(s.tablet().Owner()).tablets().slots();
+  const size_t slot_bytes = owner[Story::kSlot].copy->records->NeededBytes();
+  for (ServerProcess& server : s.cluster.servers()) {
+    const NodeId node{server.info().id, 0};
+    if (Includes(s.tablet().members, node)) continue;
+    Ballast more(s, slots_of([&](const Tablet& tablet) { return Includes(tablet.members, node); }),
+                 kBallastBytesMax);
+    for (int round = 0; server.pool().Committed() + slot_bytes <= kSmallBudget; ++round) {
+      Expect(round < 100, "{} cannot be filled", server.name());
+      more.FillTo(more.Fullness() + 0.001);
     }
   }
-  Ballast(s, slots, kBallastBytesMax).FillTo(0.75);
   s.Crash(s.tablet().Owner());
 }
 
@@ -269,11 +286,107 @@ void AnOwnerThatMakesRoomHandsOverToABackup(Story& s) {
   Expect(an_owner_left, "no owner had to make room");
 }
 
+// It has no room for a second copy of any slot, and needs none, since it missed next to nothing.
+void AFullMemberThatReturnsIsSentOnlyTheChanges(Story& s) {
+  const NodeId away = s.tablet().members[1];
+  std::vector<Slot> slots(8);
+  std::iota(slots.begin(), slots.end(), Story::kSlots.last + 1);
+  Ballast(s, slots, kBallastBytesMax / 4).FillTo(0.285);
+  const Epoch epoch = s.tablet().epoch;
+  const auto stalled = s.Lose<SlotChunk>([&](const Envelope& to) { return to.to != away; });
+  s.Pause(away);
+  s.AwaitEpochAfter(epoch);
+  // The changes of each slot take several chunks.
+  for (const Slot slot : slots) {
+    for (const std::string_view name : {"a", "b", "c"}) {
+      s.See(s.console.Send({"SET", KeyIn(slot, name), std::string(1000, 'x')}), "+OK");
+    }
+  }
+  s.faults.EndAll();
+  s.AwaitSettled();
+  s.Saw("donor.sent_only_changes");
+  Expect(!s.HasReached("coordinator.replaced_a_full_member"), "it was taken to lack memory");
+}
+
+// A holder that is itself incomplete does not answer, and a fill that hears nothing for long goes
+// on without a reservation.
+void EveryFillAsksEveryHolderForItsSize(Story& s) {
+  const ServerNumber target = s.Outsider();
+  const auto stalled = s.Lose<SlotChunk>();
+  for (const Slot slot : {Story::kSlot, Slot{Story::kSlot + 2}}) {
+    s.Move({.slots = {slot, slot}, .to = NameOf(target)});
+    s.RunFor(100ms);
+  }
+  std::set<std::pair<Slot, NodeId>> asked;
+  const auto watch = s.Watch<SizeQuery>([&](const Envelope& envelope, const SizeQuery& query) {
+    asked.emplace(query.tablet.slots.first, envelope.to);
+  });
+  s.RunFor(2500ms);
+  Expect(asked.size() == 4, "two fills asked two backups in {} ways", asked.size());
+}
+
+// The donors of the part that has arrived may hold the only memory that the other part could get.
+void APartOfAMoveDoesNotWaitForOneThatLacksMemory(Story& s) {
+  const Slot last = s.tablet().slots.last;
+  const SlotRange slots{last, static_cast<Slot>(last + 1)};
+  ServerNumber target = s.Outsider();
+  while (std::ranges::count(s.cluster.TabletOf(slots.last).members, target, NumberOf) > 0) {
+    target = s.Outsider();
+  }
+  const auto stalled = s.Lose<SlotPull>([&](const Envelope& envelope) {
+    return envelope.As<SlotPull>()->asks.front().slot == slots.last;
+  });
+  const auto too_large = s.Lose<SizeReply>([&](const Envelope& envelope) {
+    const SizeReply& reply = *envelope.As<SizeReply>();
+    if (reply.tablet.slots.first != slots.last || reply.bytes > kSmallBudget) return false;
+    s.Forge(envelope, SizeReply{reply.tablet, 2 * kSmallBudget});
+    return true;
+  });
+  s.Move({.slots = slots, .to = NameOf(target), .way = Way::kThroughBackups});
+  s.Await(
+      "the first part to settle", [&] { return s.cluster.TabletOf(last).IsSettled(); }, 3s);
+}
+
+// Restarted servers are full of the copies that they loaded, and only one complete copy is left, so
+// they keep those. Unless the coordinator knows of them, it finds no room for the repairs.
+void ServersThatAreFullOfLoadedCopiesTakeThemBack(Story& s) {
+  Ballast ballast = BallastEverywhere(s);
+  ballast.FillTo(0.85);
+  s.RunFor(1s);
+  const Tablet before = s.tablet();
+  auto stalled = s.Lose<SlotChunk>();
+  s.Crash(before.members[1]);
+  s.Crash(before.members[2]);
+  s.AwaitEpochAfter(before.epoch);
+  uint64_t reported = 0;
+  const auto watch = s.Watch<Report>([&](const Envelope& envelope, const Report& report) {
+    if (NumberOf(envelope.from) != NumberOf(before.members[1])) return;
+    for (const CopySize& size : report.copy_sizes) {
+      if (size.tablet.slots.Contains(Story::kSlot)) reported = std::max(reported, size.bytes_held);
+    }
+  });
+  s.faults.EndAll();
+  s.RunFor(300ms);
+  Expect(reported > kSmallBudget / 10, "the coordinator does not know of the loaded copy");
+  stalled.Lift();
+  s.AwaitSettled();
+  ballast.ExpectIntact();
+}
+
 }  // namespace
 
 std::vector<Script> MemoryStories() {
   const Shape small{.chunk_bytes = 32 * 1024, .memory_budget = kSmallBudget};
-  return {{"a-move-reserves-its-room", AMoveReservesItsRoom, small},
+  return {{"servers-that-are-full-of-loaded-copies-take-them-back",
+           ServersThatAreFullOfLoadedCopiesTakeThemBack,
+           {.chunk_bytes = 32 * 1024, .memory_budget = kSmallBudget, .disks = true}},
+          {"a-part-of-a-move-does-not-wait-for-one-that-lacks-memory",
+           APartOfAMoveDoesNotWaitForOneThatLacksMemory, small},
+          {"every-fill-asks-every-holder-for-its-size", EveryFillAsksEveryHolderForItsSize, small},
+          {"a-full-member-that-returns-is-sent-only-the-changes",
+           AFullMemberThatReturnsIsSentOnlyTheChanges,
+           {.memory_budget = kSmallBudget}},
+          {"a-move-reserves-its-room", AMoveReservesItsRoom, small},
           {"a-full-owner-still-reads-and-deletes", AFullOwnerStillReadsAndDeletes, small},
           {"a-new-owner-knows-that-its-backup-is-full", ANewOwnerKnowsThatItsBackupIsFull, small},
           {"a-backup-keeps-the-room-for-an-entry-on-its-way", ABackupKeepsTheRoomForAnEntryOnItsWay,

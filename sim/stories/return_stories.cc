@@ -183,10 +183,25 @@ void EmptySlotsAreCaughtUpManyAtATime(Story& s) {
   Expect(most >= 32, "no chunk had more than {} slots", most);
 }
 
+// It shares no tablet with the others while it is away, so nothing else would test its links.
+void AMemberWithABrokenLinkIsNotRecalled(Story& s) {
+  const Tablet before = s.tablet();
+  const NodeId away = before.members[1];
+  const auto stalled = SendAway(s, away);
+  s.AwaitEpochAfter(before.epoch);
+  const Epoch epoch = s.tablet().epoch;
+  s.faults.EndAll();
+  s.faults.Cut(NumberOf(away), NumberOf(before.members[2]));
+  s.RunFor(1500ms);
+  s.Saw("coordinator.server_returned");
+  Expect(s.tablet().epoch == epoch, "the members changed again");
+}
+
 }  // namespace
 
 std::vector<Script> ReturnStories() {
-  return {{"empty-slots-are-caught-up-many-at-a-time", EmptySlotsAreCaughtUpManyAtATime},
+  return {{"a-member-with-a-broken-link-is-not-recalled", AMemberWithABrokenLinkIsNotRecalled},
+          {"empty-slots-are-caught-up-many-at-a-time", EmptySlotsAreCaughtUpManyAtATime},
           {"a-blip-copies-nothing-and-restores-the-layout", ABlipCopiesNothingAndRestoresTheLayout},
           {"a-member-that-relapses-at-once-is-not-recalled-again",
            AMemberThatRelapsesAtOnceIsNotRecalledAgain},

@@ -183,12 +183,14 @@ void Moves::FollowBalancerSteps() {
 }
 
 // The tablets of one move pass to the target together, so that a client reloads its map only once.
-// And a proposal that was cancelled before it started must be turned back before it can settle.
+// They do not wait for a tablet that lacks memory, since their donors may hold the memory that it
+// needs. And a proposal that was cancelled before it started must be turned back before it can
+// settle.
 std::set<Slot> Moves::HeldBack() const {
   std::set<Slot> held;
   for (const auto& [id, record] : records_) {
     if (record.status.state != MoveState::kRunning) continue;
-    const bool is_copying = IsCopying(record);
+    const bool is_copying = IsCopying(record) && !LacksMemory(record);
     for (const Leg& leg : record.course.legs) {
       for (const Tablet& tablet : context_.map().Overlapping(leg.slots)) {
         if (tablet.move != id) continue;
@@ -345,6 +347,15 @@ bool Moves::IsCopying(const Record& record) const {
     }
   }
   return false;
+}
+
+bool Moves::LacksMemory(const Record& record) const {
+  const auto lacks = [&](const Tablet& tablet) {
+    return tablet.move == record.status.id && std::ranges::any_of(tablet.filling, [&](NodeId one) {
+             return context_.reports.LacksMemory(one, tablet);
+           });
+  };
+  return std::ranges::any_of(context_.map().Overlapping(record.status.request.slots), lacks);
 }
 
 bool Moves::HasSettled(const Record& record) const {

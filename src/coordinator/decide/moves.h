@@ -104,6 +104,7 @@ class Moves {
   std::string FindDeadEnd(const Record& record) const;
   bool HasHandedOver(const Record& record) const;
   bool IsCopying(const Record& record) const;
+  bool LacksMemory(const Record& record) const;
   bool HasSettled(const Record& record) const;
   // One shard for each server.
   Nodes StillFreeing(const Record& record) const;

@@ -110,8 +110,17 @@ Outlook Survey(const Context& context, const std::vector<Leg>& legs, const Sampl
 Course PlanCourse(const Context& context, std::vector<Leg> legs, Way wanted, uint64_t rate_max) {
   const Sample range = SampleOf(context, legs, context.clock.Now() - Latencies::kKeptFor);
   const Outlook outlook = Survey(context, legs, range, rate_max);
-  const bool forced = wanted != Way::kAuto;
+  bool forced = wanted != Way::kAuto;
   WayChoice choice = forced ? WayChoice{wanted, "an operator chose it"} : ChooseWay(outlook);
+  // A target that cannot reach the source would have to pause the slots until the source's promises
+  // have run out.
+  const auto is_cut_off = [&](const Leg& leg) {
+    return context.detector.IsBroken(leg.from.front().server, leg.to.front().server);
+  };
+  if (!forced && std::ranges::any_of(legs, is_cut_off)) {
+    choice = {Way::kThroughBackups, "the link between the source and the target is broken"};
+    forced = true;
+  }
   return {.legs = std::move(legs),
           .way = choice.way,
           .why = std::move(choice.why),

@@ -24,6 +24,9 @@ constexpr size_t kSlotsPerPullMax = 128;
 // for at most this many pulls.
 constexpr size_t kFillsChosenMax = 32;
 constexpr Duration kPatienceMax = 5s;
+// A sweep of only the changes counts as small until it has brought one part in this many of the
+// memory that a whole new copy would still need.
+constexpr size_t kFewChangesShare = 8;
 constexpr Duration kStuckRetryInterval = 250ms;
 
 // No member before it is still filling.
@@ -259,6 +262,11 @@ bool BulkPuller::AdmitBesideOldCopy(const SlotPart& part) {
   std::erase_if(replacing_,
                 [&](Slot slot) { return slots_[slot].replica == nullptr || remaining(slot) == 0; });
   if (remaining(part.slot) == 0 || replacing_.contains(part.slot)) return true;
+  // A sweep of only the changes needs far less than the old copy, until it shows otherwise.
+  const size_t brought = slots_[part.slot].copy->records->NeededBytes() + part.records.size();
+  if (part.next.after != Version{} && brought <= remaining(part.slot) / kFewChangesShare) {
+    return true;
+  }
   const bool ends = part.status == SlotPart::Status::kEnd;
   size_t needed = ends ? part.records.size() : remaining(part.slot);
   if (!ends) {

@@ -42,6 +42,11 @@ std::optional<NodeId> DonorChoice::Pick(const Tablet& tablet, const Nodes& refus
   return best;
 }
 
+bool DonorChoice::IsShunned(NodeId node) const {
+  const auto found = experience_.find(node);
+  return found != experience_.end() && context_.clock.Now() < found->second.shunned_until;
+}
+
 void DonorChoice::OnAsked(NodeId node) {
   Experience& experience = experience_[node];
   ++experience.in_flight;

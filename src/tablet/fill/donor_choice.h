@@ -19,6 +19,8 @@ class DonorChoice {
   // Whether `node` is a live candidate, and likely to have all the data.
   bool IsGood(const Tablet& tablet, NodeId node) const;
 
+  bool IsShunned(NodeId node) const;
+
   void OnAsked(NodeId node);
   void OnAnswered(NodeId node);
   // A donor that has not answered anything since `asked_at` is avoided for a while, and then this

@@ -64,6 +64,8 @@ struct Fill {
   Instant size_heard_at;
   Instant began_at;
   Instant next_size_query_at;
+  // Holders are asked in turn.
+  size_t size_queries_sent = 0;
 
   Instant pulled_at;
 

@@ -22,6 +22,12 @@ constexpr Duration kSqueezeAfter = 5s;
 // gets a little room now and then does not pass for healthy.
 constexpr Duration kShortOfMemoryFor = 1s;
 
+// A fill has no reservation until it hears its size. So while it waits for that answer, it pulls
+// only if less than half of the budget is used or reserved.
+bool HasPlentyOfRoom(const MemoryPool& pool) {
+  return pool.Committed() + pool.Incoming() + pool.Awaited() < pool.Budget() / 2;
+}
+
 }  // namespace
 
 void FillReservations::OnQuery(NodeId from, const SizeQuery& query) {
@@ -42,8 +48,14 @@ void FillReservations::OnReply(const SizeReply& reply) {
   fill->bytes_whole = std::min<uint64_t>(reply.bytes, 16 * context_.pool.Budget());
   fill->size_heard_at = context_.clock.Now();
   const uint64_t held = std::min(*fill->bytes_whole, BytesHeld(reply.tablet.slots));
+  const bool had_plenty = HasPlentyOfRoom(context_.pool);
   fill->reservation->Resize(*fill->bytes_whole - held);
   Review(*fill, fill->size_heard_at);
+  if (!had_plenty || HasPlentyOfRoom(context_.pool)) return;
+  // Fills that began without a size must stop now, or they would take what has been reserved.
+  for (auto& [ref, other] : fills_.all()) {
+    if (!other.bytes_whole && other.slots_incomplete > 0) Review(other, fill->size_heard_at);
+  }
 }
 
 // An older copy counts, since it is either completed or freed when its slot has been filled.
@@ -62,13 +74,14 @@ uint64_t FillReservations::BytesHeld(SlotRange slots) const {
 
 void FillReservations::OnMapChanged(std::span<const Tablet> changed) {
   for (const Tablet& tablet : changed) {
-    kept_as_donor_.erase(kept_as_donor_.lower_bound(tablet.slots.first),
-                         kept_as_donor_.upper_bound(tablet.slots.last));
-    // Not before it has started, so as not to delay the handover.
-    if (tablet.started && Includes(tablet.donors, context_.self) &&
-        !Includes(tablet.members, context_.self)) {
-      kept_as_donor_[tablet.slots.first] = {.tablet = {tablet.slots, tablet.epoch},
-                                            .bytes_held = BytesHeld(tablet.slots)};
+    kept_.erase(kept_.lower_bound(tablet.slots.first), kept_.upper_bound(tablet.slots.last));
+    // The copy is not measured before the new epoch has started, so as not to delay the handover.
+    if (!tablet.started || Includes(tablet.members, context_.self)) continue;
+    const bool is_donor = Includes(tablet.donors, context_.self);
+    if (!is_donor && (slots_.loaded_count() == 0 || tablet.IsSettled())) continue;
+    const uint64_t bytes = BytesHeld(tablet.slots);
+    if (is_donor || bytes > 0) {
+      kept_[tablet.slots.first] = {.tablet = {tablet.slots, tablet.epoch}, .bytes_held = bytes};
     }
   }
 }
@@ -83,6 +96,12 @@ void FillReservations::Tick(Instant now) {
   if (slots_.loaded_count() > 0 && context_.pool.Awaited() > 0 && now >= next_freeing_at_) {
     next_freeing_at_ = now + kQueryIntervalOnceGranted;
     slots_.ScheduleFreeing(kAllSlots);
+  }
+  // Loaded copies can be freed with no change to the map.
+  if (slots_.loaded_count() != loaded_when_measured_ && now >= next_measuring_at_) {
+    loaded_when_measured_ = slots_.loaded_count();
+    next_measuring_at_ = now + kQueryIntervalOnceGranted;
+    OnMapChanged(context_.map.tablets());
   }
   if (!fills_.AnyIncomplete()) return;
   // Tablets with the fewest complete copies get the first choice of the room.
@@ -107,9 +126,7 @@ void FillReservations::Review(Fill& fill, Instant now) {
         may_squeeze ? kFullnessToFinish : 0);
     if (!reservation.granted()) Mark("fill.waited_for_memory");
   }
-  // What is pulled before the first answer is not reserved, so that takes plenty of room.
-  const bool may_begin =
-      !fill.bytes_whole && pool.Committed() + pool.Incoming() + pool.Awaited() < pool.Budget() / 2;
+  const bool may_begin = !fill.bytes_whole && HasPlentyOfRoom(pool);
   fill.waits_for_memory =
       !reservation.granted() && !may_begin && now - fill.size_heard_at < kAnswerTimeout;
   if (now >= fill.next_size_query_at) Ask(fill, now);
@@ -131,14 +148,14 @@ void FillReservations::Ask(Fill& fill, Instant now) {
   }
   if (holders.empty()) holders = fill.live_holders;
   if (holders.empty()) return;
-  context_.outbox.Send(holders[queries_sent_++ % holders.size()], SizeQuery{fill.tablet});
+  context_.outbox.Send(holders[fill.size_queries_sent++ % holders.size()], SizeQuery{fill.tablet});
   fill.next_size_query_at =
       now + (fill.reservation->granted() ? kQueryIntervalOnceGranted : kQueryIntervalUntilGranted);
 }
 
 std::vector<CopySize> FillReservations::CopySizes() const {
   std::vector<CopySize> sizes;
-  for (const auto& [first, size] : kept_as_donor_) sizes.push_back(size);
+  for (const auto& [first, size] : kept_) sizes.push_back(size);
   if (!fills_.AnyIncomplete()) return sizes;
   const bool hit_the_limit = context_.clock.Now() < fills_.lacked_room_at() + kShortOfMemoryFor;
   for (const auto& [ref, fill] : fills_.all()) {

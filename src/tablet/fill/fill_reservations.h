@@ -24,13 +24,14 @@ class FillReservations {
 
   void OnQuery(NodeId from, const SizeQuery& query);
   void OnReply(const SizeReply& reply);
-  // Measures the copies that this shard keeps as a donor of these tablets.
+  // Measures the copies of these tablets that this shard keeps without being a member: as a donor,
+  // or loaded from its disk.
   void OnMapChanged(std::span<const Tablet> changed);
   // The shard has been installed as a member of this tablet.
   void Begin(const TabletRef& tablet);
   void Tick(Instant now);
 
-  // For the coordinator: the copies that this shard is filling, and those that it keeps as a donor.
+  // For the coordinator: the copies that this shard is filling, and those that it keeps.
   std::vector<CopySize> CopySizes() const;
 
  private:
@@ -44,9 +45,9 @@ class FillReservations {
   SlotTable& slots_;
   Fills& fills_;
   // By first slot.
-  std::map<Slot, CopySize> kept_as_donor_;
-  // Holders are asked in turn.
-  size_t queries_sent_ = 0;
+  std::map<Slot, CopySize> kept_;
+  size_t loaded_when_measured_ = 0;
+  Instant next_measuring_at_;
   Instant next_freeing_at_;
 };
 

@@ -245,7 +245,11 @@ void KeyPuller::Tick(Instant now) {
   for (const Wanted& wanted : std::exchange(unanswerable_, {})) Finish(wanted);
   const Duration patience = patience_;
   while (!batches_.empty() && now - batches_.front().sent_at >= patience) {
-    if (donors_.OnTimedOut(batches_.front().donor, batches_.front().sent_at)) {
+    // The patience, which all donors share, grows only if this donor was already shunned. One
+    // donor's first silence says nothing about the others.
+    const NodeId donor = batches_.front().donor;
+    const bool was_silent = donors_.IsShunned(donor);
+    if (donors_.OnTimedOut(donor, batches_.front().sent_at) && was_silent) {
       patience_ = std::min(patience * 2, kPatienceMax);
     }
     // Those whose requests are still waiting will be wanted again.

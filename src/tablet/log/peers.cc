@@ -32,7 +32,12 @@ void Peers::Refresh() {
     if (tablet.Owner() == context_.self && tablet.filling.size() == tablet.members.size()) {
       Need(tablet.donors);
     }
-    if (tablet.started || !Includes(tablet.members, context_.self)) continue;
+    if (!Includes(tablet.members, context_.self)) continue;
+    // The coordinator must learn of a broken link before it recalls a member that has returned.
+    for (const NodeId absentee : tablet.absentees) {
+      if (context_.map.IsLive(absentee.server)) Need({absentee});
+    }
+    if (tablet.started) continue;
     Need(tablet.members);
     if (tablet.Owner() != context_.self) continue;
     for (const Membership& earlier : tablet.history) Need(earlier.members);
@@ -102,12 +107,18 @@ void Peers::OnPong(NodeId from, const Pong& pong) {
   if (found == peers_.end()) return;
   Peer& peer = found->second;
   peer.answered_ping_at = std::max(peer.answered_ping_at, pong.ping_sent_at);
-  peer.unanswered = 0;
   peer.room = pong.room;
   if (round_trip < kSuspicion) round_trips_.Record(round_trip);
-  if (std::exchange(peer.silent, false)) {
-    context_.events.OnChanged(kAllSlots);
-    context_.events.OnNews();
+  // An answer that is too late to renew a promise does not show that the link works again.
+  if (peer.silent && now - pong.ping_sent_at >= kPromise &&
+      !Planted("peer.late_answer_ends_silence")) {
+    Mark("peer.answered_too_late");
+  } else {
+    peer.unanswered = 0;
+    if (std::exchange(peer.silent, false)) {
+      context_.events.OnChanged(kAllSlots);
+      context_.events.OnNews();
+    }
   }
   for (const TabletRef& tablet : pong.promised) {
     Replica* replica = replicas_.Find(tablet);
@@ -123,7 +134,7 @@ void Peers::OnPong(NodeId from, const Pong& pong) {
       static_cast<Owner&>(replica).OnPong(from, pong.ping_sent_at);
     }
   }
-  if (!peer.needed) peers_.erase(found);
+  if (!peer.needed && !peer.silent) peers_.erase(found);
 }
 
 void Peers::TellRoom(Owner& owner) const {

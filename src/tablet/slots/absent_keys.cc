@@ -18,6 +18,7 @@ bool Has(const SlotStore* generation, uint64_t copy, const Key& key) {
 
 void AbsentKeys::Add(uint64_t copy, const Key& key, size_t generation_bytes) {
   if (newer_ != nullptr && newer_->MemoryBytes() >= generation_bytes) DropOlder();
+  changed_at_ = ticked_at_;
   if (newer_ == nullptr) {
     newer_ = store_.Create();
     newer_->KeepTombstones(true);
@@ -33,11 +34,11 @@ bool AbsentKeys::Contains(uint64_t copy, const Key& key) const {
 
 void AbsentKeys::Tick(Instant now) {
   ticked_at_ = now;
-  if (now >= dropped_at_ + kHoldMax) DropOlder();
+  if (now >= changed_at_ + kHoldMax) DropOlder();
 }
 
 void AbsentKeys::DropOlder() {
-  dropped_at_ = ticked_at_;
+  changed_at_ = ticked_at_;
   if (older_ != nullptr) store_.Discard(std::move(older_));
   older_ = std::move(newer_);
 }

@@ -13,8 +13,9 @@ namespace gimbal {
 // they are kept out of the copies, where they would hold memory until the fill ends.
 //
 // An entry counts only for the copy that it was added for, while that is incomplete and has nothing
-// of the key. The cache has two generations, and drops the older when the newer is full or old. So
-// an entry lasts as long as a request may be held, unless a generation's worth of others follow it.
+// of the key. The cache has two generations. It drops the older when the newer is full, or when no
+// key has been added for as long as a request may be held. So a read of very many keys keeps what
+// it has pulled, however slowly the rest come, unless a generation's worth of others follow.
 class AbsentKeys {
  public:
   explicit AbsentKeys(Store& store) : store_(store) {}
@@ -33,7 +34,7 @@ class AbsentKeys {
   std::unique_ptr<SlotStore> newer_;
   std::unique_ptr<SlotStore> older_;
   Instant ticked_at_;
-  Instant dropped_at_;
+  Instant changed_at_;
 };
 
 }  // namespace gimbal
