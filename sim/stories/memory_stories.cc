@@ -95,6 +95,18 @@ void FillUp(Story& s, NodeId member) {
   Expect(s.ServerOf(member).pool().Room() < kSmallBudget / 100, "the server is not full");
 }
 
+// The next owner may have applied the write, so the old one must not say that nobody has.
+void AReplacedOwnerThatIsFullRefusesNoRepeat(Story& s) {
+  const Tablet before = s.tablet();
+  FillUp(s, before.Owner());
+  const Command write{"SETV", KeyIn(Story::kSlot, "k"), std::string(200'000, 'x'), "ONCE", "77",
+                      "1"};
+  s.See(s.console.Send(write), "-OOM");
+  s.faults.Isolate(NumberOf(before.Owner()));
+  s.AwaitEpochAfter(before.epoch);
+  s.See(s.console.Send(Address::Of(before.Owner()), write), "-TRYAGAIN");
+}
+
 void AMoveReservesItsRoom(Story& s) {
   Ballast moved(s, {Story::kSlot}, kBallastBytesMax);
   moved.FillTo(0.08);
@@ -386,6 +398,8 @@ std::vector<Script> MemoryStories() {
           {"a-full-member-that-returns-is-sent-only-the-changes",
            AFullMemberThatReturnsIsSentOnlyTheChanges,
            {.memory_budget = kSmallBudget}},
+          {"a-replaced-owner-that-is-full-refuses-no-repeat",
+           AReplacedOwnerThatIsFullRefusesNoRepeat, small},
           {"a-move-reserves-its-room", AMoveReservesItsRoom, small},
           {"a-full-owner-still-reads-and-deletes", AFullOwnerStillReadsAndDeletes, small},
           {"a-new-owner-knows-that-its-backup-is-full", ANewOwnerKnowsThatItsBackupIsFull, small},

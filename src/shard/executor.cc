@@ -149,6 +149,10 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
   const Admission::Verdict verdict = Admit(owner, attempt);
   if (verdict == Admission::Verdict::kNow) return Order(owner, slot);
   if (verdict == Admission::Verdict::kLater) return HoldForRoom(slot);
+  // OOM also says that no earlier attempt was applied, which a replaced owner cannot know.
+  if (!owner.promises().HoldsAll(context_.clock.Now()) && !Planted("refusal.needs_no_promise")) {
+    return Hold(slot);
+  }
   out.resize(begin);
   reply.Error("OOM command not allowed: a server that holds this key is at its memory limit");
   return {};
