@@ -6,8 +6,10 @@ namespace gimbal::sim {
 namespace {
 
 // Small, so that a short run sweeps, removes files and falls behind.
-constexpr DiskLimits kDiskLimits{
-    .block_bytes = 8 * 1024, .backlog_bytes = 256 * 1024, .slack_bytes = 64 * 1024};
+constexpr DiskLimits kDiskLimits{.block_bytes = 8 * 1024,
+                                 .backlog_bytes = 256 * 1024,
+                                 .slack_bytes = 64 * 1024,
+                                 .closing_bytes = 256};
 constexpr size_t kFileBytes = 32 * 1024;
 
 }  // namespace

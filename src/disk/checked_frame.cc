@@ -7,6 +7,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/fields.h"
@@ -43,7 +44,8 @@ CheckedFrame CheckFrame(FileKind kind, std::string_view bytes) {
   using enum CheckedFrame::Verdict;
   Head head;
   if (!Decode(bytes, head)) return {kCutShort, kFrameHeadBytes};
-  if (head.kind != kind || head.size > kFramePayloadMax) return {kCorrupt};
+  // The limit only keeps a damaged size from asking for much memory. Earlier programs passed it.
+  if (head.kind != kind || head.size > std::max(kFramePayloadMax, bytes.size())) return {kCorrupt};
   const size_t size = kFrameHeadBytes + head.size;
   if (bytes.size() < head.size) return {kCutShort, size, {}, head.format};
   const std::string_view payload = bytes.substr(0, head.size);

@@ -101,7 +101,14 @@ struct PendingEntry {
 };
 
 // The shard was sealed for good, and the stream up to here is exactly its last state.
+//
+// If one frame cannot hold it, the pending entries go first, in items of this kind whose `copies`
+// is kPart, and the last has kHasParts added to its count. A program that does not know this finds
+// the count wrong, and so takes the stop for a crash rather than for one without those entries.
 struct Closed {
+  static constexpr uint64_t kPart = ~uint64_t{0};
+  static constexpr uint64_t kHasParts = uint64_t{1} << 62;
+
   // The incarnation that it belonged to, then those that this one was the heir of.
   std::vector<ServerId> incarnations;
   uint64_t copies = 0;

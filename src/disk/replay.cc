@@ -71,6 +71,7 @@ bool Replay::ReplayAhead() {
   return std::ranges::all_of(ahead_, [this](const auto& next) {
     item_position_ = next.first;
     closed_.reset();
+    if (!std::holds_alternative<item::Closed>(next.second)) closing_parts_.clear();
     return std::visit([this](const auto& body) { return this->On(body); }, next.second);
   });
 }
@@ -81,6 +82,7 @@ void Replay::Gap() {
   sweep_.reset();
   redundant_sweep_.reset();
   closed_.reset();
+  closing_parts_.clear();
 }
 
 Copy* Replay::Following(const CopyName& name) const {
@@ -179,7 +181,16 @@ bool Replay::On(const item::Dropped& dropped) {
   return true;
 }
 
-bool Replay::On(const item::Closed& closed) {
+bool Replay::On(item::Closed closed) {
+  if (closed.copies == item::Closed::kPart) {
+    std::ranges::move(closed.pending, std::back_inserter(closing_parts_));
+    return true;
+  }
+  std::vector<item::PendingEntry> parts = std::exchange(closing_parts_, {});
+  if (closed.copies >= item::Closed::kHasParts) {
+    closed.copies -= item::Closed::kHasParts;
+    closed.pending = std::move(parts);
+  }
   const auto is_behind = [&](const std::unique_ptr<Copy>& copy) { return copy->saved.run != run_; };
   size_t following = 0;
   for (const Copies& copies : slots_) {
@@ -190,7 +201,7 @@ bool Replay::On(const item::Closed& closed) {
   for (Copies& copies : slots_) {
     copies.erase(std::remove_if(copies.begin(), copies.end(), is_behind), copies.end());
   }
-  closed_ = closed;
+  closed_ = std::move(closed);
   return true;
 }
 

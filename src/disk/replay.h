@@ -41,7 +41,7 @@ class Replay {
   bool On(const item::Applied& applied);
   bool On(const item::Advanced& advanced);
   bool On(const item::Dropped& dropped);
-  bool On(const item::Closed& closed);
+  bool On(item::Closed closed);
 
   // The copy's finished image, if that has missed nothing.
   Copy* Following(const CopyName& name) const;
@@ -63,6 +63,7 @@ class Replay {
   // Counts the gaps, from 1.
   uint64_t run_ = 1;
   std::optional<item::Closed> closed_;
+  std::vector<item::PendingEntry> closing_parts_;
 };
 
 }  // namespace gimbal

@@ -194,7 +194,7 @@ void ShardDisk::WriteClosed() {
       for (const Entry& entry : copy->pending) closed.pending.push_back({copy->id, entry});
     }
   }
-  stream_.Add(std::move(closed));
+  stream_.AddClosed(std::move(closed));
   closed_at_ = stream_.position();
 }
 

@@ -37,7 +37,8 @@ State StateOf(const Copy& copy) {
 class StreamTest : public testing::Test {
  protected:
   static constexpr Slot kSlots = 4;
-  static constexpr DiskLimits kLimits{.block_bytes = 200, .backlog_bytes = 4000, .slack_bytes = 0};
+  static constexpr DiskLimits kLimits{
+      .block_bytes = 200, .backlog_bytes = 4000, .slack_bytes = 0, .closing_bytes = 1000};
 
   StreamTest() {
     slots_.SetWatcher(&saver_);
@@ -148,6 +149,41 @@ TEST_F(StreamTest, ASlotThatIsSweptAgainLoadsWithoutTwiceItsMemory) {
   MemoryPool small_pool{kValues * kMiB / 4, MemoryPool::Backing::kHeap};
   Store small_store{small_pool};
   EXPECT_FALSE(LoadFolder(folder_, {"s1"}, small_store).fits);
+}
+
+TEST_F(StreamTest, AnyAmountOfPendingEntriesIsSavedInFramesOfBoundedSize) {
+  Run(20);
+  item::Closed closed{.incarnations = {ServerId{1}}, .copies = kSlots};
+  while (EncodedBytes(closed) < 3 * kLimits.backlog_bytes) {
+    Entry entry{0, version_ = Next(version_)};
+    AppendRecord({{"pending"}, "value", version_}, entry.records);
+    closed.pending.push_back({slots_[0].copy->id, entry});
+  }
+  stream_.AddClosed(closed);
+  stream_.Flush();
+  scribe_.WriteQueued();
+  for (const auto& [name, file] : folder_.files) {
+    for (std::string_view rest = file.bytes; !rest.empty();) {
+      const size_t size = CheckFrame(FileKind::kLog, rest).size;
+      ASSERT_LT(size, kLimits.closing_bytes);
+      rest.remove_prefix(size);
+    }
+  }
+  const Loaded loaded = LoadFolder(folder_, {"s1"}, store_);
+  EXPECT_EQ(loaded.heir_of, closed.incarnations);
+  size_t pending = 0;
+  for (const auto& copy : loaded.copies) pending += copy->pending.size();
+  EXPECT_EQ(pending, closed.pending.size());
+
+  folder_.files.erase(std::prev(folder_.files.end(), 2));
+  EXPECT_THAT(LoadFolder(folder_, {"s1"}, store_).heir_of, testing::IsEmpty());
+}
+
+TEST(CheckedFrame, OneThatAnEarlierProgramWroteTooLongIsSound) {
+  std::string bytes(kFrameHeadBytes + kFramePayloadMax + 1, 'x');
+  const std::string_view payload = std::string_view(bytes).substr(kFrameHeadBytes);
+  bytes.replace(0, kFrameHeadBytes, FrameHead(FileKind::kLog, payload));
+  EXPECT_EQ(CheckFrame(FileKind::kLog, bytes).verdict, CheckedFrame::Verdict::kSound);
 }
 
 TEST_F(StreamTest, OnceRecordsThatHaveExpiredAreNotLoaded) {

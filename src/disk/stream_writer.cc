@@ -61,6 +61,23 @@ void StreamWriter::Flush() {
   }
 }
 
+void StreamWriter::AddClosed(item::Closed closed) {
+  // Nothing is left out however long the backlog gets, since the entries are in memory anyway.
+  const uint64_t run = run_;
+  const auto add = [&](item::Closed&& next) {
+    run_ = run;
+    Add(std::move(next));
+  };
+  Flush();
+  if (EncodedBytes(closed) > limits_.closing_bytes) {
+    for (item::PendingEntry& pending : std::exchange(closed.pending, {})) {
+      add({.copies = item::Closed::kPart, .pending = {std::move(pending)}});
+    }
+    closed.copies += item::Closed::kHasParts;
+  }
+  add(std::move(closed));
+}
+
 bool StreamWriter::Poll(Instant now) {
   BlockQueue::Progress progress = queue_.progress();
   done_ = std::max(done_, progress.done);

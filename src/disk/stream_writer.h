@@ -6,6 +6,7 @@
 
 #include "base/prefetch.h"
 #include "disk/block_queue.h"
+#include "disk/checked_frame.h"
 #include "disk/log_format.h"
 #include "tablet/context.h"
 #include "wire/codec.h"
@@ -18,6 +19,8 @@ struct DiskLimits {
   size_t backlog_bytes = 64 * 1024 * 1024;
   // The stream may be this long however little it holds, so that small stores are seldom swept.
   size_t slack_bytes = 32 * 1024 * 1024;
+  // A longer closing item is written in parts. This leaves a frame room for the block's head.
+  size_t closing_bytes = kFramePayloadMax - 4096;
 };
 
 // The shard's end of its stream: it gathers items into blocks for the scribe, and never waits. If
@@ -42,6 +45,8 @@ class StreamWriter {
     // A block is not in the cache, and what follows a store that misses is soon held up by it.
     PrefetchLines(payload_.data() + payload_.size(), 2 * kLinesPerRecord);
   }
+  // Like Add(), for an item of any size.
+  void AddClosed(item::Closed closed);
   // Lets the scribe remove what is before that, once all that was added so far is safe.
   void SetNeededFrom(StreamPosition position) { needed_from_ = position; }
   void Flush();
