@@ -9,6 +9,7 @@
 #include "disk/memory_folder.h"
 #include "disk/saver.h"
 #include "disk/scribe.h"
+#include "tablet/log/backup.h"
 
 namespace gimbal {
 namespace {
@@ -200,6 +201,31 @@ TEST_F(StreamTest, OnceRecordsThatHaveExpiredAreNotLoaded) {
   const Loaded loaded = LoadFolder(folder_, {"s1"}, store_, /*now=*/20);
   EXPECT_EQ(loaded.copies.front()->records->RecordCount(), 3);
   EXPECT_EQ(loaded.copies.front()->records->IndexSize(), 4);
+}
+
+TEST_F(StreamTest, AFoldedCopyIsSavedWithTheCommitPointOfItsRecords) {
+  const TabletRef tablet{{0, 0}, Epoch{3}};
+  const Nodes members{{ServerId{2}}, context_.self, {ServerId{3}}};
+  Run(20);
+  const Version away_since = slots_[0].copy->through;
+  Backup backup(context_, slots_, {tablet, members, {{tablet.slots, Epoch{2}, StartOf(Epoch{2})}}});
+  Entry entry{0, Next(StartOf(tablet.epoch))};
+  AppendRecord({{"rewritten"}, "value", entry.version}, entry.records);
+  backup.OnAppend({.tablet = tablet,
+                   .commit = entry.version,
+                   .previous = StartOf(tablet.epoch),
+                   .entries = {{entry.slot, entry.version, entry.records}}});
+  backup.Flush();
+  ASSERT_EQ(backup.commit(), entry.version);
+  slots_[0].copy->Extend(away_since);
+  ASSERT_TRUE(slots_.FoldIntoOlder(0, /*after_loss=*/false));
+  stream_.Flush();
+  scribe_.WriteQueued();
+
+  const Loaded loaded = LoadFolder(folder_, {"s1"}, store_);
+  const auto copy = std::ranges::find(loaded.copies, 0, [](const auto& any) { return any->slot; });
+  ASSERT_TRUE(StateOf(**copy).contains("rewritten"));
+  EXPECT_EQ((*copy)->through, entry.version);
 }
 
 TEST_F(StreamTest, AnyFlippedByteIsNamedAndInventsNothing) {

@@ -74,13 +74,16 @@ bool SlotTable::FoldIntoOlder(Slot slot, bool after_loss) {
     return false;
   if (!older.CatchUp(newer.since, context_.events)) return false;
   Mark("copy.folded_into_an_older_one");
+  // A member's `through` stands still from its install. A donor leaves out the records that are
+  // later than what its copy claims, so a disk that was told too little would lose those keys.
+  const Version commit = slots_[slot].CommitOf(newer);
   // As one entry, so that the disk has all of it or none.
-  Entry changes{.slot = slot, .version = newer.through};
+  Entry changes{.slot = slot, .version = commit};
   LogCursor cursor{};
   newer.records->Export(cursor, std::numeric_limits<size_t>::max(), {}, changes.records);
   older.Apply(changes, context_.events);
   older.installed = newer.installed;
-  older.through = newer.through;
+  older.through = commit;
   older.sole_owner = newer.sole_owner;
   older.pending = {};
   older.promises = nullptr;
