@@ -122,6 +122,15 @@ TEST_F(StreamTest, StaysShortAndWholeUnderEndlessWrites) {
   }
 }
 
+TEST_F(StreamTest, AStreamThatEndsJustAfterACopyStartedGivesItAnEpoch) {
+  slots_.StartCopy(kSlots, StartOf(Epoch{4}));
+  stream_.Flush();
+  scribe_.WriteQueued();
+  const Loaded loaded = LoadFolder(folder_, {"s1"}, store_);
+  ASSERT_EQ(loaded.copies.back()->slot, kSlots);
+  EXPECT_EQ(loaded.copies.back()->installed, Epoch{4});
+}
+
 TEST_F(StreamTest, ASlotThatIsSweptAgainLoadsWithoutTwiceItsMemory) {
   constexpr size_t kValues = 40;
   Entry entry{0, Next(version_)};

@@ -48,6 +48,8 @@ Copy& SlotTable::StartCopy(Slot slot, Version commit) {
   copy->slot = slot;
   copy->watcher = watcher_;
   copy->since = copy->through = commit;
+  // The install follows, but a loss of power may leave only this state on the disk.
+  copy->installed = EpochOf(commit);
   copy->records = context_.store.Create();
   copy->records->KeepTombstones(!copy->IsComplete() && !Planted("fill.drops_tombstones"));
   copy->older = std::move(slots_[slot].copy);
