@@ -366,6 +366,24 @@ void DonorsWaitForTheNewMembersDisks(Story& s) {
   s.See("GET k", "kept");
 }
 
+// Each life writes to the disks, but no client can.
+void ARestartDoesNotMakeOldCopiesLookFresh(Story& s) {
+  s.See("SET k kept", "+OK");
+  LetTheDisksCatchUp(s);
+  const WallMs cut_at = s.ServerOf(s.tablet().Owner()).WallNow();
+  const ServerNumber owner = NumberOf(s.tablet().Owner());
+  for (int life = 0; life < 2; ++life) {
+    s.losses = Losses::kBeyondPromise;
+    life == 0 ? CrashEveryServer(s) : s.StopEveryServer();
+    s.faults.EndAll();
+    s.RunFor(2 * kRecoveryBound);
+  }
+  const WallMs saved_at = s.cluster.server(owner).loop(0).shard().disk()->Status().saved_at;
+  Expect(saved_at <= cut_at, "the disk seems {} ms newer than it is", saved_at - cut_at);
+  Recover(s);
+  s.See("GET k", "kept");
+}
+
 void ABadDiskCostsRequestsNothing(Story& s) {
   SetHealthOfEveryDisk(s, FakeFolder::Health::kHung);
   for (int i = 0; i < 20; ++i) s.See(fmt::format("SET {} {}", i, std::string(20'000, 'x')), "+OK");
@@ -467,6 +485,7 @@ std::vector<Script> DiskStories() {
       {"another-clusters-disk-is-no-donor", AnotherClustersDiskIsNoDonor},
       {"donors-wait-for-the-new-members-disks", DonorsWaitForTheNewMembersDisks},
       {"old-files-outlive-a-failure", OldFilesOutliveAFailure},
+      {"a-restart-does-not-make-old-copies-look-fresh", ARestartDoesNotMakeOldCopiesLookFresh},
       {"a-bad-disk-costs-requests-nothing", ABadDiskCostsRequestsNothing},
       {"an-old-disk-revives-nothing", AnOldDiskRevivesNothing},
       {"another-clusters-disk-is-set-aside", AnotherClustersDiskIsSetAside}};

@@ -103,6 +103,7 @@ Loaded Loader::Run() {
   if (past_all > loaded_.end.position) Gap();
   loaded_.end.stream = stream_;
   loaded_.end.position = std::max(loaded_.end.position, past_all) + unread_bytes_;
+  loaded_.end.written_at = replay_.SavedAt();
   loaded_.heir_of = replay_.HeirOf();
   loaded_.copies = replay_.TakeCopies();
   return std::move(loaded_);
@@ -152,6 +153,7 @@ std::string Loader::LoadBlock(std::string_view payload) {
   }
   const StreamPosition items_at = head.position + (payload.size() - items.size());
   store_.SetCluster(head.cluster);
+  replay_.SetTime(head.written_at);
   loaded_.end = std::move(head);
   loaded_.end.position += payload.size();
   loaded_.ends_soundly = replay_.Take(items, items_at);

@@ -16,7 +16,8 @@ struct Loaded {
   // In the order of their images. Each is a state that the copy truly had, whatever the damage;
   // `saved.run` is 0 if the stream after its image is not whole.
   std::vector<std::unique_ptr<Copy>> copies;
-  // Of the last sound block, but `position` is past everything in the folder. Zero for no stream.
+  // Of the last sound block, but `position` is past everything in the folder, and `written_at` is
+  // the time of the slot that is furthest behind. Zero for no stream.
   BlockHead end;
   // Whether the stream can go on from there with nothing left out.
   bool ends_soundly = false;

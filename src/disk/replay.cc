@@ -79,6 +79,7 @@ bool Replay::ReplayAhead() {
 void Replay::Gap() {
   if (Planted("disk.replays_across_a_gap")) return;
   ++run_;
+  run_ended_at_.push_back(run_ended_at_.back());
   sweep_.reset();
   redundant_sweep_.reset();
   closed_.reset();
@@ -203,6 +204,18 @@ bool Replay::On(item::Closed closed) {
   }
   closed_ = std::move(closed);
   return true;
+}
+
+WallMs Replay::SavedAt() const {
+  WallMs oldest = run_ended_at_.back();
+  for (const Copies& copies : slots_) {
+    if (copies.empty()) continue;
+    const auto& best = *std::ranges::max_element(copies, {}, [](const auto& copy) {
+      return std::pair(copy->IsComplete(), copy->saved.run);
+    });
+    oldest = std::min(oldest, run_ended_at_[best->saved.run - 1]);
+  }
+  return oldest;
 }
 
 void Replay::RestoreTails() {

@@ -28,6 +28,11 @@ class Replay {
 
   // Empty unless the last item closed the stream, and no copy is missing or behind.
   std::vector<ServerId> HeirOf() const { return closed_.value_or(item::Closed{}).incarnations; }
+  // Of the block whose items come next.
+  void SetTime(WallMs written_at) { run_ended_at_.back() = written_at; }
+  // Every slot has a copy that the stream followed until then. Those that a gap has left behind are
+  // older than the last block.
+  WallMs SavedAt() const;
   std::vector<std::unique_ptr<Copy>> TakeCopies();
 
  private:
@@ -62,6 +67,8 @@ class Replay {
   StreamPosition item_position_ = 0;
   // Counts the gaps, from 1.
   uint64_t run_ = 1;
+  // The time of each run's last block; the first is that of run 1.
+  std::vector<WallMs> run_ended_at_{0};
   std::optional<item::Closed> closed_;
   std::vector<item::PendingEntry> closing_parts_;
 };

@@ -136,6 +136,7 @@ void ShardDisk::DisownLoadedCopies() {
 }
 
 void ShardDisk::Advance(Instant now) {
+  stream_.KeepLoadedTime(tablets_.slots().loaded_count() > 0);
   if (now < next_beat_) return;
   const StreamPosition done = stream_.done();
   if (stream_.Poll(now)) {

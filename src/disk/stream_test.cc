@@ -18,7 +18,7 @@ using State = std::map<std::string, std::string>;
 
 struct Surroundings final : Clock, Outbox, TabletEvents {
   Instant Now() const override { return now; }
-  WallMs WallNow() const override { return 1; }
+  WallMs WallNow() const override { return 1 + now.time_since_epoch() / 1ms; }
   void Send(NodeId, const Message&) override {}
   void OnCommitted(Slot, Version) override {}
   void OnKeyPulled(Slot, uint64_t) override {}
@@ -321,6 +321,19 @@ TEST_F(StreamTest, AHungDiskCostsBoundedMemoryAndIsCaughtUpWith) {
   Run(20);
   EXPECT_EQ(stream_.Trouble(around_.now), "");
   EXPECT_EQ(CountLatest(folder_), kSlots);
+}
+
+TEST_F(StreamTest, ADiskIsAsOldAsTheSlotThatIsFurthestBehind) {
+  Run(50);
+  const WallMs failed_at = around_.WallNow();
+  folder_.changes_left = 0;
+  Run(50);
+  folder_.changes_left = MemoryFolder::kNever;
+  do {
+    ASSERT_LE(LoadFolder(folder_, {"s1"}, store_).end.written_at, failed_at);
+    Run(1);
+  } while (!saver_.IsExact());
+  EXPECT_GT(LoadFolder(folder_, {"s1"}, store_).end.written_at, failed_at);
 }
 
 TEST_F(StreamTest, ADiskIsBehindUntilItsNewSweepsAreSynced) {

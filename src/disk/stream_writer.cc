@@ -40,7 +40,7 @@ void StreamWriter::BeginBlock() {
   if (!keeps_stamp_) {
     next_.cluster = context_.map.cluster();
     next_.map_version = context_.map.version();
-    next_.written_at = context_.clock.WallNow();
+    if (!keeps_time_) next_.written_at = context_.clock.WallNow();
   }
   Encode(next_, payload_);
 }

@@ -62,6 +62,8 @@ class StreamWriter {
   void BeginNewStream();
   // Blocks go on naming the cluster, map and time of the last one that was loaded.
   void KeepLoadedStamp() { keeps_stamp_ = true; }
+  // Blocks go on naming that time. Otherwise a restart would make a stale copy look fresh.
+  void KeepLoadedTime(bool keeps) { keeps_time_ = keeps; }
 
  private:
   struct Handed {
@@ -78,6 +80,7 @@ class StreamWriter {
   // Of the block being gathered.
   BlockHead next_;
   bool keeps_stamp_ = false;
+  bool keeps_time_ = false;
   std::string payload_;
   StreamPosition needed_from_ = 0;
 

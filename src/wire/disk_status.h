@@ -37,7 +37,8 @@ struct DiskStatus {
   // Damaged and foreign files, found at the start.
   std::vector<std::string> complaints;
 
-  // The rest is about what was loaded: the map and the time when it was last written to.
+  // The rest is about what was loaded: the map under which it was last written to, and the time up
+  // to which it has all of its slots.
   uint64_t cluster = 0;
   MapVersion map_version = 0;
   WallMs saved_at = 0;
