@@ -366,6 +366,26 @@ void DonorsWaitForTheNewMembersDisks(Story& s) {
   s.See("GET k", "kept");
 }
 
+// The new members' disks are in trouble for long enough to raise their alarms.
+template <FakeFolder::Health kHealth>
+void DonorsOutwaitTroubledDisks(Story& s) {
+  s.See("SET k kept", "+OK");
+  LetTheDisksCatchUp(s);
+  auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  SetHealthOfMembersDisks(s, kHealth);
+  s.See("SET other x", "+OK");
+  s.RunFor(2s);
+  bulk.Lift();
+  s.RunFor(5s);
+  Expect(!s.tablet().IsSettled(), "the donors have let go");
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
+  s.AwaitSettled();
+  CrashEveryServer(s);
+  Recover(s);
+  s.See("GET k", "kept");
+}
+
 // Each life writes to the disks, but no client can.
 void ARestartDoesNotMakeOldCopiesLookFresh(Story& s) {
   s.See("SET k kept", "+OK");
@@ -484,6 +504,8 @@ std::vector<Script> DiskStories() {
        AnOldEtcdIsNoticedHoweverFarItHasCounted},
       {"another-clusters-disk-is-no-donor", AnotherClustersDiskIsNoDonor},
       {"donors-wait-for-the-new-members-disks", DonorsWaitForTheNewMembersDisks},
+      {"donors-outwait-hung-disks", DonorsOutwaitTroubledDisks<FakeFolder::Health::kHung>},
+      {"donors-outwait-failing-disks", DonorsOutwaitTroubledDisks<FakeFolder::Health::kFailing>},
       {"old-files-outlive-a-failure", OldFilesOutliveAFailure},
       {"a-restart-does-not-make-old-copies-look-fresh", ARestartDoesNotMakeOldCopiesLookFresh},
       {"a-bad-disk-costs-requests-nothing", ABadDiskCostsRequestsNothing},

@@ -78,8 +78,9 @@ void Saver::OnAdvanced(const Copy& copy) {
   if (Follows(copy)) stream_.Add(item::Advanced{NameOf(copy), copy.installed, copy.through});
 }
 
-void Saver::OnCompleted(const Copy& copy) {
-  if (!Planted("disk.forgets_pulled_records")) completed_.push_back(NameOf(copy));
+void Saver::OnCompleted(const Copy& copy, bool by_pulling) {
+  if (Planted("disk.forgets_pulled_records")) return;
+  completed_.push_back({NameOf(copy), context_.clock.Now(), by_pulling});
 }
 
 void Saver::OnDropped(const Copy& copy) {
@@ -120,7 +121,7 @@ void Saver::BeginSweep(const Copy& copy) {
 
 void Saver::Work() {
   if (!sweep_) {
-    const Copy* next = Find(completed_.empty() ? images_.front().copy : completed_.front());
+    const Copy* next = Find(completed_.empty() ? images_.front().copy : completed_.front().copy);
     if (next == nullptr) return completed_.pop_front();
     BeginSweep(*next);
   }
@@ -140,7 +141,7 @@ void Saver::Work() {
   if (!last) return;
 
   const Sweep sweep = *std::exchange(sweep_, std::nullopt);
-  if (!completed_.empty() && completed_.front() == NameOf(*copy)) completed_.pop_front();
+  if (!completed_.empty() && completed_.front().copy == NameOf(*copy)) completed_.pop_front();
   if (copy->saved.run != sweep.image.run) caught_up_at_ = stream_.position();
   FinishImage(*copy, sweep.image);
   if (copy->IsComplete()) slots_.FreeOlderThan(*copy);
@@ -171,6 +172,11 @@ void Saver::OnBlocksLost() {
   keeps_everything_ = !Planted("disk.removes_files_after_a_failure");
   std::ranges::fill(complete_from_, kNever);
   ForgetReplacedImages();
+}
+
+Duration Saver::LongestWaitForASweep() const {
+  const auto first = std::ranges::find(completed_, true, &Completed::by_pulling);
+  return first == completed_.end() ? Duration{} : context_.clock.Now() - first->at;
 }
 
 bool Saver::HasSaved(SlotRange slots) const {

@@ -22,7 +22,7 @@ class Saver final : public CopyWatcher {
   void OnStarted(Copy& copy) override;
   void OnApplied(const Copy& copy, const Entry& entry) override;
   void OnAdvanced(const Copy& copy) override;
-  void OnCompleted(const Copy& copy) override;
+  void OnCompleted(const Copy& copy, bool by_pulling) override;
   void OnDropped(const Copy& copy) override;
 
   // Lets the sweep go on for that many bytes.
@@ -43,6 +43,8 @@ class Saver final : public CopyWatcher {
   bool IsExact() const { return stream_.run() != 0 && !IsCatchingUp() && completed_.empty(); }
   // Whether complete copies of them all are synced.
   bool HasSaved(SlotRange slots) const;
+  // For how long a copy has been complete in memory only.
+  Duration LongestWaitForASweep() const;
   size_t StreamBytes() const { return stream_.position() - needed_from_; }
 
  private:
@@ -52,6 +54,11 @@ class Saver final : public CopyWatcher {
     // A stream that has fallen behind stands still, so the position alone does not tell an image
     // that was never written from the one that makes up for it.
     uint64_t run;
+  };
+  struct Completed {
+    CopyName copy;
+    Instant at;
+    bool by_pulling;
   };
   struct Sweep {
     Image image;
@@ -76,7 +83,7 @@ class Saver final : public CopyWatcher {
   // Oldest first; at least one for each copy, and the first is some copy's latest.
   std::deque<Image> images_;
   // Copies that have become complete since their image. Pulled records are not logged.
-  std::deque<CopyName> completed_;
+  std::deque<Completed> completed_;
   std::optional<Sweep> sweep_;
   // By slot: where the stream first has a complete image of the newest copy.
   std::vector<StreamPosition> complete_from_;

@@ -18,6 +18,9 @@ constexpr Duration kSweepBeat = 2ms;
 constexpr size_t kSweepBytesPerBeat = 400 * 1000;
 constexpr size_t kSweepBytesPerBeatWhileFilling = 50 * 1000;
 
+// A disk without an alarm must lack no more than about the last second.
+constexpr Duration kUnsweptAlarm = 1500ms;
+
 constexpr Duration kClosingPatience = 20s;
 constexpr int kClosingFailuresMax = 3;
 
@@ -213,12 +216,17 @@ DiskStatus ShardDisk::Status() {
   status_.trouble = Trouble();
   status_.state = IsClosed() ? DiskState::kClosed : DiskState::kOpen;
   status_.bytes = saver_.StreamBytes();
-  return status_;
+  DiskStatus status = status_;
+  // It is no trouble, which would refuse a shutdown: the disk works, and a stop waits for it.
+  if (saver_.LongestWaitForASweep() >= kUnsweptAlarm) {
+    status.complaints.emplace_back("the disk has yet to save some copies that were pulled");
+  }
+  return status;
 }
 
 OnDisk ShardDisk::StateOf(SlotRange slots) const {
-  if (!stream_.Trouble(context_.clock.Now()).empty()) return OnDisk::kNo;
-  return saver_.HasSaved(slots) ? OnDisk::kYes : OnDisk::kSoon;
+  if (stream_.IsFailing()) return OnDisk::kNo;
+  return IsWorking() && saver_.HasSaved(slots) ? OnDisk::kYes : OnDisk::kSoon;
 }
 
 }  // namespace gimbal

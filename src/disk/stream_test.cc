@@ -345,6 +345,14 @@ TEST_F(StreamTest, ADiskIsBehindUntilItsNewSweepsAreSynced) {
   EXPECT_FALSE(saver_.IsBehindOnDisk());
 }
 
+TEST_F(StreamTest, APulledCopyCountsAsWaitingUntilItIsSwept) {
+  slots_.StartCopy(kSlots, Version{1}).Extend(Version{});
+  around_.now += 2s;
+  EXPECT_EQ(saver_.LongestWaitForASweep(), 2s);
+  Run(1);
+  EXPECT_EQ(saver_.LongestWaitForASweep(), 0s);
+}
+
 TEST_F(StreamTest, CopiesStartedWhileBehindAreWrittenBeforeItCountsAsExact) {
   Run(2000, /*disk_runs=*/false);
   slots_.StartCopy(kSlots, Version{1});

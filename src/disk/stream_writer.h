@@ -55,6 +55,7 @@ class StreamWriter {
   bool Poll(Instant now);
   // Only a write can show that a failing disk works again, so this makes an empty one if need be.
   void RetryIfFailing();
+  bool IsFailing() const { return !failure_.empty(); }
   // Empty unless the disk is failing or slow.
   std::string Trouble(Instant now) const;
 

@@ -34,7 +34,7 @@ struct DiskStatus {
   uint64_t bytes = 0;
   // Why the disk is not up to date; empty if it is.
   std::string trouble;
-  // Damaged and foreign files, found at the start.
+  // Alarms that are no obstacle to a shutdown, such as damaged and foreign files.
   std::vector<std::string> complaints;
 
   // The rest is about what was loaded: the map under which it was last written to, and the time up
@@ -63,7 +63,8 @@ inline bool IsAheadOf(const DiskStatus& disk, const ClusterMap& map) {
          std::ranges::any_of(disk.holdings, is_ahead);
 }
 
-// Whether a member's disk has complete copies of a tablet's slots.
+// Whether a member's disk has complete copies of a tablet's slots. A slow one will have them
+// soon; kNo is for one that is failing, or for none.
 enum class OnDisk : uint8_t { kNo, kSoon, kYes };
 
 }  // namespace gimbal

@@ -13,6 +13,25 @@ bool ReportsComplete(const Context& context, NodeId member, const Tablet& tablet
   return status != nullptr && status->slots_incomplete == 0;
 }
 
+// Null unless the shard is heard and has a disk.
+const DiskStatus* DiskOf(const Context& context, NodeId node) {
+  const Report* report = context.reports.Latest(node);
+  if (report == nullptr || !context.reports.Hears(node.server)) return nullptr;
+  return report->disk.state == DiskState::kNone ? nullptr : &report->disk;
+}
+
+// Whether settling would drop the tablet from a disk that works, while a member's may be mended.
+bool HasABetterDiskOnADonor(const Context& context, const Tablet& tablet) {
+  const auto has_disk = [&](NodeId member) { return DiskOf(context, member) != nullptr; };
+  const auto is_better = [&](NodeId donor) {
+    const DiskStatus* disk = DiskOf(context, donor);
+    return !Includes(tablet.members, donor) && disk != nullptr &&
+           !disk->trouble.starts_with(kDiskIsFailing);
+  };
+  return std::ranges::any_of(tablet.members, has_disk) &&
+         std::ranges::any_of(tablet.donors, is_better);
+}
+
 // Otherwise a loss of power could find the slots on no disk at all.
 bool AwaitsADisk(const Context& context, const Tablet& tablet) {
   const auto any = [&](OnDisk state) {
@@ -21,7 +40,8 @@ bool AwaitsADisk(const Context& context, const Tablet& tablet) {
       return status != nullptr && status->on_disk == state;
     });
   };
-  return !tablet.donors.empty() && any(OnDisk::kSoon) && !any(OnDisk::kYes) &&
+  return !tablet.donors.empty() && !any(OnDisk::kYes) &&
+         (any(OnDisk::kSoon) || HasABetterDiskOnADonor(context, tablet)) &&
          !Planted("coordinator.settles_before_saved");
 }
 

@@ -31,7 +31,7 @@ void Copy::Extend(Version new_since) {
   since = std::min(since, new_since);
   if (!IsComplete()) return;
   records->KeepTombstones(false);
-  if (watcher != nullptr) watcher->OnCompleted(*this);
+  if (watcher != nullptr) watcher->OnCompleted(*this, /*by_pulling=*/true);
 }
 
 void Copy::Apply(const Entry& entry, TabletEvents& events) {

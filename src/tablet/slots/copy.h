@@ -31,7 +31,8 @@ class CopyWatcher {
   virtual void OnApplied(const Copy& copy, const Entry& entry) = 0;
   // `installed` or `through` has changed.
   virtual void OnAdvanced(const Copy& copy) = 0;
-  virtual void OnCompleted(const Copy& copy) = 0;
+  // Unless `by_pulling`, the watcher has been told of all that the copy holds.
+  virtual void OnCompleted(const Copy& copy, bool by_pulling) = 0;
   // It has left the table.
   virtual void OnDropped(const Copy& copy) = 0;
 };

@@ -91,7 +91,7 @@ bool SlotTable::FoldIntoOlder(Slot slot, bool after_loss) {
   older.promises = nullptr;
   NoteAdopted(older);
   FreeIf(slots_[slot].copy, [id = newer.id](const Copy& copy) { return copy.id == id; });
-  if (watcher_ != nullptr) watcher_->OnCompleted(older);
+  if (watcher_ != nullptr) watcher_->OnCompleted(older, /*by_pulling=*/false);
   return true;
 }
 
