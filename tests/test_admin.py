@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import shutil
 import signal
 import socket
 import time
@@ -118,6 +119,18 @@ def test_etcds_history_is_compacted(new_cluster):
 
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(etcd, ["put"] * 2000))
+    wait_until(lambda: b"compacted" in etcd("range", revision=2), "the compaction")
+
+    # An emptied etcd counts from the start, under a coordinator that has compacted further.
+    def revision():
+        return int(json.loads(etcd("range"))["header"]["revision"])
+
+    cluster["etcd1"].kill()
+    shutil.rmtree(cluster.folder / "etcd1")
+    cluster["etcd1"].start()
+    wait_until(lambda: "emptied" in cluster.gimbal("status").stderr, "the coordinator to notice")
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(etcd, ["put"] * (2000 - revision())))
     wait_until(lambda: b"compacted" in etcd("range", revision=2), "the compaction")
 
 

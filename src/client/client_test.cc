@@ -29,6 +29,10 @@ extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* h
     for (int i = 0; i < 20'000 && !dns_answers; ++i) usleep(1000);
     host = dns_answers ? "127.0.0.1" : "";
   }
+  if (std::string_view(host) == "brief.test" && (hints->ai_flags & AI_NUMERICHOST) == 0) {
+    usleep(20'000);
+    host = "127.0.0.1";
+  }
   const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
   return real(host, port, hints, found);
 }
@@ -64,6 +68,17 @@ TEST_F(ClientTest, ASlowLookUpOfANameHoldsUpOnlyTheRequestsForThatHost) {
   dns_answers = true;
   RunUntil([&] { return !redirected.empty(); });
   EXPECT_EQ(redirected, "1");
+}
+
+TEST_F(ClientTest, ACallerThatPollsSeldomStillConnectsByName) {
+  SetStockOwner(0);
+  Client client({.seeds = {fmt::format("brief.test:{}", shards_[0].port())}});
+  for (int polls = 0; polls < 20 && shards_[0].connections() == 0; ++polls) {
+    client.Poll(0ms);
+    std::this_thread::sleep_for(600ms);  // The answer goes stale.
+    shards_[0].Serve(map_);
+  }
+  EXPECT_GT(shards_[0].connections(), 0);
 }
 
 TEST_F(ClientTest, ARedirectedReadGoesToAnOldBackupAndAWriteToTheNewOwner) {

@@ -45,8 +45,12 @@ class FakeShard {
     return std::ranges::count(connections_, false, &Connection::closed);
   }
 
-  void Kill() {
+  void DropConnections() {
     for (const Connection& connection : std::exchange(connections_, {})) close(connection.socket);
+  }
+
+  void Kill() {
+    DropConnections();
     close(std::exchange(listener_, -1));
   }
 
@@ -54,6 +58,7 @@ class FakeShard {
   void Serve(const std::string& map) {
     for (int socket; (socket = accept4(listener_, nullptr, nullptr, SOCK_NONBLOCK)) >= 0;) {
       connections_.push_back({socket});
+      ++accepted;
     }
     for (Connection& connection : connections_) {
       char buffer[4096];
@@ -63,7 +68,7 @@ class FakeShard {
       }
       connection.closed |= read == 0;
       for (RespValue words; const size_t size = ReadResp(connection.input, words).size;) {
-        Answer(connection, words, map);
+        if (!connection.refused) Answer(connection, words, own_map.empty() ? map : own_map);
         connection.input.erase(0, size);
       }
       if (connection.output.ends_with(kHangUp)) {
@@ -80,6 +85,10 @@ class FakeShard {
   std::deque<std::string> script;
   std::string usual;
   bool paused = false;
+  int cluster = 0;
+  // If not empty, it is given in place of the map that all the shards have.
+  std::string own_map;
+  size_t accepted = 0;
   // If not, it is a server of an older release.
   bool multiplexes = true;
   // Its clock is this far ahead of the client's. Without one, it is of an older release.
@@ -95,6 +104,7 @@ class FakeShard {
     std::string input;
     std::string output;
     bool closed = false;
+    bool refused = false;
     // Of the next request, once it is multiplexed.
     std::optional<int> number;
     Instant deadline = Instant::max();
@@ -104,6 +114,12 @@ class FakeShard {
     if (words.elements.back().text == "MULTIPLEX") {
       connection.output += multiplexes ? "+OK\r\n" : "-ERR unknown subcommand\r\n";
       if (multiplexes) connection.number = 0;
+      return;
+    }
+    if (words.elements.size() == 3 && words.elements[1].text == "CLUSTER") {
+      connection.refused = words.elements[2].text != std::to_string(cluster);
+      connection.output +=
+          connection.refused ? "-WRONGCLUSTER\r\n" : fmt::format(":{}\r\n", cluster);
       return;
     }
     const bool is_deadline = words.elements.size() > 1 && words.elements[1].text == "DEADLINE";

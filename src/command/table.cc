@@ -271,13 +271,19 @@ constexpr Command kCluster[] = {
     Node("cluster|myid", 2, h::ClusterMyId, "Returns this node's id.", "It changes at each start."),
     Node("cluster|keyslot key", 3, h::ClusterKeySlot, "Returns the key's slot."),
     Family("gimbal", "Serves Gimbal's own client and tests."),
-    Node(
-        "gimbal|map [known]", -2, h::GimbalMap,
-        "Returns [version, [[first, last, epoch, [[host, port, filling]...], reached]...], "
-        "[[host, first port, shards]...]]. The tablets list live members only, the owner first. "
-        "`reached` is a version that the log has come to, or 0 while the tablet changes hands. "
-        "The last list has the live servers. If the version is `known`, it returns only [version].",
-        kOwn),
+    Node("gimbal|cluster [tag]", -2, h::GimbalCluster,
+         "Returns a number that tells this cluster from others, or 0 from a server that has no map "
+         "yet. If `tag` is given and is not this cluster's, it answers WRONGCLUSTER, runs nothing "
+         "that follows, and closes the connection.",
+         kOwn),
+    Node("gimbal|map [known]", -2, h::GimbalMap,
+         "Returns [version, [[first, last, epoch, [[host, port, filling]...], reached]...], "
+         "[[host, first port, shards]...], tag]. The tablets list live members only, the owner "
+         "first. "
+         "`reached` is a version that the log has come to, or 0 while the tablet changes hands. "
+         "The last list has the live servers, and `tag` is as from GIMBAL CLUSTER. If the version "
+         "is `known`, it returns only [version].",
+         kOwn),
     Node("gimbal|multiplex", 2, h::GimbalMultiplex,
          "Lets the connection reach every shard of the server. Later requests have no order, and "
          "each reply follows an integer: the number of its request, counted from 0. Only commands "

@@ -1,6 +1,7 @@
 #include "proxy/worker.h"
 
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
@@ -54,7 +55,11 @@ void Worker::Stop() {
 
 // The requests of all connections that are read in one turn leave together, one message a server.
 void Worker::Turn() {
+  const uint64_t cluster_changes = cluster_.counters().cluster_changes;
   cluster_.Poll();
+  if (cluster_.counters().cluster_changes != cluster_changes) {
+    spdlog::warn("the cluster does not answer, and --servers leads to another; going on with that");
+  }
   FinishConnectionsTurns();
   std::erase_if(orphans_, [](const auto& session) { return !session->HasRequestsInFlight(); });
   if (leave_by_) has_left_ = connections_.empty() || loop_.Now() >= *leave_by_;

@@ -67,6 +67,11 @@ void Pipeline::Open() {
   if (std::exchange(opened_, true)) return;
   const Instant now = Reactor::Now();
   for (const std::string& command : remote_.greeting()) SendAside(command, now);
+  if (remote_.cluster() != 0) {
+    std::string demand;
+    AppendCommand({"GIMBAL", "CLUSTER", std::to_string(remote_.cluster())}, demand);
+    Queue(nullptr, Kind::kCluster, demand, now);
+  }
   if (remote_.IsWholeServer()) Queue(nullptr, Kind::kMultiplex, kMultiplex, now);
   if (remote_.sets_deadlines()) AskForClock(now);
   FlushSoon();
@@ -237,6 +242,11 @@ bool Pipeline::Deliver(std::string_view& input, Duration age) {
     if (status == RespRead::Status::kMalformed) return false;
     if (status == RespRead::Status::kIncomplete) break;
     const Attempt& attempt = awaited_[index];
+    // A server of an older release answers with another error, and cannot be told from ours.
+    if (attempt.kind == Kind::kCluster && reply_.text.starts_with("WRONGCLUSTER")) {
+      refusal_ = remote_.address() + ": " + std::string(reply_.text);
+      return false;
+    }
     if (index >= overtaken_ && attempt.IsTimed() && !timed_sent) timed_sent = attempt.sent;
     OnAnswered(index, now);
   }
@@ -315,8 +325,10 @@ void Pipeline::Reset() {
 }
 
 void Pipeline::Fail() {
-  const bool sent = wrote_;
-  remote_.NoteBroken(tls_ == nullptr ? "" : tls_->error());
+  // A server that refuses the connection runs nothing that was sent on it.
+  const bool sent = wrote_ && refusal_.empty();
+  if (refusal_.empty() && tls_ != nullptr) refusal_ = tls_->error();
+  remote_.NoteBroken(std::exchange(refusal_, {}));
   Reset();
   for (const HeldWrite& held : std::exchange(held_, {})) {
     held.request->owner.OnBroken(*held.request, remote_, /*sent=*/false);

@@ -49,7 +49,7 @@ class Pipeline final : Reactor::Socket {
   Instant busy_since() const { return awaited_.empty() ? Instant::max() : awaited_.front().sent; }
 
  private:
-  enum class Kind : uint8_t { kRead, kPing, kMultiplex, kClock, kOther, kAnswered };
+  enum class Kind : uint8_t { kRead, kPing, kCluster, kMultiplex, kClock, kOther, kAnswered };
 
   struct Attempt {
     Request* request;  // Null for an aside.
@@ -112,6 +112,8 @@ class Pipeline final : Reactor::Socket {
   std::string output_;
   std::string encrypted_;
   std::string partial_reply_;
+  // What the server said if it is not of the client's cluster.
+  std::string refusal_;
   RespValue reply_;
   // From the oldest that is unanswered, in the order sent.
   std::deque<Attempt> awaited_;

@@ -71,21 +71,23 @@ Remote::Remote(Reactor& reactor, const RemoteSettings& settings, Resolver& resol
                        for (const auto& pipeline : pipelines_) pipeline->FlushSoon();
                      }),
       opening_(reactor, [this] { OpenNext(); }),
-      closing_(reactor, [this] {
-        for (const auto& pipeline : pipelines_) pipeline->CloseIfIdle();
-      }) {}
+      closing_(reactor,
+               [this] {
+                 for (const auto& pipeline : pipelines_) pipeline->CloseIfIdle();
+               }),
+      reconnecting_(reactor, [this] { AbandonConnections(); }) {}
 
 void Remote::SetServer(Remote& server) {
   if (std::exchange(server_, &server) != nullptr || pipelines_.empty()) return;
   opening_.Cancel();
   opened_ = pipelines_.size();
   // Later, since the map that names the server may be a reply on one of them.
-  closing_.Set(Reactor::Now());
+  CloseIdleSoon();
 }
 
 void Remote::Open() {
   if (!pipelines_.empty()) return;
-  for (size_t i = 0; i < std::max<size_t>(settings_.connections, 1); ++i) {
+  for (size_t i = 0; i < (IsSeed() ? 1 : std::max<size_t>(settings_.connections, 1)); ++i) {
     pipelines_.push_back(std::make_unique<Pipeline>(reactor_, *this, i));
   }
   OpenNext();
@@ -134,19 +136,24 @@ std::optional<int> Remote::Connect(size_t pipeline) {
   Endpoint endpoint = place_.endpoint;
   if (IsWholeServer()) endpoint.port += (place_.first_choice + pipeline) % place_.ports;
   const bool known = resolver_.Find(endpoint).has_value();
-  const std::optional<Duration> waited = resolver_.LookingUpFor(endpoint);
-  if (waited && (!known || *waited < kLookUpPatience)) {
-    look_up_alarm_.SetNoLaterThan(Reactor::Now() + kLookUpPoll);
-    return std::nullopt;
+  if (const std::optional<Duration> running = resolver_.LookingUpFor(endpoint)) {
+    // If the caller polls seldom, each answer is stale when it is seen and a new look-up begins.
+    const Instant now = Reactor::Now();
+    if (!look_up_began_) look_up_began_ = now - *running;
+    if (!known || now - *look_up_began_ < kLookUpPatience) {
+      look_up_alarm_.SetNoLaterThan(now + kLookUpPoll);
+      return std::nullopt;
+    }
   }
+  look_up_began_.reset();
   // Again, since the look-up may have ended in between.
   const std::optional<Address> address = resolver_.Find(endpoint);
   return address ? ConnectTo(*address, settings_.is_timed) : -1;
 }
 
-void Remote::NoteBroken(std::string tls_error) {
+void Remote::NoteBroken(std::string refusal) {
   const Instant now = Reactor::Now();
-  tls_error_ = std::move(tls_error);
+  refusal_ = std::move(refusal);
   speed_.NoteBroken(now);
   down_until_ = now + kReconnectPause;
   multiplexes_ = true;
@@ -156,22 +163,39 @@ Remotes::Remotes(Reactor& reactor, RemoteSettings settings)
     : reactor_(reactor),
       settings_(std::move(settings)),
       first_choice_(NextFirstChoice()),
-      turn_(std::random_device()()) {}
+      current_(std::random_device()()),
+      seeds_(std::random_device()()) {}
 
 Remote* Remotes::Find(std::optional<HostAndPort> address) {
   return !address || address->host.empty() ? nullptr : &FindOrAdd(*address, 0);
 }
 
-bool Remotes::AddServer(std::optional<HostAndPort> first, int64_t shards) {
+bool Remotes::AddServer(std::optional<HostAndPort> first, int64_t shards,
+                        std::vector<Remote*>& listed) {
   if (Find(first) == nullptr || shards < 1 || shards > kShardsMax ||
       first->port + shards - 1 > UINT16_MAX) {
     return false;
   }
   Remote& server = FindOrAdd(*first, static_cast<uint16_t>(shards));
   for (int64_t i = 0; i < shards; ++i) {
-    FindOrAdd({first->host, static_cast<uint16_t>(first->port + i)}, 0).SetServer(server);
+    listed.push_back(&FindOrAdd({first->host, static_cast<uint16_t>(first->port + i)}, 0));
+    listed.back()->SetServer(server);
   }
   return true;
+}
+
+bool Remotes::AddSeed(std::optional<HostAndPort> address) {
+  if (!address || address->host.empty()) return false;
+  Remote::Place place{.endpoint = {std::string(address->host), address->port}, .is_seed = true};
+  seeds_.all.push_back(&all_.emplace_back(reactor_, settings_, resolver_, std::move(place),
+                                          static_cast<uint32_t>(all_.size())));
+  return true;
+}
+
+void Remotes::SetCluster(int64_t tag) {
+  const int64_t before = std::exchange(settings_.cluster, tag);
+  if (before == 0 || before == tag) return;
+  for (const auto& [place, remote] : by_place_) remote->ReconnectSoon();
 }
 
 void Remotes::AfterFork() {
@@ -185,7 +209,6 @@ Remote& Remotes::FindOrAdd(HostAndPort address, uint16_t ports) {
     Remote::Place place{{std::string(address.host), address.port}, ports, first_choice_};
     remote = &all_.emplace_back(reactor_, settings_, resolver_, std::move(place),
                                 static_cast<uint32_t>(all_.size()));
-    if (ports == 0) shards_.push_back(remote);
   }
   return *remote;
 }

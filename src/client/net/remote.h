@@ -21,6 +21,8 @@ struct RemoteSettings {
   std::vector<std::string> greeting;  // Commands that start every connection.
   TlsContext tls;
   size_t connections = 1;
+  // The tag of the client's cluster, which each new connection demands; 0 while it is not known.
+  int64_t cluster = 0;
   // Whether Speed is worth the cost of having the kernel stamp the replies.
   bool is_timed = false;
   // See SendWindow.
@@ -40,6 +42,8 @@ class Remote {
     Endpoint endpoint;
     uint16_t ports = 0;
     size_t first_choice = 0;
+    // A seed is asked only for the map, at its own address, whichever cluster it belongs to.
+    bool is_seed = false;
   };
 
   Remote(Reactor& reactor, const RemoteSettings& settings, Resolver& resolver, Place place,
@@ -48,6 +52,7 @@ class Remote {
   // Small, and different for each remote of a client.
   uint32_t id() const { return id_; }
   bool IsWholeServer() const { return place_.ports > 0; }
+  bool IsSeed() const { return place_.is_seed; }
   // Where to send requests for this shard that need no order: to its server, if that is known and
   // can multiplex.
   Remote& Preferred() { return server_ != nullptr && server_->multiplexes_ ? *server_ : *this; }
@@ -55,6 +60,9 @@ class Remote {
   void SetServer(Remote& server);
   // Connects ahead of need, since a handshake would hurt most during a move or a failure.
   void Open();
+  // These take effect from the reactor, so they may be called with a reply in hand.
+  void CloseIdleSoon() { closing_.Set(Reactor::Now()); }
+  void ReconnectSoon() { reconnecting_.Set(Reactor::Now()); }
   // As if they had broken.
   void AbandonConnections();
 
@@ -73,17 +81,18 @@ class Remote {
   // the host's name is being looked up, and then has them flushed again.
   std::optional<int> Connect(size_t pipeline);
   const std::vector<std::string>& greeting() const { return settings_.greeting; }
+  int64_t cluster() const { return IsSeed() ? 0 : settings_.cluster; }
   bool gathers() const { return settings_.gathers; }
   bool sets_deadlines() const { return settings_.sets_deadlines; }
   bool is_timed() const { return settings_.is_timed; }
   void NoteMultiplexed(bool agreed) { multiplexes_ = agreed; }
-  void NoteBroken(std::string tls_error);
+  void NoteBroken(std::string refusal);
   std::unique_ptr<TlsSession> StartTls() const { return settings_.tls.Dial(place_.endpoint.host); }
   std::string address() const {
     return place_.endpoint.host + ":" + std::to_string(place_.endpoint.port);
   }
-  // Of the connection that broke last.
-  const std::string& tls_error() const { return tls_error_; }
+  // Why the connection that broke last was refused, by TLS or as another cluster's, if it was.
+  const std::string& refusal() const { return refusal_; }
 
  private:
   Pipeline& PickLeastStuck();
@@ -108,29 +117,50 @@ class Remote {
   Reactor::Alarm look_up_alarm_;
   Reactor::Alarm opening_;
   Reactor::Alarm closing_;
-  std::string tls_error_;
+  Reactor::Alarm reconnecting_;
+  // Of the look-up that a connection is waiting for.
+  std::optional<Instant> look_up_began_;
+  std::string refusal_;
+};
+
+// Remotes that are asked for the map in turn.
+class Rota {
+ public:
+  // `turn` should be random, so that clients do not all ask the same one.
+  explicit Rota(size_t turn) : turn_(turn) {}
+
+  // Null if there are none.
+  Remote* Next() { return all.empty() ? nullptr : &all[turn_++ % all.size()]->Preferred(); }
+
+  std::vector<Remote*> all;
+
+ private:
+  size_t turn_;
 };
 
 // Every shard and server that a client has heard of. They are never forgotten, so pointers to them
-// last.
+// last; but one that has left the map is not dialled again, since anybody may have its address.
 class Remotes {
  public:
   Remotes(Reactor& reactor, RemoteSettings settings);
 
   // The shard at this address; null if the address cannot be one.
   Remote* Find(std::optional<HostAndPort> address);
-  // Notes that a server's shards listen on `shards` ports, from this one up. Returns false if that
-  // cannot be.
-  bool AddServer(std::optional<HostAndPort> first, int64_t shards);
+  // Notes that a server's shards listen on `shards` ports, from this one up, and adds them to
+  // `listed`. Returns false if that cannot be.
+  bool AddServer(std::optional<HostAndPort> first, int64_t shards, std::vector<Remote*>& listed);
+  bool AddSeed(std::optional<HostAndPort> address);
+
+  int64_t cluster() const { return settings_.cluster; }
+  // Ends the connections that were made for another.
+  void SetCluster(int64_t tag);
 
   // In the child of a fork(), gives up the connections and look-ups that are the parent's.
   void AfterFork();
 
-  // Each shard's Preferred() in turn; null if there are none.
-  Remote* Next() {
-    return shards_.empty() ? nullptr : &shards_[turn_++ % shards_.size()]->Preferred();
-  }
-  size_t size() const { return shards_.size(); }
+  // The shards of the latest map.
+  Rota& current() { return current_; }
+  Rota& seeds() { return seeds_; }
 
  private:
   Remote& FindOrAdd(HostAndPort address, uint16_t ports);
@@ -139,10 +169,10 @@ class Remotes {
   RemoteSettings settings_;
   Resolver resolver_;
   std::deque<Remote> all_;
-  std::vector<Remote*> shards_;
   std::map<std::tuple<uint16_t, uint16_t, std::string>, Remote*> by_place_;
   const size_t first_choice_;
-  size_t turn_;  // Starts at random, so that clients do not all ask the same shard for the map.
+  Rota current_;
+  Rota seeds_;
 };
 
 }  // namespace gimbal::client

@@ -73,8 +73,9 @@ class GimbalPolicy final : public RoutingPolicy {
     }
   }
 
-  bool LoadMap(const RespValue& reply, Remotes& remotes, SlotRoutes& routes) const override {
-    return routes.LoadGimbalMap(reply, remotes);
+  bool LoadMap(const RespValue& reply, Remotes& remotes, SlotRoutes& routes,
+               bool may_start_afresh) const override {
+    return routes.LoadGimbalMap(reply, remotes, may_start_afresh);
   }
 
   Duration MapLifetime(const SlotRoutes& routes) override {

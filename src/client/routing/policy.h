@@ -22,7 +22,9 @@ class RoutingPolicy {
   // Encodes a request for the map, for `source`, which may be null.
   virtual void AskForMap(const Remote* source, const SlotRoutes& routes,
                          std::string& out) const = 0;
-  virtual bool LoadMap(const RespValue& reply, Remotes& remotes, SlotRoutes& routes) const = 0;
+  // See SlotRoutes::LoadGimbalMap().
+  virtual bool LoadMap(const RespValue& reply, Remotes& remotes, SlotRoutes& routes,
+                       bool may_start_afresh) const = 0;
   // How soon to load the map again though nothing went wrong.
   virtual Duration MapLifetime(const SlotRoutes& routes) = 0;
 

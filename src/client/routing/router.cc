@@ -1,6 +1,7 @@
 #include "client/routing/router.h"
 
 #include <algorithm>
+#include <array>
 #include <span>
 #include <stdexcept>
 #include <utility>
@@ -21,6 +22,12 @@ constexpr int kPromptRedirectsMax = 5;
 constexpr Duration kMapIntervalInTrouble = 20ms;
 // A map that is slower than this shows in the servers' silence, and is asked for elsewhere.
 constexpr Duration kMapSourcePatience = 5ms;
+// While the servers of the map do not answer, one attempt in this many goes to a seed.
+constexpr int kMapAttemptsPerSeed = 4;
+// A seed's address can pass to another cluster too, so its own cluster has this long to answer.
+constexpr Duration kStartAfreshAfter = 1s;
+// Shards learn of a new map at different moments, so a short run of redirects proves nothing.
+constexpr int kRetriesBeforeReconnecting = 8;
 constexpr Duration kMapPoll = 1ms;
 // A request's buffer is kept for the next one, unless it is this large.
 constexpr size_t kKeptBytesMax = 16 * 1024;
@@ -48,7 +55,7 @@ Router::Router(Reactor& reactor, Options options)
       map_alarm_(reactor, [this] { LoadMap(); }) {
   if (options_.seeds.empty()) throw std::invalid_argument("the client needs at least one seed");
   for (const std::string& seed : options_.seeds) {
-    if (remotes_.Find(ReadAddress(seed)) == nullptr) {
+    if (!remotes_.AddSeed(ReadAddress(seed))) {
       throw std::invalid_argument("the seed '" + seed + "' is not of the form host:port");
     }
   }
@@ -148,12 +155,11 @@ void Router::OnAlarm(Request& request) {
 
 void Router::OnReply(Request& request, Remote& from, const RespValue& reply, Duration round_trip) {
   if (request.IsRead()) policy_->OnReadAnswered(round_trip);
+  if (from.IsSeed() && (ready() || reply.type == RespValue::Type::kArray)) from.CloseIdleSoon();
   if (!StillWanted(request, from)) return;
   if (reply.type == RespValue::Type::kError && HandleError(request, from, reply.text)) return;
   if (request.verb != Verb::kLoadMap) return Finish(request, request.Interpret(reply));
-  if (policy_->LoadMap(reply, remotes_, routes_)) {
-    return Finish(request, {.outcome = Outcome::kOk});
-  }
+  if (TakeMap(reply, from)) return Finish(request, {.outcome = Outcome::kOk});
   last_trouble_ = reply.text.empty() ? "the server has no current map" : reply.text;
   Retry(request, &from, 0ns);
 }
@@ -162,7 +168,7 @@ void Router::OnBroken(Request& request, Remote& from, bool sent) {
   if (!StillWanted(request, from)) return;
   last_trouble_ = sent ? "the connection to " + from.address() + " broke"
                        : from.address() + " could not be reached";
-  if (!from.tls_error().empty()) last_trouble_ = from.tls_error();
+  if (!from.refusal().empty()) last_trouble_ = from.refusal();
   request.progress.maybe_applied |= sent;
   Retry(request, &from, 0ns);
 }
@@ -193,6 +199,11 @@ void Router::Redirect(Request& request, Remote& from, std::string_view error) {
   if (target == nullptr || now >= request.deadline ||
       ++request.progress.redirects > kPromptRedirectsMax) {
     request.progress.redirects = 0;
+    // It keeps naming the address that was dialled, so the name led to another server.
+    const bool names_itself =
+        target != nullptr && (target == &from || &target->Preferred() == &from);
+    if (names_itself && request.progress.retries >= kRetriesBeforeReconnecting)
+      from.ReconnectSoon();
     last_trouble_ = error;
     return Retry(request, &from, 0ns);
   }
@@ -248,21 +259,36 @@ void Router::LoadMapWithin(Duration of_last_load) {
 void Router::LoadMap() {
   loading_map_ = true;
   map_asked_at_ = Reactor::Now();
+  map_attempts_ = 0;
   ++counters_.map_loads;
   StartBatch();
   Dispatch(Start({.verb = Verb::kLoadMap, .timeout = kTimeoutMax}, map_asked_at_), map_asked_at_);
   StartBatch();
 }
 
+bool Router::TakeMap(const RespValue& reply, Remote& from) {
+  const bool may_start_afresh =
+      from.IsSeed() && Reactor::Now() - map_asked_at_ >= kStartAfreshAfter;
+  const int64_t cluster = remotes_.cluster();
+  if (!policy_->LoadMap(reply, remotes_, routes_, may_start_afresh)) return false;
+  counters_.cluster_changes += cluster != 0 && cluster != remotes_.cluster();
+  return true;
+}
+
 Remote* Router::ChooseMapSource(const Request& request, Instant now) {
-  Remote* fallback = nullptr;
-  for (size_t tried = 0; tried < remotes_.size(); ++tried) {
-    Remote* candidate = remotes_.Next();
-    if (request.Awaits(candidate)) continue;
-    if (!candidate->Unresponsive(now, kMapSourcePatience)) return candidate;
-    fallback = candidate;
+  std::array rotas{&remotes_.current(), &remotes_.seeds()};
+  if (++map_attempts_ % kMapAttemptsPerSeed == 0) std::swap(rotas[0], rotas[1]);
+  for (Rota* rota : rotas) {
+    Remote* fallback = nullptr;
+    for (size_t tried = 0; tried < rota->all.size(); ++tried) {
+      Remote* candidate = rota->Next();
+      if (request.Awaits(candidate)) continue;
+      if (!candidate->Unresponsive(now, kMapSourcePatience)) return candidate;
+      fallback = candidate;
+    }
+    if (fallback != nullptr) return fallback;
   }
-  return fallback;
+  return nullptr;
 }
 
 }  // namespace gimbal::client

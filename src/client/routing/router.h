@@ -52,6 +52,7 @@ class Router final : Request::Owner, Reactor::Socket {
 
   void LoadMapWithin(Duration of_last_load);
   void LoadMap();
+  bool TakeMap(const RespValue& reply, Remote& from);
   Remote* ChooseMapSource(const Request& request, Instant now);
 
   Reactor& reactor_;
@@ -71,6 +72,8 @@ class Router final : Request::Owner, Reactor::Socket {
   Reactor::Alarm map_alarm_;
   bool loading_map_ = false;
   Instant map_asked_at_;
+  // Of the load in progress.
+  int map_attempts_ = 0;
 };
 
 }  // namespace gimbal::client

@@ -4,13 +4,6 @@
 #include <utility>
 
 namespace gimbal::client {
-namespace {
-
-// Servers learn a new map within moments of each other. If they keep giving an older one, the
-// cluster was made anew and counts from the start.
-constexpr int kOlderMapsIgnoredMax = 8;
-
-}  // namespace
 
 // Stock clients leave the replicas alone.
 bool SlotRoutes::LoadClusterSlots(const RespValue& reply, Remotes& remotes) {
@@ -18,24 +11,26 @@ bool SlotRoutes::LoadClusterSlots(const RespValue& reply, Remotes& remotes) {
   for (const auto& [slots, nodes] : ReadClusterSlots(reply)) {
     Remote* owner = remotes.Find(nodes.front());
     if (owner == nullptr) return false;
-    owner->Open();
     entries.push_back({slots, {{owner, owner, true}}});
   }
-  return Replace(std::move(entries));
+  return Replace(std::move(entries), {}, remotes);
 }
 
 // [version, [[first, last, epoch, [[host, port, filling], ...], reached], ...],
-//  [[host, first port, shards], ...]]. Older servers leave out the last list.
+//  [[host, first port, shards], ...], cluster]. Older servers leave out the last one or two.
 // A server that was told the version that it has replies only [version].
-bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Remotes& remotes) {
+bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Remotes& remotes, bool may_start_afresh) {
   if (reply.elements.size() == 1) return reply.elements[0].integer == exact_version();
   if (reply.elements.size() < 2) return false;
   const int64_t version = reply.elements[0].integer;
-  if (version < version_ && ++older_in_a_row_ <= kOlderMapsIgnoredMax) return false;
+  const int64_t cluster = reply.elements.size() > 3 ? reply.elements[3].integer : remotes.cluster();
+  const bool is_foreign = remotes.cluster() != 0 && cluster != remotes.cluster();
+  if ((is_foreign || version < version_) && !may_start_afresh) return false;
+  std::vector<Remote*> listed;
   if (reply.elements.size() > 2) {
     for (const RespValue& server : reply.elements[2].elements) {
       if (server.elements.size() < 3 ||
-          !remotes.AddServer(ReadAddress(server), server.elements[2].integer)) {
+          !remotes.AddServer(ReadAddress(server), server.elements[2].integer, listed)) {
         return false;
       }
     }
@@ -55,31 +50,39 @@ bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Remotes& remotes) {
     for (const RespValue& member : fields[3].elements) {
       Remote* shard = member.elements.size() < 3 ? nullptr : remotes.Find(ReadAddress(member));
       if (shard == nullptr) return false;
-      shard->Preferred().Open();
       entry.route.push_back({shard, &shard->Preferred(), member.elements[2].integer == 0});
       filling |= !entry.route.back().complete;
     }
   }
-  if (!Replace(std::move(entries))) return false;
+  if (entries.empty() || entries.size() > kSlotCount) return false;
+  // First, since the connections that are opened demand it.
+  remotes.SetCluster(cluster);
+  Replace(std::move(entries), std::move(listed), remotes);
   version_ = version;
   is_exact_ = true;
-  older_in_a_row_ = 0;
   filling_ = filling;
   changing_ = changing;
   return true;
 }
 
-bool SlotRoutes::Replace(std::vector<Entry> entries) {
+bool SlotRoutes::Replace(std::vector<Entry> entries, std::vector<Remote*> listed,
+                         Remotes& remotes) {
   if (entries.empty() || entries.size() > kSlotCount) return false;
   routes_.resize(1);
   reached_ = {0};
   route_of_slot_.fill(0);
+  const bool lists_members = listed.empty();
   for (Entry& entry : entries) {
+    for (const RouteMember& member : entry.route) {
+      member.remote->Open();
+      if (lists_members) listed.push_back(member.shard);
+    }
     std::fill(route_of_slot_.begin() + entry.slots.first,
               route_of_slot_.begin() + entry.slots.last + 1, static_cast<uint16_t>(routes_.size()));
     routes_.push_back(std::move(entry.route));
     reached_.push_back(entry.reached);
   }
+  remotes.current().all = std::move(listed);
   return true;
 }
 

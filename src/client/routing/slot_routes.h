@@ -26,9 +26,10 @@ class SlotRoutes {
  public:
   using Route = std::vector<RouteMember>;
 
-  // Each returns false, and changes nothing, if the reply is not a map or is an older one.
+  // Each returns false, and changes nothing, if the reply is not a map. So does the second for an
+  // older map or another cluster's, unless the client `may_start_afresh`.
   bool LoadClusterSlots(const RespValue& reply, Remotes& remotes);
-  bool LoadGimbalMap(const RespValue& reply, Remotes& remotes);
+  bool LoadGimbalMap(const RespValue& reply, Remotes& remotes, bool may_start_afresh = false);
 
   // Empty if nobody is known to hold the slot.
   std::span<RouteMember> Of(Slot slot) { return routes_[route_of_slot_[slot]]; }
@@ -55,13 +56,13 @@ class SlotRoutes {
     uint64_t reached = 0;
   };
 
-  bool Replace(std::vector<Entry> entries);
+  // `listed` has the shards that may be asked for the next map. If it is empty, the members are.
+  bool Replace(std::vector<Entry> entries, std::vector<Remote*> listed, Remotes& remotes);
 
   std::vector<Route> routes_{1};   // The first is empty.
   std::vector<uint64_t> reached_;  // By route; the later ones may have none.
   std::array<uint16_t, kSlotCount> route_of_slot_{};
   int64_t version_ = 0;
-  int older_in_a_row_ = 0;
   bool is_exact_ = false;
   bool filling_ = false;
   bool changing_ = false;

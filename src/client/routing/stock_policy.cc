@@ -27,7 +27,8 @@ class StockPolicy final : public RoutingPolicy {
     AppendCommand({"CLUSTER", "SLOTS"}, out);
   }
 
-  bool LoadMap(const RespValue& reply, Remotes& remotes, SlotRoutes& routes) const override {
+  bool LoadMap(const RespValue& reply, Remotes& remotes, SlotRoutes& routes,
+               bool /*may_start_afresh*/) const override {
     return routes.LoadClusterSlots(reply, remotes);
   }
 

@@ -67,6 +67,18 @@ void GimbalMap(NodeCall& call) {
   call.map_replies.Write(Kind::kGimbal, call.reply);
 }
 
+void GimbalCluster(NodeCall& call) {
+  if (call.args.size() > 3) return call.reply.Error(kSyntaxError);
+  const int64_t tag = call.map_replies.ClusterTag();
+  if (call.args.size() == 2 || (tag != 0 && ParseInteger(call.args[2]) == tag)) {
+    return call.reply.Integer(tag);
+  }
+  // The requests that follow are meant for that cluster, so none of them may run here.
+  call.client.quit = true;
+  call.reply.Error(tag == 0 ? "WRONGCLUSTER this server has no map yet"
+                            : "WRONGCLUSTER this server belongs to another cluster");
+}
+
 void ClusterMyId(NodeCall& call) {
   call.reply.Bulk(ClientNodeId(call.node.Self(), call.client.role));
 }

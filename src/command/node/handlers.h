@@ -18,7 +18,7 @@ NodeHandler GimbalMultiplex, GimbalDeadline;
 
 // cluster.cc
 NodeHandler ClusterSlots, ClusterShards, ClusterNodes, ClusterInfo, ClusterMyId, ClusterKeySlot;
-NodeHandler GimbalMap, GimbalDigest;
+NodeHandler GimbalCluster, GimbalMap, GimbalDigest;
 
 // server.cc
 NodeHandler Info, ConfigGet, ShowRole;

@@ -6,6 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "base/keyed_hash.h"
+
 namespace gimbal {
 namespace {
 
@@ -173,7 +175,7 @@ void WriteInfo(const NodeView& node, Reply& reply) {
 
 void WriteGimbalMap(const NodeView& node, Reply& reply) {
   const ClusterMap& map = node.Map();
-  reply.Array(3);
+  reply.Array(4);  // MapReplies::Write() adds the cluster's tag.
   reply.Integer(static_cast<int64_t>(map.version()));
   reply.Array(map.tablets().size());
   for (const Tablet& tablet : map.tablets()) {
@@ -217,6 +219,14 @@ uint16_t PortOfRole(const ServerInfo& server, uint16_t shard, Role role) {
   return role == Role::kBackup ? server.PeerPort(shard) : server.ClientPort(shard);
 }
 
+// It must not give the cluster's number away, and must fit in a double, as versions do.
+int64_t MapReplies::ClusterTag() {
+  if (const ClusterMap& map = node_.Map(); tag_ == 0 && !map.tablets().empty()) {
+    tag_ = static_cast<int64_t>(HashWith(StretchSecret(map.cluster()), "tag") >> 11 | 1);
+  }
+  return tag_;
+}
+
 void MapReplies::Write(Kind kind, Reply& reply) {
   const ClusterMap& map = node_.Map();
   const auto index = static_cast<size_t>(kind);
@@ -225,6 +235,7 @@ void MapReplies::Write(Kind kind, Reply& reply) {
     cached = {map.cluster(), map.version()};
     Reply fresh(cached.resp, reply.protocol());
     kWriters[index](node_, fresh);
+    if (kind == Kind::kGimbal) fresh.Integer(ClusterTag());
   }
   reply.Raw(cached.resp);
 }

@@ -29,6 +29,8 @@ class MapReplies {
   explicit MapReplies(const NodeView& node) : node_(node) {}
 
   void Write(Kind kind, Reply& reply);
+  // By which clients tell this cluster from others. It is 0 while the map has no tablets.
+  int64_t ClusterTag();
 
  private:
   struct Cached {
@@ -38,6 +40,8 @@ class MapReplies {
   };
 
   const NodeView& node_;
+  // A map that has tablets never changes its cluster.
+  int64_t tag_ = 0;
   // By kind, then RESP2 and RESP3.
   std::array<std::array<Cached, 2>, static_cast<size_t>(Kind::kCount)> cache_;
 };

@@ -110,6 +110,15 @@ TEST_F(MapRepliesTest, GimbalMapIsNotSentAgainToAClientThatKnowsIt) {
   EXPECT_EQ(node_("gimbal map 1" + version), whole);
 }
 
+TEST_F(MapRepliesTest, GimbalClusterGivesTheMapsTagAndRefusesAnother) {
+  const std::string reply = node_("gimbal cluster");
+  EXPECT_NE(reply, ":0\r\n");
+  EXPECT_NE(reply, ":9\r\n") << "the cluster's number is a secret";
+  EXPECT_TRUE(node_("gimbal map").ends_with(reply));
+  EXPECT_EQ(node_("gimbal cluster " + reply.substr(1, reply.size() - 3)), reply);
+  EXPECT_THAT(node_("gimbal cluster 9"), HasSubstr("-WRONGCLUSTER"));
+}
+
 TEST_F(MapRepliesTest, DigestsAreHexOrNil) {
   EXPECT_EQ(node_("gimbal digest 10 11"), "*2\r\n$16\r\n000000000000000a\r\n$-1\r\n");
   EXPECT_THAT(node_("gimbal digest 0 16384"), HasSubstr("out of range"));

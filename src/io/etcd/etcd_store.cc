@@ -91,6 +91,8 @@ TxnOutcome EtcdStore::CommitNow(const MetaTxn& txn) {
 
 // A failure needs no repeat: someone else has compacted further, or the next round will.
 void EtcdStore::CompactIfDue() {
+  // An etcd that was emptied or put back from a snapshot counts from there again.
+  if (revision_ < compacted_) compacted_ = 0;
   if (revision_ < compacted_ + 2 * kRevisionsKept) return;
   compacted_ = revision_ - kRevisionsKept;
   gateway_.Call("/v3/kv/compaction", {{"revision", std::to_string(compacted_)}}).IgnoreError();

@@ -166,10 +166,23 @@ void Courier::AddSeed(const Endpoint& endpoint) {
   seeds.insert(seeds.begin() + place, endpoint);
 }
 
+// The address of a server that has left may have passed to another cluster.
+absl::Status Courier::CheckCluster(const Endpoint& endpoint, Link& link) {
+  const auto reply = link.Call({"GIMBAL", "CLUSTER"});
+  // A server of an older release cannot say.
+  if (!reply.ok() || (*reply)->type != RespValue::Type::kInteger) return reply.status();
+  const int64_t tag = (*reply)->integer;
+  if (tag == 0) return absl::UnavailableError(endpoint.ToString() + " knows of no tablets");
+  if (cluster_ == 0) cluster_ = tag;
+  if (cluster_ == tag) return absl::OkStatus();
+  return absl::UnavailableError(endpoint.ToString() + " belongs to another cluster");
+}
+
 absl::StatusOr<Link*> Courier::LinkTo(const Endpoint& endpoint) {
   if (const auto found = links_.find(endpoint); found != links_.end()) return &found->second;
   auto link = Link::Open(endpoint, options_.login);
   if (!link.ok()) return link.status();
+  if (absl::Status ours = CheckCluster(endpoint, *link); !ours.ok()) return ours;
   return &links_.emplace(endpoint, *std::move(link)).first->second;
 }
 

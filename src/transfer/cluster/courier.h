@@ -54,10 +54,13 @@ class Courier {
   absl::Status Collect(const Endpoint& from, const std::vector<Slot>& slots, absl::Status sent);
   absl::Status LearnOwners();
   void AddSeed(const Endpoint& endpoint);
+  absl::Status CheckCluster(const Endpoint& endpoint, Link& link);
   absl::StatusOr<Link*> LinkTo(const Endpoint& endpoint);
 
   CourierOptions options_;
   OnReply on_reply_;
+  // The tag of the first server that gave one.
+  int64_t cluster_ = 0;
   std::map<Endpoint, Link> links_;
   // By slot, as indexes into `owners_`.
   std::vector<size_t> owner_of_;

@@ -118,6 +118,8 @@ struct Counters {
   uint64_t retries = 0;    // After TRYAGAIN, UNCERTAIN, CLUSTERDOWN or a broken connection.
   uint64_t hedges = 0;     // Sent to another server while the first had not answered.
   uint64_t map_loads = 0;
+  // Its cluster had stopped answering, and a seed led it to another.
+  uint64_t cluster_changes = 0;
 };
 
 // An asynchronous, pipelined client for one thread. Calls only queue requests; Poll() sends them

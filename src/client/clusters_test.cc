@@ -1,0 +1,115 @@
+// Whom the client asks for the map, and whose map it believes, when addresses change hands.
+
+#include "client/client_testing.h"
+
+namespace gimbal::client {
+namespace {
+
+using testing::IsEmpty;
+
+class ClustersTest : public ClientTest {
+ protected:
+  // The shards become the servers of that cluster, and the first owns every slot.
+  void Form(int cluster, int version, const std::vector<int>& servers, int threads = 1) {
+    std::string map = fmt::format(
+        "*4\r\n:{}\r\n*1\r\n*5\r\n:0\r\n:16383\r\n:1\r\n*1\r\n*3\r\n$9\r\n127.0.0.1\r\n:{}\r\n:"
+        "0\r\n"
+        ":1\r\n*{}\r\n",
+        version, shards_[servers[0]].port(), servers.size());
+    for (const int server : servers) {
+      map +=
+          fmt::format("*3\r\n$9\r\n127.0.0.1\r\n:{}\r\n:{}\r\n", shards_[server].port(), threads);
+    }
+    for (const int server : servers) {
+      shards_[server].cluster = cluster;
+      shards_[server].own_map = map + fmt::format(":{}\r\n", cluster);
+    }
+  }
+
+  // Each refusal makes the client ask for the map.
+  void LoadMapsByWayOf(int owner, uint64_t count) {
+    const uint64_t loads = client_->counters().map_loads + count;
+    RunUntil([&] {
+      shards_[owner].script = {"-TRYAGAIN 1\r\n"};
+      Get();
+      return client_->counters().map_loads >= loads;
+    });
+  }
+};
+
+TEST_F(ClustersTest, NothingRunsAtAnAddressThatHasPassedToAnotherCluster) {
+  Form(7, 10, {1, 0});
+  Connect();
+  EXPECT_EQ(Get(), "1");
+  shards_[1].DropConnections();
+  shards_[1].received.clear();
+  Form(8, 99, {1});
+  const size_t accepted = shards_[1].accepted;
+  ASSERT_TRUE(client_->Get("k", Keep()));
+  RunUntil([&] { return answer_ || shards_[1].accepted > accepted + 2; });
+  EXPECT_THAT(shards_[1].received, IsEmpty());
+
+  Form(7, 11, {0});
+  EXPECT_EQ(Await(true).value, "0");
+  EXPECT_EQ(client_->counters().cluster_changes, 0);
+}
+
+// It would be sent the password, and would delay the next map if it were silent.
+TEST_F(ClustersTest, AServerThatHasLeftTheMapIsNotDialledAgain) {
+  Form(7, 10, {0, 1});
+  Connect();
+  Form(7, 11, {0});
+  shards_[1].own_map = shards_[0].own_map;
+  LoadMapsByWayOf(0, 3);
+  shards_[1].DropConnections();
+  const size_t accepted = shards_[1].accepted;
+  LoadMapsByWayOf(0, 20);
+  EXPECT_EQ(shards_[1].accepted, accepted);
+}
+
+TEST_F(ClustersTest, OnlyASeedLeadsToAnOlderMap) {
+  Form(7, 10, {1, 0});
+  Connect();
+  shards_[0].Kill();
+  Form(7, 9, {2, 1});
+  shards_[1].script = {"-TRYAGAIN 1\r\n"};
+  const uint64_t retries = client_->counters().retries + 30;
+  RunUntil([&] { return Get() != "1" || client_->counters().retries >= retries; });
+  EXPECT_THAT(shards_[2].received, IsEmpty());
+}
+
+TEST_F(ClustersTest, ASeedLeadsToAnotherClusterOnceTheOldOneIsGone) {
+  Form(7, 10, {1, 0});
+  Connect();
+  shards_[0].DropConnections();
+  shards_[1].Kill();
+  Form(8, 2, {2, 0});
+  EXPECT_EQ(Get(), "2");
+  EXPECT_EQ(client_->counters().cluster_changes, 1);
+}
+
+// Clients take a server's ports in turn, so one of two dials the second, where nobody listens.
+TEST_F(ClustersTest, ASeedIsAskedAtItsOwnPortAfterItHasLostThreads) {
+  for (int clients = 0; clients < 2; ++clients) {
+    Form(7, 10, {0}, /*threads=*/2);
+    Connect();
+    Form(7, 11, {0});
+    EXPECT_EQ(Get(), "0");
+  }
+}
+
+// The name of the owner led to another server when it was looked up.
+TEST_F(ClustersTest, AConnectionThatKeepsRedirectingToItselfIsMadeAgain) {
+  Form(7, 10, {1, 0});
+  Connect();
+  EXPECT_EQ(Get(), "1");
+  const size_t accepted = shards_[1].accepted;
+  shards_[1].usual = Redirect("MOVED", 1);
+  ASSERT_TRUE(client_->Set("k", "v", Keep()));
+  RunUntil([&] { return shards_[1].accepted > accepted; });
+  shards_[1].usual = ":9\r\n";
+  EXPECT_EQ(Await(true).version, 9);
+}
+
+}  // namespace
+}  // namespace gimbal::client
