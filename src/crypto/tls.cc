@@ -67,6 +67,33 @@ void ParseExtensionsOfTheTrusted(SSL_CTX* context) {
   }
 }
 
+size_t ExtensionBytes(SSL* ssl, unsigned type) {
+  const unsigned char* bytes = nullptr;
+  size_t size = 0;
+  return SSL_client_hello_get0_ext(ssl, type, &bytes, &size) == 1 ? size : 0;
+}
+
+// OpenSSL compares the lists of a client's hello with each other, in quadratic time, and that comes
+// before anybody has logged in. So this looks at their lengths first.
+int RefuseLongHello(SSL* ssl, int* alert, void* /*unused*/) {
+  // Of a list of two-byte numbers. Real clients name fewer than 200 ciphers, and far fewer groups.
+  constexpr size_t kListBytesMax = 2 * 256;
+  // Room for several post-quantum key shares.
+  constexpr size_t kExtensionBytesMax = 8192;
+  const unsigned char* ciphers = nullptr;
+  bool fits = SSL_client_hello_get0_ciphers(ssl, &ciphers) <= kListBytesMax;
+  for (const unsigned type : {TLSEXT_TYPE_supported_groups, TLSEXT_TYPE_signature_algorithms,
+                              TLSEXT_TYPE_signature_algorithms_cert}) {
+    fits &= ExtensionBytes(ssl, type) <= kListBytesMax;
+  }
+  for (const unsigned type : {TLSEXT_TYPE_key_share, TLSEXT_TYPE_psk, TLSEXT_TYPE_status_request}) {
+    fits &= ExtensionBytes(ssl, type) <= kExtensionBytesMax;
+  }
+  if (fits) return SSL_CLIENT_HELLO_SUCCESS;
+  *alert = SSL_AD_ILLEGAL_PARAMETER;
+  return SSL_CLIENT_HELLO_ERROR;
+}
+
 // Returns the file that could not be used, if any.
 std::string Load(SSL_CTX* context, const TlsFiles& files) {
   if (!files.ca.empty() && SSL_CTX_load_verify_file(context, files.ca.c_str()) != 1) {
@@ -186,6 +213,9 @@ TlsContext::TlsContext(const TlsFiles& files)
   shared_->context.reset(context, SSL_CTX_free);
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");
+  // The client chooses the group, and one key in the largest of the others takes a long time.
+  SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384");
+  SSL_CTX_set_client_hello_cb(context, RefuseLongHello, nullptr);
   // Connections last long, so resuming them would save little.
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
