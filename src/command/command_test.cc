@@ -197,6 +197,13 @@ TEST(Connection, HelloSwitchesProtocolOnlyIfAllOfItIsGood) {
   EXPECT_EQ(node("get k\nclient getname"), "_\r\n$2\r\nme\r\n");
 }
 
+TEST(Connection, HelloTakesEachOptionOnce) {
+  FakeNode node;
+  EXPECT_THAT(node("hello 2 auth default a auth default a"), StartsWith("-ERR Syntax error"));
+  EXPECT_THAT(node("hello 2 setname a setname b"), StartsWith("-ERR Syntax error"));
+  EXPECT_THAT(node("hello 2 setname a auth default a"), StartsWith("*14\r\n"));
+}
+
 TEST(Server, InfoGivesTheSectionsAskedFor) {
   FakeNode node;
   EXPECT_EQ(node("info CLUSTER"), "$30\r\n# Cluster\r\ncluster_enabled:1\r\n\r\n");

@@ -5,6 +5,7 @@
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/check.h"
@@ -27,6 +28,10 @@ std::array<unsigned char, SHA256_DIGEST_LENGTH> Digest(std::string_view text) {
 }  // namespace
 
 bool SecretsMatch(std::string_view given, std::string_view expected) {
+  // It may be megabytes long. One byte more than the secret is enough to tell them apart, and the
+  // floor keeps the length of any usual secret from showing in the time taken.
+  constexpr size_t kComparedBytesMin = 256;
+  given = given.substr(0, std::max(expected.size() + 1, kComparedBytesMin));
   return CRYPTO_memcmp(Digest(given).data(), Digest(expected).data(), SHA256_DIGEST_LENGTH) == 0;
 }
 

@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 #include "command/arguments.h"
 #include "command/node/handlers.h"
@@ -37,13 +39,17 @@ bool SetName(std::string_view name, NodeCall& call) {
 // Returns false, and writes the error, if the user may not come in.
 bool Authenticate(std::string_view name, std::string_view password, NodeCall& call) {
   if (call.users.empty() && name == kDefaultUser) return true;
+  bool is_listed = false;
   for (const User& user : call.users) {
-    // The password first, so that the time taken does not tell which names exist.
-    if (!SecretsMatch(password, user.password) || name != user.name) continue;
+    if (name != user.name) continue;
+    is_listed = true;
+    if (!SecretsMatch(password, user.password)) continue;
     call.client.rights = user.rights;
     call.client.user = std::make_unique<const User>(user);
     return true;
   }
+  // So that the time taken does not tell which names exist.
+  if (!is_listed) std::ignore = SecretsMatch(password, "");
   call.client.quit |= ++call.client.wrong_passwords >= kWrongPasswordsMax;
   call.reply.Error("WRONGPASS invalid username-password pair or user is disabled.");
   return false;
@@ -51,11 +57,15 @@ bool Authenticate(std::string_view name, std::string_view password, NodeCall& ca
 
 bool ApplyHelloOptions(NodeCall& call) {
   const Args args = call.args;
+  // Each is taken once, since nothing meters their work.
+  bool has_auth = false;
+  bool has_name = false;
   for (size_t i = 2; i < args.size();) {
-    if (IsWord(args[i], "auth") && i + 2 < args.size()) {
+    if (IsWord(args[i], "auth") && i + 2 < args.size() && !std::exchange(has_auth, true)) {
       if (!Authenticate(args[i + 1], args[i + 2], call)) return false;
       i += 3;
-    } else if (IsWord(args[i], "setname") && i + 1 < args.size()) {
+    } else if (IsWord(args[i], "setname") && i + 1 < args.size() &&
+               !std::exchange(has_name, true)) {
       if (!SetName(args[i + 1], call)) return false;
       i += 2;
     } else {
