@@ -36,7 +36,14 @@ Multiplexer::Multiplexer(SessionServices& services, Owner& owner, RequestDeadlin
 
 Multiplexer::~Multiplexer() {
   address_->closed = true;
+  services_.forwarded_unanswered -= unanswered_;
   if (!IsIdle()) services_.pool.AnnounceClosing();
+}
+
+bool Multiplexer::IsFull() const {
+  const bool is_crowded = services_.forwarded_unanswered >= kUnansweredOfShardMax;
+  return costly_ || unanswered_ >= (is_crowded ? kUnansweredAssured : kUnansweredMax) ||
+         bytes_ >= kUnansweredBytesMax;
 }
 
 void Multiplexer::Dispatch(Args args, ClientState& client) {
@@ -103,6 +110,7 @@ void Multiplexer::Forward(uint16_t shard, uint64_t number, const Call& call, Arg
   request->is_alone = IsIdle();
   request->bytes = kForwardedBytes + request->args.MemoryBytes();
   ++unanswered_;
+  ++services_.forwarded_unanswered;
   bytes_ += request->bytes;
   address_->bytes_unsent.store(owner_.Output().size(), std::memory_order_relaxed);
   services_.pool.Send(shard, std::move(request));
@@ -110,6 +118,7 @@ void Multiplexer::Forward(uint16_t shard, uint64_t number, const Call& call, Arg
 
 void Multiplexer::OnAnswered(ForwardedRequest& request) {
   --unanswered_;
+  --services_.forwarded_unanswered;
   if (costly_ == request.number) costly_.reset();
   bytes_ -= request.bytes;
   if (request.reply.starts_with('-') && services_.clock.Now() >= request.deadline) {

@@ -45,9 +45,7 @@ class Multiplexer {
   void OnAnswered(ForwardedRequest& request);
 
   // While it is, no more requests may be dispatched.
-  bool IsFull() const {
-    return costly_ || unanswered_ >= kUnansweredMax || bytes_ >= kUnansweredBytesMax;
-  }
+  bool IsFull() const;
   bool IsIdle() const { return unanswered_ == 0; }
   size_t MemoryBytes() const { return sizeof(Multiplexer) + sizeof(ReturnAddress) + bytes_; }
 
@@ -56,6 +54,11 @@ class Multiplexer {
   // requests keep the connection's other requests waiting.
   static constexpr size_t kUnansweredMax = 4096;
   static constexpr size_t kUnansweredBytesMax = size_t{8} * 1024 * 1024;
+  // Requests are forwarded far faster than costly ones run, and those that time out or lose their
+  // connections together are dropped in one turn. So once a shard's connections have as many
+  // unanswered as a waitlist holds, each may have only a few.
+  static constexpr size_t kUnansweredOfShardMax = 65536;
+  static constexpr size_t kUnansweredAssured = 16;
 
   uint16_t ShardFor(const Route& route) const;
   // Returns whether it has appended the reply.

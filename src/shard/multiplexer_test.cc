@@ -1,5 +1,7 @@
 // Multiplexed connections, and the requests that they forward to another shard.
 
+#include <ctime>
+
 #include "shard/serving_testing.h"
 
 namespace gimbal {
@@ -82,6 +84,23 @@ TEST_F(ServingTest, ClosingAMultiplexedConnectionDropsItsWaitingRequests) {
   CloseAll();
   Turn();
   EXPECT_EQ(RequestsWaiting(), 0);
+}
+
+TEST_F(ServingTest, ACrowdOfMultiplexedConnectionsHasOnlySoManyRequestsUnanswered) {
+  backups_acknowledge_ = false;
+  std::vector<Client*> crowd;
+  while (crowd.size() < 40) crowd.push_back(&Multiplex(""));
+  const Client& lone = Multiplex("");
+  const size_t idle_bytes = lone.MemoryBytes();
+  Client& measured = Multiplex("SETRANGE k 999999 x\r\n");
+  const size_t bytes_each = measured.MemoryBytes() - idle_bytes;
+  for (Client* client : crowd) client->Send(Repeat("SETRANGE k 999999 x\r\n", 4000));
+  Turns(300);
+  size_t bytes = 0;
+  for (const Client* client : crowd) bytes += client->MemoryBytes() - idle_bytes;
+  EXPECT_GT(bytes / bytes_each, 30'000);
+  EXPECT_LT(bytes / bytes_each, 70'000);
+  EXPECT_TRUE(measured.MayBeRead());
 }
 
 TEST_F(ServingTest, CostlyMultiplexedReadsRunOnlyAsTheirRepliesAreTaken) {
@@ -229,6 +248,32 @@ TEST(RunQueue, UnreadRepliesDoNotShutNewInputOut) {
     hoarder.memory.Reclaim(hoarder.now += 1ms);
   }
   EXPECT_EQ(turns_that_may_read, 5);
+}
+
+// Each removal once searched the whole lane, which stalled a shard when many connections closed.
+TEST(RunQueue, ATaskLeavesALongLaneAtOnce) {
+  struct Waiting : RunQueue::Task {
+    Waiting() { ShareTurnsWith(""); }
+    void RunSlice() override {}
+  };
+  struct StoppedClock : Clock {
+    Instant Now() const override { return Instant{1h}; }
+    WallMs WallNow() const override { return 1; }
+  } clock;
+  MemoryPool pool{96 * kMiB, MemoryPool::Backing::kHeap};
+  const ClientMemory memory{pool, 1};
+  RunQueue queue{clock, memory};
+  std::vector<Waiting> tasks(200'000);
+  const auto processor_time_to = [&](auto change) {
+    const std::clock_t began = std::clock();
+    for (Waiting& task : tasks) change(task);
+    return std::clock() - began;
+  };
+  const auto to_add =
+      processor_time_to([&](auto& task) { queue.Enqueue(task, RunQueue::Lane::kCostly); });
+  const auto to_remove = processor_time_to([&](auto& task) { queue.Remove(task); });
+  EXPECT_FALSE(queue.HasAny());
+  EXPECT_LT(to_remove, 100 * to_add + CLOCKS_PER_SEC / 10);
 }
 
 }  // namespace

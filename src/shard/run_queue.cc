@@ -7,12 +7,21 @@ namespace gimbal {
 
 void RunQueue::Enqueue(Task& task, Lane lane) {
   if (task.lane_ != nullptr) return;
-  task.lane_ = &lanes_[static_cast<size_t>(lane)];
-  task.lane_->push_back(&task);
+  Lines& lines = lanes_[static_cast<size_t>(lane)];
+  const auto [entry, is_new] = lines.by_connection.try_emplace(task.connection_);
+  if (is_new) entry->second = lines.in_order.insert(lines.in_order.end(), {task.connection_});
+  task.lane_ = &lines;
+  task.line_ = entry->second;
+  task.place_ = task.line_->tasks.insert(task.line_->tasks.end(), &task);
 }
 
 void RunQueue::Remove(Task& task) {
-  if (task.lane_ != nullptr) std::erase(*std::exchange(task.lane_, nullptr), &task);
+  Lines* lines = std::exchange(task.lane_, nullptr);
+  if (lines == nullptr) return;
+  task.line_->tasks.erase(task.place_);
+  if (!task.line_->tasks.empty()) return;
+  lines->by_connection.erase(task.line_->connection);
+  lines->in_order.erase(task.line_);
 }
 
 void RunQueue::BeginTurn() {
@@ -58,22 +67,17 @@ void RunQueue::Restart() {
 }
 
 void RunQueue::Serve(Lane lane) {
-  std::deque<Task*>& tasks = lanes_[static_cast<size_t>(lane)];
-  const void* served_last = nullptr;
-  while (!tasks.empty() && !memory_.IsExceeded() && BeginSlice()) {
-    Task& task = *tasks.front();
-    tasks.pop_front();
-    task.lane_ = nullptr;
-    served_last = task.connection_;
+  std::list<Line>& lines = lanes_[static_cast<size_t>(lane)].in_order;
+  while (!lines.empty() && !memory_.IsExceeded() && BeginSlice()) {
+    Task& task = *lines.front().tasks.front();
+    lines.splice(lines.end(), lines, lines.begin());
+    Remove(task);
     serving_ = true;
     task.RunSlice();
     serving_ = false;
     // A slice that ran nothing still took time.
     Charge({});
   }
-  if (served_last == nullptr) return;
-  std::stable_partition(tasks.begin(), tasks.end(),
-                        [&](const Task* task) { return task->connection_ != served_last; });
 }
 
 }  // namespace gimbal

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <array>
 #include <cstdint>
-#include <deque>
+#include <list>
 
 #include "base/time.h"
 #include "scheduler/scheduler.h"
@@ -31,6 +33,22 @@ class RunQueue {
     kCostly,
   };
 
+  class Task;
+
+ private:
+  // One connection's tasks in one lane, in order of arrival. It is never empty.
+  struct Line {
+    const void* connection = nullptr;
+    std::list<Task*> tasks;
+  };
+  // A lane may have tens of thousands of tasks, so nothing that is done to it looks at them all.
+  struct Lines {
+    // In the order in which they are served, one task each.
+    std::list<Line> in_order;
+    absl::flat_hash_map<const void*, std::list<Line>::iterator> by_connection;
+  };
+
+ public:
   // It is in at most one lane, and must be removed before it is destroyed.
   class Task {
    public:
@@ -44,8 +62,11 @@ class RunQueue {
 
    private:
     friend class RunQueue;
-    const void* connection_ = nullptr;
-    std::deque<Task*>* lane_ = nullptr;
+    const void* connection_ = this;
+    Lines* lane_ = nullptr;
+    // These two hold only while it is in a lane.
+    std::list<Line>::iterator line_;
+    std::list<Task*>::iterator place_;
   };
 
   // It serves no lane while `memory` is exceeded.
@@ -54,7 +75,7 @@ class RunQueue {
   // Does nothing if the task is in a lane already.
   void Enqueue(Task& task, Lane lane);
   void Remove(Task& task);
-  bool Has(Lane lane) const { return !lanes_[static_cast<size_t>(lane)].empty(); }
+  bool Has(Lane lane) const { return !lanes_[static_cast<size_t>(lane)].in_order.empty(); }
   bool HasAny() const { return Has(Lane::kReady) || Has(Lane::kPipelines) || Has(Lane::kCostly); }
 
   // Serves the pipelines and the costly requests. That comes before the shard looks for new input,
@@ -107,7 +128,7 @@ class RunQueue {
   const Clock& clock_;
   const ClientMemory& memory_;
   // Each has at most one entry for each connection, and for each request that was forwarded.
-  std::array<std::deque<Task*>, 3> lanes_;
+  std::array<Lines, 3> lanes_;
   // Of the present budget; the clock is not read until its first slice begins.
   Instant began_ = Instant::max();
   Duration used_{};

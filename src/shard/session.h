@@ -54,6 +54,8 @@ struct SessionServices {
   size_t sessions = 0;
   uint64_t sessions_opened = 0;
   uint64_t requests = 0;
+  // Of all its multiplexed connections together.
+  size_t forwarded_unanswered = 0;
 };
 
 // The shard's side of one client connection. Destroying it disconnects, at any moment.
