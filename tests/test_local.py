@@ -146,3 +146,33 @@ def test_down_does_not_wait_for_servers_without_disks_to_hand_over(tmp_path, por
     assert run_gimbal("local", "up", "--dir", tmp_path, "--port", port, "--servers", 3, "--no-disk").returncode == 0
     assert run_gimbal("local", "down", "--dir", tmp_path).returncode == 0
     assert all("stopping at once" in (tmp_path / name / "log").read_text() for name in ("s1", "s2", "s3"))
+
+
+def open_to_all(path):
+    path.chmod(0o1777)
+
+
+def give_away(path):
+    if os.geteuid() != 0:
+        pytest.skip("only root can give a file to another user")
+    os.chown(path, 65534, 65534, follow_symlinks=False)
+
+
+@pytest.mark.parametrize("spoil, part", [
+    (open_to_all, "above/cluster"), (open_to_all, "above/cluster/s1"), (open_to_all, "above/cluster/s1/pid"),
+    (lambda path: path.chmod(0o777), "above"), (give_away, "above"), (give_away, "above/cluster"),
+    (give_away, "above/cluster/s1"), (give_away, "link")])
+def test_a_folder_that_another_user_could_change_is_refused(tmp_path, port, spoil, part):
+    server = tmp_path / "above/cluster/s1"
+    server.mkdir(parents=True)
+    (tmp_path / "link").symlink_to("above/cluster")
+    (server / "run").write_text("#!/bin/sh\n# Written by `gimbal local up`.\n")
+    (server / "pid").touch()
+    spoil(tmp_path / part)
+    with subprocess.Popen(["sleep", "60"], cwd=server) as bystander:
+        (server / "pid").write_text(str(bystander.pid))
+        results = [up(tmp_path / "link", port), run_gimbal("local", "down", "--dir", tmp_path / "link")]
+        assert bystander.poll() is None
+        bystander.kill()
+    for result in results:
+        assert result.returncode == 1 and str(tmp_path / part) in result.stderr and "their code" in result.stderr

@@ -1,5 +1,6 @@
 #include <absl/strings/match.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <fstream>
@@ -7,6 +8,7 @@
 #include "cli/admin/init.h"
 #include "cli/admin/shutdown.h"
 #include "cli/flags.h"
+#include "cli/local/local_folder.h"
 #include "cli/local/local_plan.h"
 #include "cli/local/local_process.h"
 #include "cli/local/local_secrets.h"
@@ -182,12 +184,12 @@ void PrintWelcome(const Flags& flags, const LocalPlan& plan) {
       "  gimbal status\n"
       "  gimbal local down --dir {1}\n",
       flags.options.servers, flags.dir, flags.options.port, plan.coordinator_list,
-      flags.options.secure ? HowToLogIn(LocalSecrets(fs::absolute(flags.dir))) : "  redis-cli",
+      flags.options.secure ? HowToLogIn(LocalSecrets(flags.dir)) : "  redis-cli",
       flags.options.secure ? "https" : "http", plan.coordinators.front().ToString());
 }
 
 absl::Status Up(Flags flags, const CLI::App& up) {
-  const fs::path dir = fs::absolute(flags.dir);
+  const fs::path dir = flags.dir;
   std::error_code error;
   const bool resumes = fs::exists(dir / kShapeFile, error);
   if (resumes) {
@@ -300,7 +302,14 @@ Action Define(CLI::App& app) {
   down->footer("Example:\n  gimbal local down --dir /tmp/gimbal");
   app.footer(
       "Example:\n  gimbal local up --dir /tmp/gimbal\n  gimbal local down --dir /tmp/gimbal");
-  return [flags, up] { return up->parsed() ? Up(*flags, *up) : Down(*flags); };
+  return [flags, up] {
+    // Nor may others write what is made in the folder.
+    umask(umask(0) | S_IWGRP | S_IWOTH);
+    const auto folder = OwnFolder(flags->dir, /*make=*/up->parsed());
+    if (!folder.ok()) return folder.status();
+    flags->dir = *folder;
+    return up->parsed() ? Up(*flags, *up) : Down(*flags);
+  };
 }
 
 const Subcommand kLocal("local", "Run a whole cluster on this machine: up, down", Define);
