@@ -182,11 +182,25 @@ void SlotStore::Count(const Record& record, int sign) {
 }
 
 size_t SlotStore::Clean(WasteBar bar) {
+  const SlotLog::Victims victims = log_.PickVictims(bar);
+  const size_t cost = MoveSurvivors(victims, {.bytes = victims.live_bytes, .exact = true});
+  if (bar.counts_loose_bytes && !log_.InCleaningPass()) log_.SealHead();
+  return cost;
+}
+
+size_t SlotStore::Pack() {
+  // So that a head is not tiny, even if it settles for a hole of a quarter of this.
+  const size_t cost =
+      MoveSurvivors(log_.PickVictimsToPack(), {.bytes = 4 * SlotLog::kTinySegmentBytes});
+  if (!log_.NeedsPacking()) log_.SealHead();
+  return cost;
+}
+
+size_t SlotStore::MoveSurvivors(const SlotLog::Victims& victims, SlotLog::Outlook outlook) {
   struct Survivor {
     Location at;
     uint32_t hash;
   };
-  const SlotLog::Victims victims = log_.PickVictims(bar);
   absl::InlinedVector<Survivor, SlotLog::kSegmentRecordsMax> survivors;
   for (const uint32_t segment : victims.segments) {
     log_.ForEachAlive(segment, [&](const Record& record, Location at) {
@@ -194,7 +208,6 @@ size_t SlotStore::Clean(WasteBar bar) {
       index_.Prefetch(survivors.back().hash);
     });
   }
-  SlotLog::Outlook outlook{.bytes = victims.live_bytes, .exact = true};
   for (const Survivor& survivor : survivors) {
     IndexEntry* entry = index_.Find(survivor.hash, [&](Location at) { return at == survivor.at; });
     const Record record = log_.Read(survivor.at);
@@ -202,11 +215,10 @@ size_t SlotStore::Clean(WasteBar bar) {
       index_.Erase(entry);
     } else {
       entry->MoveTo(log_.Append(record, outlook));
-      outlook.bytes -= EncodedRecord::SizeOf(record);
+      if (outlook.exact) outlook.bytes -= EncodedRecord::SizeOf(record);
     }
     log_.Kill(survivor.at);
   }
-  if (bar.counts_loose_bytes && !log_.InCleaningPass()) log_.SealHead();
   return survivors.size() + victims.live_bytes / kBytesPerRecordCost;
 }
 

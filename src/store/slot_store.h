@@ -145,6 +145,9 @@ class SlotStore {
   // Returns what that cost, in records.
   size_t Clean(WasteBar bar);
   bool InCleaningPass() const { return log_.InCleaningPass(); }
+  // The same for a few segments that make the table of descriptors too long.
+  size_t Pack();
+  size_t MoveSurvivors(const SlotLog::Victims& victims, SlotLog::Outlook outlook);
 
   // Frees one block. Returns false if there are none left.
   bool FreeSome() { return index_.FreeSome() || log_.FreeSome(); }

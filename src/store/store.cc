@@ -30,6 +30,8 @@ constexpr size_t kNegligibleBudgetShare = 2048;
 // Beyond this, resident memory no longer follows the data, even if the pool has room.
 constexpr double kBloatedShare = 1.0 / 3;
 constexpr size_t kBloatedBytesMin = 4 * kMiB;
+// As much again in descriptors.
+constexpr size_t kBloatedDescriptorsMin = 65536;
 
 // A bound that is rarely reached: on average a write needs a fraction of one.
 constexpr size_t kSlicesPerWriteMax = 8;
@@ -118,7 +120,8 @@ bool Store::HasWork() const { return NextChore() != Chore::kNone; }
 
 bool Store::HasUrgentWork() const {
   const size_t waste = usage_.dead_bytes + (compacting_after_discard_ ? 0 : arena_.HoleBytes());
-  const bool bloated = Excess(waste, kBloatedShare) > kBloatedBytesMin;
+  const bool bloated = Excess(waste, kBloatedShare) > kBloatedBytesMin ||
+                       usage_.excess_descriptors > kBloatedDescriptorsMin;
   return (bloated || IsCrowded(kUrgentWastePerRoom)) && HasWork();
 }
 
@@ -140,6 +143,9 @@ void Store::Work() {
     case Chore::kCompact:
       CompactSlice();
       break;
+    case Chore::kPack:
+      PackSlice();
+      break;
     case Chore::kClean:
       CleanSlice();
       break;
@@ -153,6 +159,7 @@ Store::Chore Store::NextChore() const {
   if (!discarded_.empty() || arena_.CanFreeDeferred()) return Chore::kFree;
   const size_t holes = CanCompact() ? arena_.HoleBytes() : 0;
   if (Excess(holes, kHoleShareMax) > 0) return Chore::kCompact;
+  if (usage_.excess_descriptors > 0) return Chore::kPack;
   if (IsCrowded(kWastePerRoom)) {
     const size_t in_logs = usage_.dead_bytes + usage_.loose_bytes;
     if (holes > in_logs / 2) return Chore::kCompact;
@@ -188,6 +195,18 @@ void Store::FreeSlice() {
 void Store::CompactSlice() {
   for (size_t cost = 0; cost < kCompactedBytesMax && arena_.CanCompact();) {
     cost += arena_.Compact() + kCostOfMovingABlock;
+  }
+}
+
+void Store::PackSlice() {
+  for (size_t cost = 0; cost < kCleanedRecordsMax && usage_.excess_descriptors > 0; ++cost) {
+    packing_hand_ %= slots_.size();
+    SlotStore& slot = *slots_[packing_hand_];
+    if (slot.log_.NeedsPacking()) {
+      cost += slot.Pack() + kCostOfCleaningASlot;
+    } else {
+      ++packing_hand_;
+    }
   }
 }
 

@@ -81,7 +81,7 @@ class Store {
  private:
   friend class SlotStore;
 
-  enum class Chore { kNone, kFree, kCompact, kClean };
+  enum class Chore { kNone, kFree, kCompact, kPack, kClean };
 
   void Forget(SlotStore& slot);
 
@@ -94,6 +94,7 @@ class Store {
 
   void FreeSlice();
   void CompactSlice();
+  void PackSlice();
   void CleanSlice();
 
   MemoryPool& pool_;
@@ -104,6 +105,7 @@ class Store {
   Footprint usage_;
   std::vector<SlotStore*> slots_;
   size_t cleaning_hand_ = 0;
+  size_t packing_hand_ = 0;
   size_t loans_ = 0;
   size_t garbage_published_ = 0;
   size_t writes_ = 0;  // Since WorkUrgently().

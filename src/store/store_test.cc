@@ -38,6 +38,49 @@ TEST(StoreTest, AFullPoolStaysWithinItsBudgetAndComesToRest) {
   EXPECT_GT(pool.Room(), pool.Budget() / 100);
 }
 
+// One slot in which each small key has a segment to itself: a large record that does not fit in the
+// head follows each, and is then replaced.
+class TinySegments : public testing::Test {
+ protected:
+  static constexpr size_t kKeys = 20'000;
+
+  TinySegments() {
+    Version version{};
+    const std::string large(SlotLog::kSegmentBytesMax, 'v');
+    for (size_t i = 0; i < kKeys; ++i) {
+      slot_->Merge({.key = {std::to_string(i)}, .version = version = Next(version)});
+      slot_->Merge({.key = {"large"}, .value = large, .version = version = Next(version)});
+    }
+    slot_->Erase({"large"});
+  }
+
+  MemoryPool pool_{64 * kMiB, Backing::kHeap};
+  Store store_{pool_};
+  std::unique_ptr<SlotStore> slot_ = store_.Create();
+};
+
+TEST_F(TinySegments, TheirDescriptorsAreCountedUntilTheyAreJoined) {
+  EXPECT_GT(pool_.Used(), slot_->MemoryBytes() + kKeys * 48);
+  const uint64_t digest = slot_->Digest();
+  Settle(store_);
+  EXPECT_EQ(slot_->Digest(), digest);
+  EXPECT_LT(pool_.Used(), kKeys * 48);
+}
+
+TEST_F(TinySegments, TheirDescriptorsGoThoughTheLastKeyStays) {
+  for (size_t i = 0; i < kKeys - 1; ++i) slot_->Erase({std::to_string(i)});
+  EXPECT_GT(pool_.Used(), kKeys * 48);
+  Settle(store_);
+  EXPECT_LT(pool_.Used(), 64 * kKiB);
+  EXPECT_TRUE(slot_->Find({std::to_string(kKeys - 1)}).has_value());
+}
+
+TEST_F(TinySegments, NothingIsLeftOfADiscardedSlot) {
+  store_.Discard(std::move(slot_));
+  Settle(store_);
+  EXPECT_EQ(pool_.Used(), 0U);
+}
+
 // Slots, and whether keys are drawn by Zipf.
 class Overwrites : public testing::TestWithParam<std::tuple<size_t, bool>> {};
 INSTANTIATE_TEST_SUITE_P(Shapes, Overwrites,

@@ -1,6 +1,7 @@
 #include "store/log/slot_log.h"
 
 #include <cmath>
+#include <iterator>
 #include <utility>
 
 namespace gimbal {
@@ -11,7 +12,7 @@ namespace {
 constexpr double kHeadScale = 384;
 
 // With the pool this close to full, heads are smaller still; the cleaner joins them up later. Not
-// much smaller, since a slot keeps a descriptor for each of the most segments that it ever had.
+// much smaller, since each has a descriptor.
 constexpr size_t kFrugalRoomShare = 16;
 constexpr size_t kFrugalHeadShare = 32;
 
@@ -20,11 +21,22 @@ constexpr uint16_t kTinySegmentWaste = 24;  // Its header and padding.
 // A look at a segment that is passed over costs at most one cache miss.
 constexpr size_t kSegmentsSeenMax = 64;
 
+// Any slot may have a few descriptors, and one more for each so many bytes of its log. The usual
+// number is left to MemoryPool::Overhead(), and the rest count as used.
+constexpr size_t kDescriptorsFree = 32;
+constexpr size_t kBytesPerUsualDescriptor = 4096;
+constexpr size_t kBytesPerToleratedDescriptor = 512;
+// With its place in one of the two trees.
+constexpr size_t kDescriptorBytes = 64;
+// Packing leaves segments of at least this size on average, and so half the tolerated number.
+constexpr size_t kPackedSegmentBytesMin = 2 * kBytesPerToleratedDescriptor;
+
 }  // namespace
 
 Location SlotLog::Append(const Record& record, Outlook outlook) {
   const auto bytes = static_cast<uint32_t>(EncodedRecord::SizeOf(record));
-  if (bytes > head_room_) OpenHead(bytes, outlook);
+  const bool opens_head = bytes > head_room_;
+  if (opens_head) OpenHead(bytes, outlook);
   Segment& head = segments_[head_];
   const Location at{head_, head.size};
   char* out = head.block.Data() + head.size;
@@ -38,6 +50,7 @@ Location SlotLog::Append(const Record& record, Outlook outlook) {
   account_.Subtract(&Footprint::loose_bytes, bytes);
   if (record.IsTombstone()) CountTombstones(head, bytes);
   if (++head.records == kSegmentRecordsMax) SealHead();
+  if (opens_head) SettleDescriptors();
   return at;
 }
 
@@ -61,6 +74,7 @@ uint32_t SlotLog::AppendSegment(BulkRun::Piece& piece) {
   account_.Add(&Footprint::log_bytes, bytes);
   CountTombstones(segment, piece.tombstone_bytes);
   CoverExpiry(segment, piece.earliest_expiry);
+  SettleDescriptors();
   return number;
 }
 
@@ -136,6 +150,35 @@ SlotLog::Victims SlotLog::PickVictims(WasteBar bar) {
   return victims;
 }
 
+SlotLog::Victims SlotLog::PickVictimsToPack() {
+  SettleDescriptors();
+  if (!NeedsPacking() || !segments_.Back().block) return {};
+  if (packing_hand_ >= packing_end_) {
+    packing_hand_ = 0;
+    packing_end_ = end_;
+  }
+  Victims victims;
+  size_t records = 0;
+  auto next = by_position_.lower_bound(packing_hand_);
+  const auto end = by_position_.lower_bound(packing_end_);
+  for (size_t seen = 0; next != end && seen < kSegmentsSeenMax; ++next, ++seen) {
+    const Segment& segment = segments_[next->second];
+    const bool is_high = next->second >= DescriptorsTolerated() / 2;
+    if (!is_high && segment.size >= kPackedSegmentBytesMin) continue;
+    const size_t live_bytes = segment.size - UsageOf(segment).dead_bytes;
+    records += segment.records;
+    if (!victims.segments.empty() &&
+        (records > kSegmentRecordsMax || victims.live_bytes + live_bytes > kSegmentBytesMax)) {
+      break;
+    }
+    victims.segments.push_back(next->second);
+    victims.live_bytes += live_bytes;
+  }
+  packing_hand_ = next == end ? packing_end_ : next->first;
+  if (!victims.segments.empty() && victims.segments.back() == head_) SealHead();
+  return victims;
+}
+
 void SlotLog::SealHead() {
   if (head_ == kNoSegment) return;
   Segment& head = segments_[std::exchange(head_, kNoSegment)];
@@ -149,6 +192,8 @@ bool SlotLog::FreeSome() {
   if (segment.block) by_position_.erase(segment.position);
   account_.Free(segment.block);
   segments_.PopBack();
+  unused_.erase(static_cast<uint32_t>(segments_.Size()));
+  SettleDescriptors();
   return true;
 }
 
@@ -182,9 +227,7 @@ size_t SlotLog::HeadBytesFor(size_t record_bytes, Outlook outlook) const {
 }
 
 uint32_t SlotLog::TakeSegmentNumber() {
-  if (first_unused_ != kNoSegment) {
-    return std::exchange(first_unused_, static_cast<uint32_t>(segments_[first_unused_].position));
-  }
+  if (!unused_.empty()) return unused_.extract(unused_.begin()).value();
   CHECK(segments_.Size() < Location::kSegmentsMax);
   segments_.Append();
   return static_cast<uint32_t>(segments_.Size() - 1);
@@ -198,7 +241,29 @@ void SlotLog::Release(uint32_t number) {
   account_.Subtract(&Footprint::loose_bytes, segment.loose_bytes);
   account_.Free(segment.block);
   by_position_.erase(segment.position);
-  segment.position = std::exchange(first_unused_, number);
+  unused_.insert(number);
+  SettleDescriptors();
+}
+
+size_t SlotLog::DescriptorsTolerated() const {
+  return kDescriptorsFree + account_.Own().log_bytes / kBytesPerToleratedDescriptor;
+}
+
+void SlotLog::SettleDescriptors() {
+  for (size_t dropped = 0; dropped < kSegmentsSeenMax && !unused_.empty(); ++dropped) {
+    const auto last = std::prev(unused_.end());
+    if (*last + size_t{1} != segments_.Size()) break;
+    unused_.erase(last);
+    segments_.PopBack();
+  }
+  const auto beyond = [count = segments_.Size()](size_t limit) {
+    return count - std::min(count, limit);
+  };
+  const Footprint& own = account_.Own();
+  account_.Add(&Footprint::excess_descriptors,
+               beyond(DescriptorsTolerated()) - own.excess_descriptors);
+  account_.SetHeapBytes(kDescriptorBytes *
+                        beyond(kDescriptorsFree + own.log_bytes / kBytesPerUsualDescriptor));
 }
 
 Footprint SlotLog::UsageOf(const Segment& segment) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
@@ -127,6 +128,12 @@ class SlotLog {
   Victims PickVictims(WasteBar bar);
   bool InCleaningPass() const { return cleaning_hand_ != 0; }
 
+  // Each segment has a descriptor on the heap, in a table that is as long as the highest number in
+  // use. A client can make every record a segment, or delete all but the last. The table is then
+  // too long for the data, and is packed: these are the next segments whose records must move.
+  bool NeedsPacking() const { return account_.Own().excess_descriptors > 0; }
+  Victims PickVictimsToPack();
+
   // Gives back the unfilled end of the head; the next record starts a new one.
   void SealHead();
 
@@ -140,7 +147,7 @@ class SlotLog {
 
   struct Segment {
     Block block;
-    uint64_t position = 0;  // While the segment is unused: the number of the next that is.
+    uint64_t position = 0;
     WallMs earliest_expiry = kNever;
     Version newest{};
     uint32_t size = 0;
@@ -158,6 +165,9 @@ class SlotLog {
   size_t HeadBytesFor(size_t record_bytes, Outlook outlook) const;
   uint32_t TakeSegmentNumber();
   void Release(uint32_t number);
+  size_t DescriptorsTolerated() const;
+  // Drops some of the unused descriptors at the table's end, and accounts for those that are left.
+  void SettleDescriptors();
   Footprint UsageOf(const Segment& segment) const;
   size_t ExportSegment(uint32_t number, size_t from, size_t to, VersionRange versions,
                        std::string& out) const;
@@ -169,9 +179,13 @@ class SlotLog {
   uint64_t end_ = 0;
   uint64_t tombstones_from_ = kNoPosition;
   size_t tombstone_bytes_ = 0;
-  uint32_t first_unused_ = kNoSegment;
+  // The lowest is taken first, so that the table can shrink from its end.
+  absl::btree_set<uint32_t> unused_;
   absl::btree_map<uint64_t, uint32_t> by_position_;
   uint64_t cleaning_hand_ = 0;
+  // A pass ends where the log ended when it began, or it could follow its own copies for ever.
+  uint64_t packing_hand_ = 0;
+  uint64_t packing_end_ = 0;
 
   // Lower bounds: for the whole log, and for the part that this round of expiry has passed.
   WallMs earliest_expiry_ = kNever;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <utility>
 
 #include "store/memory/arena.h"
 
@@ -11,10 +12,11 @@ namespace gimbal {
 // What a slot holds, or all the slots of a shard.
 struct Footprint {
   size_t records = 0;
-  size_t held_bytes = 0;   // Taken from the arena.
-  size_t log_bytes = 0;    // Records, dead or alive.
-  size_t dead_bytes = 0;   // Dead records, and tombstones that are no longer kept.
-  size_t loose_bytes = 0;  // The unfilled end of the log, and the headers of tiny segments.
+  size_t held_bytes = 0;          // Taken from the arena.
+  size_t log_bytes = 0;           // Records, dead or alive.
+  size_t dead_bytes = 0;          // Dead records, and tombstones that are no longer kept.
+  size_t loose_bytes = 0;         // The unfilled end of the log, and the headers of tiny segments.
+  size_t excess_descriptors = 0;  // Of segments, beyond what SlotLog tolerates.
 
   // What the cleaner could win back.
   size_t GarbageBytes() const { return std::min(held_bytes, dead_bytes + loose_bytes); }
@@ -36,8 +38,9 @@ class Account {
   void Subtract(size_t Footprint::*field, size_t amount) { Add(field, -amount); }
 
   void TransferTo(Footprint& total) {
-    for (const auto field : {&Footprint::records, &Footprint::held_bytes, &Footprint::log_bytes,
-                             &Footprint::dead_bytes, &Footprint::loose_bytes}) {
+    for (const auto field :
+         {&Footprint::records, &Footprint::held_bytes, &Footprint::log_bytes,
+          &Footprint::dead_bytes, &Footprint::loose_bytes, &Footprint::excess_descriptors}) {
       total_->*field -= own_.*field;
       total.*field += own_.*field;
     }
@@ -65,6 +68,11 @@ class Account {
     IsPinned() ? arena_.DeferFree(block) : arena_.Free(block);
   }
 
+  // Sets how much of the ordinary heap the pool counts as used by this slot.
+  void SetHeapBytes(size_t bytes) {
+    if (bytes != heap_bytes_) arena_.CountHeap(bytes - std::exchange(heap_bytes_, bytes));
+  }
+
   void PinWith(const Pin& pin) { last_pin_ = pin.number_; }
   bool IsPinned() const { return last_pin_ != 0 && arena_.IsHeld(last_pin_); }
 
@@ -74,6 +82,7 @@ class Account {
   Arena& arena_;
   const MemoryPool& pool_;
   uint64_t last_pin_ = 0;
+  size_t heap_bytes_ = 0;
 };
 
 }  // namespace gimbal

@@ -28,6 +28,9 @@ class Arena {
   void Shrink(Block& block, size_t bytes);
   void Free(Block& block);
 
+  // For what a slot keeps outside the arena. The change may wrap around.
+  void CountHeap(size_t change) { pool_.used_.fetch_add(change, std::memory_order_relaxed); }
+
   // Pins are numbered from 1. Nothing is compacted while any is held.
   Pin MakePin() { return {pins_released_, ++pins_made_}; }
   bool IsHeld(uint64_t pin) const { return pin > pins_released_.load(std::memory_order_acquire); }

@@ -25,7 +25,8 @@ class MemoryPool {
 
   size_t Budget() const { return budget_; }
 
-  // Segments and indexes, with the dead records and the gaps between them.
+  // Segments and indexes, with the dead records and the gaps between them. Also the descriptors of
+  // a slot that has unusually many segments.
   size_t Used() const { return used_.load(std::memory_order_relaxed); }
 
   // What else the process has resident: code, buffers, and the heap's notes on slots and segments.

@@ -31,10 +31,11 @@ class PagedVector {
   void PopBack() {
     if (--size_ < kPageSize) {
       first_.pop_back();
-      if (size_ == 0) first_.clear();  // Gives up its memory.
+      if (size_ <= first_.capacity() / 4) first_.shrink_to_fit();
     } else {
       rest_->back().pop_back();
       if (rest_->back().empty()) rest_->pop_back();
+      if (rest_->empty()) rest_.reset();
     }
   }
 
