@@ -1,6 +1,7 @@
 #include "command/request_parser.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <charconv>
@@ -62,6 +63,16 @@ bool TakeWord(std::string_view& line, std::string& out) {
   return quote == 0;
 }
 
+// A request line, with any method, or the header that every request has.
+bool IsHttp(std::string_view line) {
+  const size_t first_space = line.find(' ');
+  const size_t last_space = line.rfind(' ');
+  const bool is_request_line = first_space != last_space && line[first_space + 1] == '/' &&
+                               line.substr(last_space).starts_with(" HTTP/");
+  return is_request_line || absl::StartsWithIgnoreCase({line.data(), line.size()}, "POST ") ||
+         absl::StartsWithIgnoreCase({line.data(), line.size()}, "Host:");
+}
+
 }  // namespace
 
 Status RequestParser::Parse(std::string_view& input) {
@@ -110,17 +121,20 @@ Status RequestParser::ParseBulks(std::string_view input) {
   return Status::kRequest;
 }
 
+// A stranger's page or link can make a program send this port a request of another protocol, with
+// lines of the stranger's choice further in. So the first line of such a request ends the
+// connection.
 Status RequestParser::ParseInline(std::string_view& input) {
+  if (!absl::ascii_isprint(input.front()) && !absl::ascii_isspace(input.front())) {
+    return Fail("a request must begin with text; this port may not use TLS");
+  }
   const size_t end = input.substr(0, kInlineBytesMax).find('\n', scanned_);
   if (end == std::string_view::npos) {
     scanned_ = input.size();
     return input.size() < kInlineBytesMax ? Status::kNeedMore : Fail("too big inline request");
   }
   std::string_view line = input.substr(0, end);
-  // A web page can make a browser post to this port, with commands in the body.
-  if (line.starts_with("POST ") || line.starts_with("Host:")) {
-    return Fail("this port does not speak HTTP");
-  }
+  if (IsHttp(line)) return Fail("this port does not speak HTTP");
   scanned_ = 0;
   args_.clear();
   words_.clear();

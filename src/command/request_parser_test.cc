@@ -61,6 +61,14 @@ TEST(RequestParser, SaysWhatIsWrong) {
   EXPECT_THAT(ErrorOf("POST / HTTP/1.1\r\n"), HasSubstr("HTTP"));
 }
 
+TEST(RequestParser, FindsNoCommandInsideAnotherProtocol) {
+  for (const std::string start :
+       {"\x16\x03\x01", "PUT / HTTP/1.1", "DEL /key HTTP/1.0", "host: a"}) {
+    EXPECT_THAT(ErrorOf(start + "\r\nFLUSHALL\r\n"), HasSubstr("Protocol error"));
+  }
+  EXPECT_THAT(ParseAll("SET version HTTP/1.1\n"), ElementsAre(Words{"SET", "version", "HTTP/1.1"}));
+}
+
 TEST(RequestParser, RefusesWhatIsTooLargeBeforeItArrives) {
   EXPECT_THAT(ErrorOf("*1\r\n$9000000\r\n"), HasSubstr("request too large"));
   EXPECT_THAT(ErrorOf("*65537\r\n"), HasSubstr("at most 65536 arguments"));
