@@ -9,6 +9,7 @@ import signal
 import socket
 import ssl
 import struct
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -251,6 +252,35 @@ def test_sighup_reloads_the_certificate_that_a_coordinator_shows_to_etcd(secure,
         shutil.copy(secure.secrets[name], foreign[name])
     reload(coordinator)
     assert secure.status()["coordinator"] == "c1"
+
+
+def ask_lone_coordinator(new_cluster, files, host, subject, names):
+    """Runs an admin command on a coordinator whose certificate has that subject and those alternative names."""
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj", subject,
+                    "-keyout", files["node.key"], "-out", files["node.pem"], "-CA", files["ca.pem"], "-CAkey", files["ca.key"],
+                    "-addext", f"subjectAltName={names}"], check=True, capture_output=True)
+    coordinator = new_cluster(servers=0, init=False)["c1"]
+    coordinator.kill()
+    coordinator.log_path.write_text("")
+    coordinator.command += map(str, ["--token-file", files["token"], *files.tls_flags()])
+    coordinator.start()
+    wait_until(lambda: "is active" in coordinator.log(), "the coordinator")
+    return run_gimbal("events", "--at", f"{host}:{coordinator.port}", "--tls-ca", files["ca.pem"], "--token-file", files["token"])
+
+
+@pytest.mark.parametrize("host, common_name", [("127.0.0.1", "*.*.*.*"), ("localhost", "localhost")])
+def test_the_token_is_not_sent_to_a_certificate_for_another_host(new_cluster, foreign, host, common_name):
+    result = ask_lone_coordinator(new_cluster, foreign, host, f"/CN={common_name}", "IP:10.9.9.9")
+    assert result.returncode == 1 and "does not name that host" in result.stderr
+
+
+@pytest.mark.parametrize("host, token", [("127.0.0.1", "a%41%%2-legal+token"), ("[::ffff:7f00:1]", "an-ordinary-long-token")])
+def test_any_token_and_any_address_reach_the_admin_api(new_cluster, foreign, host, token):
+    if host.startswith("[") and not os.path.exists("/proc/net/if_inet6"):
+        pytest.skip("this machine has no IPv6")
+    foreign["token"].write_text(token)
+    result = ask_lone_coordinator(new_cluster, foreign, host, "/O=node", f"IP:{host.strip('[]')}")
+    assert result.returncode == 0, result.stderr
 
 
 def test_a_page_from_another_origin_cannot_drive_an_open_admin_api(new_cluster):

@@ -52,9 +52,16 @@ bool IsNumeric(const std::string& host) {
          inet_pton(AF_INET6, host.c_str(), &address) == 1;
 }
 
+// Only the certificate's alternative names count, and never its common name.
+bool DemandName(X509_VERIFY_PARAM* checks, const std::string& host) {
+  if (IsNumeric(host)) return X509_VERIFY_PARAM_set1_ip_asc(checks, host.c_str()) == 1;
+  X509_VERIFY_PARAM_set_hostflags(checks, X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
+  return X509_VERIFY_PARAM_set1_host(checks, host.data(), host.size()) == 1;
+}
+
 bool ExpectHost(SSL* ssl, const std::string& host) {
-  if (IsNumeric(host)) return X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl), host.c_str()) == 1;
-  return SSL_set1_host(ssl, host.c_str()) == 1 && SSL_set_tlsext_host_name(ssl, host.c_str()) == 1;
+  return DemandName(SSL_get0_param(ssl), host) &&
+         (IsNumeric(host) || SSL_set_tlsext_host_name(ssl, host.c_str()) == 1);
 }
 
 // OpenSSL would do so in whichever handshakes come first, and orders those threads with atomics
@@ -110,6 +117,10 @@ std::string Load(SSL_CTX* context, const TlsFiles& files) {
 }
 
 }  // namespace
+
+bool ExpectHost(SSL_CTX* context, const std::string& host) {
+  return DemandName(SSL_CTX_get0_param(context), host);
+}
 
 TlsSession::TlsSession(SSL* ssl) : ssl_(ssl, SSL_free) {
   BIO* bio = ssl == nullptr ? nullptr : BIO_new(PipeMethod());

@@ -21,6 +21,10 @@ struct TlsFiles {
   std::string key;
 };
 
+// For a library that makes its own connections from `context`: a certificate then fails its
+// verification unless it names `host`, as in TlsContext::Dial().
+[[nodiscard]] bool ExpectHost(ssl_ctx_st* context, const std::string& host);
+
 // One end of one connection.
 class TlsSession {
  public:

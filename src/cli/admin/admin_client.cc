@@ -64,7 +64,7 @@ absl::StatusOr<Json> AdminClient::Attempt(const std::string& path, const Json* b
   const Endpoint at = known_[current_];
   const std::string& ca = login_.tls_ca_file;
   const auto client = MakeHttpClient(at, ca.empty() ? std::nullopt : std::optional(TlsFiles{ca}));
-  httplib::Client& http = *client;
+  httplib::ClientImpl& http = *client;
   http.set_default_headers({{kNotABrowserHeader, "1"}});
   if (!login_.token.empty()) http.set_bearer_token_auth(login_.token);
   http.set_write_timeout(timeout);

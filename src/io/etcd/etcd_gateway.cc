@@ -78,7 +78,7 @@ absl::StatusOr<nlohmann::json> EtcdGateway::Call(const std::string& path,
 
 absl::StatusOr<nlohmann::json> EtcdGateway::Post(const std::string& path, const std::string& body,
                                                  Duration timeout) {
-  httplib::Client& client = *clients_[current_];
+  httplib::ClientImpl& client = *clients_[current_];
   client.set_connection_timeout(timeout);
   client.set_write_timeout(timeout);
   client.set_read_timeout(timeout);

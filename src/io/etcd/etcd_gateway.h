@@ -15,7 +15,7 @@
 #include "io/net/address.h"
 
 namespace httplib {
-class Client;
+class ClientImpl;
 }
 
 namespace gimbal {
@@ -49,7 +49,7 @@ class EtcdGateway {
 
   const EtcdCluster cluster_;
   uint32_t tls_version_ = 0;
-  std::vector<std::unique_ptr<httplib::Client>> clients_;
+  std::vector<std::unique_ptr<httplib::ClientImpl>> clients_;
   size_t current_ = 0;
   int failures_in_a_row_ = 0;
   Duration recent_latency_{};

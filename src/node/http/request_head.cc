@@ -1,6 +1,7 @@
 #include "node/http/request_head.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -43,7 +44,11 @@ std::optional<std::string> FilterRequestHead(std::string_view head) {
     std::string_view line = TakeLine(head);
     const std::string_view name = line.substr(0, line.find(':'));
     line.remove_prefix(std::min(line.find_first_not_of(" \t", name.size() + 1), line.size()));
-    if (const auto value = KeptValue(name, line)) kept += fmt::format("{}: {}\r\n", name, *value);
+    const auto value = KeptValue(name, line);
+    if (!value) continue;
+    // The library decodes a header as if it were a URL, which would spoil a token with "%41" in it.
+    kept +=
+        fmt::format("{}: {}\r\n", name, absl::StrReplaceAll(std::string(*value), {{"%", "%25"}}));
   }
   return kept + "\r\n";
 }
