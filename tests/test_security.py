@@ -242,6 +242,17 @@ def test_sighup_with_one_bad_file_changes_nothing(secure, bad):
     assert credentials_in_force(secure, *choices) == before
 
 
+def test_sighup_does_not_adopt_an_expired_certificate(secure):
+    files = secure.secrets
+    before = credentials_in_force(secure, [], [])
+    files["node.pem"].write_bytes(subprocess.check_output(
+        ["openssl", "x509", "-in", files["node.pem"], "-signkey", files["node.key"], "-days", "-1"]))
+    for name in ("c1", "s1"):
+        outcome = reload(secure[name])
+        assert outcome.startswith("the old credentials stay in force") and "has expired" in outcome
+    assert credentials_in_force(secure, [], []) == before
+
+
 def test_sighup_reloads_the_certificate_that_a_coordinator_shows_to_etcd(secure, foreign):
     coordinator = secure["c1"]
     coordinator.kill()

@@ -101,6 +101,14 @@ int RefuseLongHello(SSL* ssl, int* alert, void* /*unused*/) {
   return SSL_CLIENT_HELLO_ERROR;
 }
 
+// Null if there is none, or no certificate. OpenSSL leaves this check to the other end.
+const char* FlawInDates(const X509* certificate) {
+  if (certificate == nullptr) return nullptr;
+  if (X509_cmp_current_time(X509_get0_notAfter(certificate)) < 0) return "it has expired";
+  const bool is_early = X509_cmp_current_time(X509_get0_notBefore(certificate)) > 0;
+  return is_early ? "it is not valid yet" : nullptr;
+}
+
 // Returns the file that could not be used, if any.
 std::string Load(SSL_CTX* context, const TlsFiles& files) {
   if (!files.ca.empty() && SSL_CTX_load_verify_file(context, files.ca.c_str()) != 1) {
@@ -235,8 +243,10 @@ TlsContext::TlsContext(const TlsFiles& files)
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   if (const std::string file = Load(context, files); !file.empty()) {
     error_ = "cannot use " + file + ": " + TakeLibraryError();
-    shared_.reset();
+  } else if (const char* flaw = FlawInDates(SSL_CTX_get0_certificate(context))) {
+    error_ = "cannot use " + files.certificate + ": " + flaw;
   }
+  if (!error_.empty()) shared_.reset();
 }
 
 void TlsContext::Adopt(const TlsContext& fresh) {
