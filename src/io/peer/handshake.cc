@@ -52,6 +52,7 @@ bool Handshake::TakeHello(std::string_view payload, std::string_view binding, st
   Answer answer{.challenge = NewChallenge(secret_)};
   transcript_ = Encoded(transcript_, answer.format, answer.challenge);
   const bool agrees = Agrees(hello_.format, hello_.challenge);
+  if (agrees && !is_for_us_(hello_)) return false;
   if (agrees && !secret_.empty()) answer.signature = SignatureOf(kAnswerer, binding);
   AppendFrame(Encoded(answer), out);
   if (agrees) awaited_ = secret_.empty() ? Awaited::kNothing : Awaited::kProof;

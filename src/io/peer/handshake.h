@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -32,8 +33,13 @@ struct Hello {
 // the answerer first, then the dialer in a third frame. See journal/who-may-connect.md.
 class Handshake {
  public:
-  // For the side that was dialled.
-  explicit Handshake(std::string secret) : secret_(std::move(secret)) {}
+  using IsForUs = std::function<bool(const Hello&)>;
+
+  // For the side that was dialled. It does not answer a Hello that is meant for another, or whoever
+  // listens at that one's address could have it signed here, and so pass for a peer.
+  explicit Handshake(
+      std::string secret, IsForUs is_for_us = [](const Hello&) { return true; })
+      : secret_(std::move(secret)), is_for_us_(std::move(is_for_us)) {}
   // For the dialer. Appends its first frame.
   Handshake(std::string secret, Hello hello, std::string& out);
 
@@ -59,6 +65,7 @@ class Handshake {
   bool Verify(std::string_view signature, std::string_view role, std::string_view binding);
 
   const std::string secret_;
+  const IsForUs is_for_us_;
   Awaited awaited_ = Awaited::kHello;
   Hello hello_;
   uint32_t peer_format_ = 0;

@@ -86,15 +86,16 @@ void Mesh::OnRefused(std::string_view why) {
   spdlog::error("refusing a peer: {}", why);
 }
 
-bool Mesh::OnHello(PeerLink& link, const Hello& hello) {
+bool Mesh::IsForUs(const Hello& hello) const {
   const bool for_us = self_.IsCoordinator() ? hello.to.IsCoordinator() : hello.to == self_;
-  if (!for_us || hello.lane != lane_ || hello.from.IsCoordinator()) return false;
+  return for_us && hello.lane == lane_ && !hello.from.IsCoordinator();
+}
 
+void Mesh::OnHello(PeerLink& link, const Hello& hello) {
   // The peer dials only when it has no link, so any that we have may be dead.
   Route& route = routes_[hello.from];
   if (route.accepted != nullptr) route.accepted->Close();
   route.in_use = route.accepted = &link;
-  return true;
 }
 
 void Mesh::OnMessage(PeerLink& link, const Message& message) {

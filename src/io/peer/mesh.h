@@ -71,7 +71,8 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   PeerLink& AddLink(Socket socket, const std::optional<Hello>& hello);
   void LimitUnproven();
 
-  bool OnHello(PeerLink& link, const Hello& hello) override;
+  bool IsForUs(const Hello& hello) const override;
+  void OnHello(PeerLink& link, const Hello& hello) override;
   void OnRefused(std::string_view why) override;
   void OnMessage(PeerLink& link, const Message& message) override;
   void OnOutput(PeerLink& link) override { unflushed_.push_back(&link); }

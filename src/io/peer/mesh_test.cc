@@ -289,6 +289,28 @@ TEST_F(MeshTest, RefusesAnotherIncarnationsMessagesAndAnotherFormat) {
   EXPECT_TRUE(b_->numbers.empty());
 }
 
+// A stranger at the address of a server that has crashed could pass the signature off as its own.
+TEST_F(MeshTest, SignsNoHelloThatIsMeantForAnother) {
+  Socket listener = *Socket::Listen({"127.0.0.1", 0});
+  const Address address = *Address::FromNumeric({"127.0.0.1", listener.LocalPort()});
+  Mesh guarded(loop_, a_.id, std::move(listener), a_, {.secret = "secret"});
+  for (const NodeId to : {a_.id, b_->id}) {
+    std::string hello;
+    const Handshake dialer("secret", {.from = a_.id, .to = to}, hello);
+    Socket stranger = *Socket::Connect(address);
+    RunUntil([&] { return stranger.Send(hello) == hello.size(); });
+    std::array<char, kHandshakeBytesMax> answer{};
+    std::optional<size_t> received;
+    RunUntil([&] {
+      guarded.Flush();
+      guarded.Tidy();
+      received = stranger.Receive(answer);
+      return received != 0;
+    });
+    EXPECT_EQ(received.has_value(), to == a_.id);
+  }
+}
+
 TEST_F(MeshTest, PassesOverWhatTheNextFormatAdds) {
   std::string bytes = Greeting({.format = OwnFormat() + 1, .from = a_.id, .to = b_->id});
   AppendFrame("\xff a new kind of message", bytes);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <functional>
+
 #include "wire/codec.h"
 
 namespace gimbal {
@@ -57,7 +59,7 @@ PeerLink::PeerLink(EventLoop& loop, Socket socket, Owner& owner, const PeerSecur
       stream_(loop, std::move(socket), hello ? security.tls.Dial("") : security.tls.Accept(), *this,
               Priority::kOrdinary, kSpareBytes),
       handshake_(hello ? Handshake(security.secret, *hello, stream_.Output())
-                       : Handshake(security.secret)),
+                       : Handshake(security.secret, std::bind_front(&Owner::IsForUs, &owner))),
       opened_at_(loop.Now()),
       open_by_(opened_at_ + (hello ? kConnectMax + SilenceMax(hello->lane) : kHelloWaitMax)),
       connecting_(hello.has_value()) {
@@ -70,7 +72,7 @@ PeerLink::PeerLink(EventLoop& loop, Stream stream, Owner& owner, const PeerSecur
     : loop_(loop),
       owner_(owner),
       stream_(std::move(stream)),
-      handshake_(security.secret),
+      handshake_(security.secret, std::bind_front(&Owner::IsForUs, &owner)),
       opened_at_(loop.Now()),
       open_by_(opened_at_ + kHelloWaitMax) {
   stream_.PassTo(*this, kSpareBytes);
@@ -184,7 +186,7 @@ bool PeerLink::TakeHandshake(std::string_view payload) {
   AskForFlush();
   if (!handshake_.done() || introduced_) return true;
   const Hello& hello = handshake_.hello();
-  if (!owner_.OnHello(*this, hello)) return false;
+  owner_.OnHello(*this, hello);
   Introduce(hello.from, hello.lane);
   return true;
 }

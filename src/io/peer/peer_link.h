@@ -26,8 +26,10 @@ class PeerLink final : private Watcher {
   class Owner {
    public:
     virtual ~Owner() = default;
-    // Returns whether the dialer, which has proved the secret, is welcome.
-    virtual bool OnHello(PeerLink& link, const Hello& hello) = 0;
+    // Asked before the dialer has proved anything.
+    virtual bool IsForUs(const Hello& hello) const = 0;
+    // The dialer has proved the secret.
+    virtual void OnHello(PeerLink& link, const Hello& hello) = 0;
     virtual void OnRefused(std::string_view why) = 0;
     virtual void OnMessage(PeerLink& link, const Message& message) = 0;
     // Asks for a call to Flush() at the end of the turn.
