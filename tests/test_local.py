@@ -1,12 +1,15 @@
 """gimbal local up and down."""
 
 import contextlib
+import http.client
 import os
 import resource
 import signal
 import socket
+import ssl
 import subprocess
 import time
+import urllib.request
 
 import pytest
 
@@ -176,3 +179,14 @@ def test_a_folder_that_another_user_could_change_is_refused(tmp_path, port, spoi
         bystander.kill()
     for result in results:
         assert result.returncode == 1 and str(tmp_path / part) in result.stderr and "their code" in result.stderr
+
+
+def test_a_web_page_cannot_reach_etcd(tmp_path, port):
+    assert up(tmp_path, port).returncode == 0
+    trusting = ssl.create_default_context()
+    trusting.check_hostname, trusting.verify_mode = False, ssl.CERT_NONE
+    for scheme, etcd in (("http", port + 410), ("http", port + 411), ("https", port + 410)):
+        request = urllib.request.Request(f"{scheme}://127.0.0.1:{etcd}/v3/kv/range", b'{"key": "AA=="}',
+                                         {"Origin": "http://evil.example", "Content-Type": "text/plain"})
+        with pytest.raises((OSError, http.client.HTTPException)):
+            urllib.request.urlopen(request, timeout=60, context=trusting)

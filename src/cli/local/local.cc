@@ -135,10 +135,7 @@ absl::Status Start(const fs::path& dir, const LocalPlan& plan, bool standbys,
 }
 
 absl::Status StartAndInit(const fs::path& dir, const LocalPlan& plan, const LocalOptions& options) {
-  if (absl::Status made = options.secure ? LocalSecrets(dir).Make() : absl::OkStatus();
-      !made.ok()) {
-    return made;
-  }
+  if (absl::Status made = LocalSecrets(dir).Make(); !made.ok()) return made;
   std::vector<LocalProcess> running;
   if (absl::Status started = Start(dir, plan, false, running); !started.ok()) return started;
   AdminClient client({plan.coordinators.front()}, LoginFor(dir, options));

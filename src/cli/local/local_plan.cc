@@ -16,32 +16,31 @@ constexpr int kCoordinatorOffset = 400;
 constexpr int kEtcdOffset = kCoordinatorOffset + kLocalCoordinatorsMax * kCoordinatorPortCount;
 constexpr int kEtcdPortCount = 2;
 
-std::string Url(const LocalOptions& options, int port) {
-  return fmt::format("{}://{}:{}", options.secure ? "https" : "http", kLocalHost, port);
+std::string Url(bool secure, int port) {
+  return fmt::format("{}://{}:{}", secure ? "https" : "http", kLocalHost, port);
 }
 
 // Gives the latest process these flags, each with its file of secrets.
-void Secure(LocalPlan& plan, const LocalOptions& options,
-            std::initializer_list<std::pair<std::string, const char*>> flags) {
-  if (!options.secure) return;
+void Secure(LocalPlan& plan, std::initializer_list<std::pair<std::string, const char*>> flags) {
   const LocalSecrets secrets("..");  // Each runs in its own folder.
   for (const auto& [flag, file] : flags) {
     plan.processes.back().command.push_back(flag + "=" + secrets.PathOf(file));
   }
 }
 
-// Returns their URLs for clients.
+// Returns their URLs for clients. Those always need a certificate, since etcd would otherwise do
+// what any web page asks of it through the user's browser.
 std::string AddEtcd(const LocalOptions& options, LocalPlan& plan) {
   const auto port_of = [&](int i) { return options.port + kEtcdOffset + i * kEtcdPortCount; };
   std::vector<std::string> clients;
   std::vector<std::string> peers;
   for (int i = 0; i < options.etcd_members; ++i) {
-    clients.push_back(Url(options, port_of(i)));
-    peers.push_back(fmt::format("etcd{}={}", i + 1, Url(options, port_of(i) + 1)));
+    clients.push_back(Url(/*secure=*/true, port_of(i)));
+    peers.push_back(fmt::format("etcd{}={}", i + 1, Url(options.secure, port_of(i) + 1)));
   }
   for (int i = 0; i < options.etcd_members; ++i) {
     const std::string name = fmt::format("etcd{}", i + 1);
-    const std::string peer = Url(options, port_of(i) + 1);
+    const std::string peer = Url(options.secure, port_of(i) + 1);
     plan.processes.push_back(
         {name,
          port_of(i),
@@ -52,11 +51,11 @@ std::string AddEtcd(const LocalOptions& options, LocalPlan& plan) {
           fmt::format("--initial-cluster={}", fmt::join(peers, ",")), "--heartbeat-interval=30",
           "--election-timeout=300", "--logger=zap"}});
     for (const std::string prefix : {"--", "--peer-"}) {
-      Secure(plan, options,
-             {{prefix + "cert-file", LocalSecrets::kCertificate},
-              {prefix + "key-file", LocalSecrets::kKey},
-              {prefix + "trusted-ca-file", LocalSecrets::kCertificate}});
-      if (options.secure) plan.processes.back().command.push_back(prefix + "client-cert-auth");
+      if (prefix == "--peer-" && !options.secure) continue;
+      Secure(plan, {{prefix + "cert-file", LocalSecrets::kCertificate},
+                    {prefix + "key-file", LocalSecrets::kKey},
+                    {prefix + "trusted-ca-file", LocalSecrets::kCertificate}});
+      plan.processes.back().command.push_back(prefix + "client-cert-auth");
     }
   }
   return fmt::to_string(fmt::join(clients, ","));
@@ -75,12 +74,12 @@ void AddGimbal(LocalPlan& plan, const LocalOptions& options, const char* role, i
                                       std::to_string(port)};
   command.insert(command.end(), flags.begin(), flags.end());
   plan.processes.push_back({name, port, port_count, command});
-  Secure(plan, options,
-         {{"--secret-file", LocalSecrets::kPeerSecret},
-          {"--token-file", LocalSecrets::kToken},
-          {"--tls-ca", LocalSecrets::kCertificate},
-          {"--tls-cert", LocalSecrets::kCertificate},
-          {"--tls-key", LocalSecrets::kKey}});
+  if (!options.secure) return;
+  Secure(plan, {{"--secret-file", LocalSecrets::kPeerSecret},
+                {"--token-file", LocalSecrets::kToken},
+                {"--tls-ca", LocalSecrets::kCertificate},
+                {"--tls-cert", LocalSecrets::kCertificate},
+                {"--tls-key", LocalSecrets::kKey}});
 }
 
 }  // namespace
@@ -101,10 +100,9 @@ absl::StatusOr<LocalPlan> LocalPlan::For(const LocalOptions& options) {
   for (int i = 0; i < options.coordinators; ++i) {
     const int port = options.port + kCoordinatorOffset + i * kCoordinatorPortCount;
     AddGimbal(plan, options, "coordinator", i, port, kCoordinatorPortCount, {"--etcd", etcd});
-    Secure(plan, options,
-           {{"--etcd-ca", LocalSecrets::kCertificate},
-            {"--etcd-cert", LocalSecrets::kCertificate},
-            {"--etcd-key", LocalSecrets::kKey}});
+    Secure(plan, {{"--etcd-ca", LocalSecrets::kCertificate},
+                  {"--etcd-cert", LocalSecrets::kCertificate},
+                  {"--etcd-key", LocalSecrets::kKey}});
     plan.processes.back().standby = i > 0;
     plan.coordinators.push_back({kLocalHost, static_cast<uint16_t>(port)});
     plan.coordinator_list += (i > 0 ? "," : "") + plan.coordinators.back().ToString();
@@ -113,7 +111,7 @@ absl::StatusOr<LocalPlan> LocalPlan::For(const LocalOptions& options) {
     AddGimbal(plan, options, "server", i, options.port + i * server_ports, server_ports,
               {"--coordinators", plan.coordinator_list, "--threads",
                std::to_string(options.threads), "--memory", std::to_string(options.memory_bytes)});
-    Secure(plan, options, {{"--users-file", LocalSecrets::kUsers}});
+    if (options.secure) Secure(plan, {{"--users-file", LocalSecrets::kUsers}});
     if (!options.no_disk) plan.processes.back().command.emplace_back("--data-dir=data");
   }
   return plan;

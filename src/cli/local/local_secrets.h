@@ -1,6 +1,7 @@
 #pragma once
 
-// The credentials of `gimbal local up --secure`, in a folder beside those of its processes.
+// The credentials of `gimbal local up --secure`, in a folder beside those of its processes. Without
+// --secure only the certificate is used, between the coordinators and etcd.
 
 #include <absl/status/status.h>
 
