@@ -20,6 +20,8 @@ constexpr size_t kFreedBytesStep = 4 * kMiB;
 // A burst may be copied twice, as its buffer grows and as it is encrypted.
 constexpr size_t kBurstRoomShare = 8;
 
+constexpr size_t kStrangersShare = 16;
+
 // A connection that gets on makes progress in each turn. Beyond a second a longer stall is no
 // worse, so that among those who only keep their memory the largest go first.
 constexpr Duration kStallMin = 1ms;
@@ -112,12 +114,26 @@ void ClientMemory::EvictHoarders(size_t total_max, Instant now) {
                      one->buffered_bytes_ * weight * weight);
   };
   std::vector<Account*> ranked(accounts_.begin(), accounts_.end());
+  const auto evict_one_of = [&](std::vector<Account*>& heap) {
+    std::ranges::pop_heap(heap, {}, rank);
+    Evict(*heap.back());
+    heap.pop_back();
+  };
+
+  // Those who have not logged in go first. They keep a small share, so that hoarders among the
+  // users cannot shut out the clients and peers that are only just connecting.
+  std::erase_if(ranked, [](const Account* one) { return one->admitted(); });
+  size_t strangers_bytes = 0;
+  for (const Account* stranger : ranked) strangers_bytes += stranger->buffered_bytes_;
   std::ranges::make_heap(ranked, {}, rank);
-  while (Total() > total_max && !ranked.empty()) {
-    std::ranges::pop_heap(ranked, {}, rank);
-    Evict(*ranked.back());
-    ranked.pop_back();
+  while (Total() > total_max && strangers_bytes > total_max / kStrangersShare) {
+    strangers_bytes -= ranked.front()->buffered_bytes_;
+    evict_one_of(ranked);
   }
+
+  ranked.assign(accounts_.begin(), accounts_.end());
+  std::ranges::make_heap(ranked, {}, rank);
+  while (Total() > total_max && !ranked.empty()) evict_one_of(ranked);
 }
 
 void ClientMemory::Evict(Account& account) {

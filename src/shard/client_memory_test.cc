@@ -66,6 +66,23 @@ TEST_F(ClientMemoryTest, FreshHoardersGoBeforeASlowClientThatHoldsLittle) {
   EXPECT_FALSE(innocent.evicted);
 }
 
+TEST_F(ClientMemoryTest, StrangersGoBeforeAUserWhoHasPaused) {
+  Client user(memory_, 300 * kKiB, kStart);
+  ASSERT_TRUE(user.account.Admit(kKiB));
+  CrowdUntilExceeded(memory_, 256 * kKiB, kStart + 1s);
+  EXPECT_GT(memory_.Reclaim(kStart + 1s), 0);
+  EXPECT_FALSE(user.evicted);
+}
+
+TEST_F(ClientMemoryTest, HoardersGoBeforeOneWhoIsJustConnecting) {
+  while (!memory_.IsExceeded()) {
+    ASSERT_TRUE(crowd_.emplace_back(memory_, 300 * kKiB, kStart).account.Admit(kKiB));
+  }
+  const Client newcomer(memory_, 256 * kKiB, kStart + 1s);
+  EXPECT_GT(memory_.Reclaim(kStart + 1s), 0);
+  EXPECT_FALSE(newcomer.evicted);
+}
+
 TEST_F(ClientMemoryTest, SpareCapacityGoesBeforeAnyConnection) {
   CrowdUntilExceeded(memory_, 10 * kKiB, kStart);
   for (Client& client : crowd_) client.spare_bytes = 8 * kKiB;
