@@ -114,6 +114,23 @@ def test_a_backup_replaces_no_pipe_or_device_and_is_restored_from_none(tmp_path)
         assert result.returncode == 1 and complaint in result.stderr
 
 
+def test_a_backup_shares_its_file_with_no_other_backup_and_no_other_user(new_cluster, tmp_path):
+    cluster, file, planted = new_cluster(servers=3), tmp_path / "backup", tmp_path / "planted"
+    records = load(cluster.client(), (0, 16383), 4000, value_bytes=1000)
+    planted.touch()
+    os.link(planted, f"{file}.partial")
+    command = [GIMBAL, "backup", file, "--servers", cluster["s1"].address, "--max-rate", "2M"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as first:
+        assert "%" in first.stderr.readline()
+        first.send_signal(signal.SIGSTOP)
+        second = transfer(cluster, "backup", file)
+        first.send_signal(signal.SIGCONT)
+        errors = first.communicate()[1]
+    assert (first.returncode, second.returncode) == (0, 0), errors + second.stderr
+    assert planted.read_bytes() == b"" and file.stat().st_mode & 0o777 == 0o600
+    assert json.loads(transfer(cluster, "restore", file).stdout)["records"] == len(records)
+
+
 def test_import_from_redis_says_what_it_left_out(new_cluster, new_redis):
     cluster, (address, source) = new_cluster(servers=3), new_redis()
     count = fill(source.pipeline)

@@ -1,6 +1,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <cstdlib>
+#include <ext/stdio_filebuf.h>
 #include <fstream>
 
 #include "io/file/disk_folder.h"
@@ -18,10 +20,10 @@ absl::Status FileFailure(const fs::path& file) {
   return absl::UnavailableError(file.string() + ": " + std::generic_category().message(errno));
 }
 
-absl::StatusOr<Tally> DumpAll(const Options& options, const fs::path& file) {
-  const Descriptor to_sync(open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-  std::ofstream out(file, std::ios::binary);
-  if (!out) return FileFailure(file);
+absl::StatusOr<Tally> DumpAll(const Options& options, int descriptor, const fs::path& file) {
+  // It closes the descriptor.
+  __gnu_cxx::stdio_filebuf<char> buffer(descriptor, std::ios::out | std::ios::binary);
+  std::ostream out(&buffer);
   BackupWriter writer(out);
   const auto save = [&](std::span<const RespValue> dumped, Tally& tally) {
     std::string_view run = dumped[0].text;
@@ -35,7 +37,7 @@ absl::StatusOr<Tally> DumpAll(const Options& options, const fs::path& file) {
   absl::StatusOr<Tally> tally = WalkEverySlot(options, "SLOTDUMP", 1, save);
   if (!tally.ok()) return tally;
   writer.Finish();
-  if (!out.flush() || fsync(to_sync.get()) != 0) return FileFailure(file);
+  if (!out.flush() || fsync(descriptor) != 0) return FileFailure(file);
   return tally;
 }
 
@@ -48,8 +50,12 @@ absl::StatusOr<Tally> Backup(const Options& options, const fs::path& file) {
       fs::exists(old) && !fs::is_regular_file(old)) {
     return absl::FailedPreconditionError(file.string() + " exists, and is not an ordinary file");
   }
-  const fs::path partial = file.string() + ".partial";
-  absl::StatusOr<Tally> tally = DumpAll(options, partial);
+  // The file is new, has mode 0600, and is never opened again by its name. So neither another
+  // backup nor another user can have a part in it.
+  std::string partial = file.string() + ".partial-XXXXXX";
+  const int descriptor = mkostemp(partial.data(), O_CLOEXEC);
+  if (descriptor < 0) return FileFailure(file);
+  absl::StatusOr<Tally> tally = DumpAll(options, descriptor, partial);
   if (tally.ok() && rename(partial.c_str(), file.c_str()) != 0) tally = FileFailure(file);
   if (!tally.ok()) {
     unlink(partial.c_str());
