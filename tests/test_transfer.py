@@ -149,6 +149,24 @@ def test_import_does_not_take_one_node_for_a_whole_cluster(new_redis, clustered,
     assert result.returncode == exit_code and ("CLUSTER SLOTS" in result.stderr) == bool(exit_code)
 
 
+@pytest.mark.parametrize("rights", [["+@all"], ["-@all", "+@read", "+@connection"]], ids=["info", "select"])
+def test_import_says_that_it_left_other_databases_out(new_redis, rights):
+    address, source = new_redis()
+    assert source.pipeline([("SELECT", 10), ("MSET", "a", 1, "b", 2), ("ACL", "SETUSER", "default", *rights)]) == ["OK"] * 3
+    result = run_gimbal("import", "--redis", address, *NOWHERE)
+    assert result.returncode == 1 and "2 keys of other databases" in result.stderr
+
+
+def test_import_refuses_a_cluster_that_is_migrating_a_slot(new_redis):
+    (address, old), (new_address, new) = (new_redis("--cluster-enabled", "yes", "--cluster-config-file", name)
+                                          for name in ("old.conf", "new.conf"))
+    port, new_id = int(new_address.split(":")[1]), new.call("CLUSTER", "MYID")
+    assert old.call("CLUSTER", "ADDSLOTSRANGE", 0, 16383) == old.call("CLUSTER", "MEET", "127.0.0.1", port, port + 1) == "OK"
+    wait_until(lambda: old.call("CLUSTER", "SETSLOT", 7, "MIGRATING", new_id) == "OK", "the nodes to meet")
+    result = run_gimbal("import", "--redis", address, *NOWHERE)
+    assert result.returncode == 1 and "a slot is migrating" in result.stderr
+
+
 def test_import_says_when_the_sources_slots_moved_under_its_scan(new_cluster):
     source, target = new_cluster(servers=3), new_cluster(servers=3)
     load(source.client(), (0, 16383), 12_000, value_bytes=1000)

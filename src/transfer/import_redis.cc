@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bitset>
+#include <charconv>
 #include <map>
 
 #include "client/resp_writer.h"
@@ -139,6 +140,74 @@ absl::StatusOr<Layout> AskForLayout(const Endpoint& seed, const client::Login& l
   return layout;
 }
 
+// A key that has gone ahead of its slot is on a node whose scan does not list it, or that owns no
+// slots and is not scanned. Only the two nodes of a migration show it, each on its own line.
+absl::Status CheckForOpenMigration(const Endpoint& node, Link& link) {
+  const absl::StatusOr<bool> has_others = IsInACluster(link);
+  if (!has_others.ok() || !*has_others) return has_others.status();
+  const auto nodes = link.Call({"CLUSTER", "NODES"});
+  if (!nodes.ok()) return nodes.status();
+  const std::string_view text = (*nodes)->text;
+  if ((*nodes)->type == kError) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} must allow CLUSTER NODES, which shows slots that migrate: {}", node.ToString(), text));
+  }
+  if (text.find("->-") == text.npos && text.find("-<-") == text.npos) return absl::OkStatus();
+  return absl::AbortedError(
+      fmt::format("a slot is migrating at {}, so keys would be missing: finish the resharding, or "
+                  "run `redis-cli --cluster fix`, and import again",
+                  node.ToString()));
+}
+
+// For a user who is not allowed INFO.
+absl::StatusOr<uint64_t> CountBySelecting(const Endpoint& node, Link& link) {
+  // Redis has 16 unless it is told otherwise.
+  constexpr int kDatabasesMax = 65536;
+  uint64_t keys = 0;
+  for (int database = 1; database < kDatabasesMax; ++database) {
+    auto reply = link.Call({"SELECT", std::to_string(database)});
+    if (reply.ok() && (*reply)->text.starts_with("ERR")) break;
+    if (reply.ok() && (*reply)->type != kError) reply = link.Call({"DBSIZE"});
+    if (!reply.ok()) return reply.status();
+    if ((*reply)->type == kError) {
+      return absl::FailedPreconditionError(
+          fmt::format("{} must allow INFO, or SELECT and DBSIZE, which show other databases: {}",
+                      node.ToString(), (*reply)->text));
+    }
+    keys += (*reply)->integer;
+  }
+  return keys;
+}
+
+absl::StatusOr<uint64_t> CountKeysOfOtherDatabases(const Endpoint& node, Link& link) {
+  const auto info = link.Call({"INFO", "keyspace"});
+  if (!info.ok()) return info.status();
+  if ((*info)->type == kError) return CountBySelecting(node, link);
+  // A line is like "db1:keys=500,expires=0".
+  constexpr std::string_view kKeys = ":keys=";
+  const std::string_view text = (*info)->text;
+  uint64_t keys = 0;
+  for (size_t at = text.find(kKeys); at != text.npos; at = text.find(kKeys, at + 1)) {
+    uint64_t count = 0;
+    std::from_chars(text.data() + at + kKeys.size(), text.data() + text.size(), count);
+    if (!text.substr(0, at).ends_with("db0")) keys += count;
+  }
+  return keys;
+}
+
+// Fails if a scan of these nodes may miss keys of database 0, and counts those of the others.
+absl::StatusOr<uint64_t> CheckForHiddenKeys(const Layout& layout, const client::Login& login) {
+  uint64_t keys = 0;
+  for (const auto& [node, slots] : layout) {
+    auto link = Link::Open(node, login);
+    const absl::Status stable = link.ok() ? CheckForOpenMigration(node, *link) : link.status();
+    const auto count = stable.ok() ? CountKeysOfOtherDatabases(node, *link) : stable;
+    if (!count.ok()) return count;
+    keys += *count;
+  }
+  return keys;
+}
+
 absl::Status CopyAll(const Layout& layout, const client::Login& login, const Options& options,
                      RecordSink& sink) {
   std::vector<Source> sources;
@@ -168,8 +237,15 @@ absl::StatusOr<Tally> ImportRedis(const Options& options, const Endpoint& source
                                   const client::Login& login) {
   const absl::StatusOr<Layout> before = AskForLayout(source, login);
   if (!before.ok()) return before.status();
+  absl::StatusOr<uint64_t> hidden = CheckForHiddenKeys(*before, login);
+  if (!hidden.ok()) return hidden.status();
   RecordSink sink(options);
   if (absl::Status copied = CopyAll(*before, login, options, sink); !copied.ok()) return copied;
+
+  // First, because a migration that ends between the two checks then shows in the second.
+  hidden = CheckForHiddenKeys(*before, login);
+  if (!hidden.ok()) return hidden.status();
+  sink.tally().in_other_databases = *hidden;
 
   // A scan of every node misses a slot that goes to a node which it has passed, or does not know.
   const absl::StatusOr<Layout> after = AskForLayout(source, login);

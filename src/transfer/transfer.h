@@ -18,6 +18,8 @@ struct Tally {
   // Keys of a type or size that Gimbal does not hold, and one of them.
   uint64_t unsupported = 0;
   std::string unsupported_example;
+  // Keys of the source that are not in its database 0.
+  uint64_t in_other_databases = 0;
 };
 
 struct Options {
@@ -39,7 +41,7 @@ absl::StatusOr<Tally> Restore(const Options& options, const std::filesystem::pat
 absl::StatusOr<Tally> Flush(const Options& options);
 
 // The strings and hashes of database 0 of a Redis, or of all of a Redis Cluster. Fails if that
-// cluster's slots have other owners at the end.
+// cluster is migrating a slot at the start or at the end, or its slots have other owners by then.
 absl::StatusOr<Tally> ImportRedis(const Options& options, const Endpoint& source,
                                   const client::Login& login);
 

@@ -15,6 +15,22 @@ std::string Show(const transfer::Tally& tally) {
                      ShowBytes(static_cast<double>(tally.bytes)));
 }
 
+absl::Status WhatWasLeftOut(const transfer::Tally& tally) {
+  std::vector<std::string> reasons;
+  if (tally.unsupported > 0) {
+    reasons.push_back(fmt::format(
+        "{} keys were left out, such as '{}': Gimbal holds only strings and hashes of up to 1 MiB",
+        tally.unsupported, tally.unsupported_example));
+  }
+  if (tally.in_other_databases > 0) {
+    reasons.push_back(fmt::format(
+        "{} keys of other databases were left out: MOVE those that you need to database 0",
+        tally.in_other_databases));
+  }
+  return reasons.empty() ? absl::OkStatus()
+                         : absl::UnimplementedError(fmt::format("{}", fmt::join(reasons, "; ")));
+}
+
 }  // namespace
 
 void TransferFlags::AddTo(CLI::App& app) {
@@ -52,13 +68,11 @@ absl::Status TransferFlags::Run(
   const Json result{{"records", tally->records},
                     {"bytes", tally->bytes},
                     {"unsupported", tally->unsupported},
+                    {"in_other_databases", tally->in_other_databases},
                     {"seconds", seconds}};
   fmt::print("{}\n", json ? result.dump()
                           : fmt::format("{} {}, in {}.", verb, Show(*tally), ShowSeconds(seconds)));
-  if (tally->unsupported == 0) return absl::OkStatus();
-  return absl::UnimplementedError(fmt::format(
-      "{} keys were left out, such as '{}': Gimbal holds only strings and hashes of up to 1 MiB",
-      tally->unsupported, tally->unsupported_example));
+  return WhatWasLeftOut(*tally);
 }
 
 }  // namespace gimbal
