@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 
-from harness import GIMBAL, encode, load, run_gimbal, wait_until
+from harness import GIMBAL, encode, key_in, load, run_gimbal, wait_until
 
 KEYS = 20_000
 NOWHERE = ("--servers", "127.0.0.1:1")
@@ -58,6 +58,16 @@ def test_a_backup_goes_into_a_cluster_of_another_size_despite_faults(new_cluster
     assert target.client().call("GET", "k1") == "newer"
     assert transfer(target, "restore", file).returncode == 0
     assert target.client().call("GET", "k1") == "v1"
+
+
+def test_a_restore_after_a_loss_mends_only_the_lost_slots_and_keeps_later_writes(new_cluster, tmp_path):
+    cluster, file = new_cluster(servers=3), tmp_path / "backup"
+    client, keys = cluster.client(), [key_in(slot) for slot in (5, 6, 7, 900)]
+    client.pipeline([("SET", key, "saved") for key in keys])
+    assert transfer(cluster, "backup", file).returncode == 0
+    client.pipeline([("DEL", keys[0]), ("SET", keys[1], "later"), ("DEL", keys[2]), ("DEL", keys[3])])
+    assert transfer(cluster, "restore", "--slots", "0-6,900", file, "--keep-newer").returncode == 0
+    assert client.pipeline([("GET", key) for key in keys]) == ["saved", "later", None, "saved"]
 
 
 def test_a_flush_too_large_for_one_request_ends_despite_faults(new_cluster):

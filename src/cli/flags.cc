@@ -47,6 +47,17 @@ CLI::Option* AddCpusFlag(CLI::App& app, std::vector<int>& cpus, const std::strin
       ->default_str("");
 }
 
+SlotRange ParseSlotsFlag(const std::string& text) {
+  std::smatch parts;
+  if (std::regex_match(text, parts, std::regex(R"((\d{1,5})(?:-(\d{1,5}))?)"))) {
+    const size_t first = std::stoul(parts[1]);
+    const size_t last = parts[2].matched ? std::stoul(parts[2]) : first;
+    if (first <= last && last < kSlotCount)
+      return {static_cast<Slot>(first), static_cast<Slot>(last)};
+  }
+  throw CLI::ValidationError(fmt::format("'{}' is not FIRST-LAST, within 0-16383", text));
+}
+
 void AddAtFlag(CLI::App& app, std::vector<Endpoint>& coordinators) {
   coordinators = {{"127.0.0.1", 7400}};
   AddEndpointsFlag(app, "--at", coordinators, "Any of the coordinators [127.0.0.1:7400]")

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/slot.h"
 #include "io/net/address.h"
 
 namespace gimbal {
@@ -21,6 +22,9 @@ CLI::Option* AddEndpointsFlag(CLI::App& app, const std::string& name,
 
 // --cpus: CPU numbers, separated by commas.
 CLI::Option* AddCpusFlag(CLI::App& app, std::vector<int>& cpus, const std::string& help);
+
+// FIRST-LAST, or one slot. Throws what the parser of the command line reports.
+SlotRange ParseSlotsFlag(const std::string& text);
 
 // --at: where the coordinators are.
 void AddAtFlag(CLI::App& app, std::vector<Endpoint>& coordinators);

@@ -142,9 +142,10 @@ constexpr Command kSlots[] = {
              "ends.",
              kOwn)),
     OnWholeSlot(Write(
-        "slotload key REPLACE|NX records...", -4, kOneKey, h::SlotLoad,
+        "slotload key REPLACE|NX|NEWER records...", -4, kOneKey, h::SlotLoad,
         "Stores such records in the key's slot, with a new version, and counts them. They may be "
-        "cut into several arguments anywhere.",
+        "cut into several arguments anywhere. NX replaces no key, and NEWER only one of a lower "
+        "version.",
         kOwn)),
     OnWholeSlot(
         Write("slotflush key cursor", 3, kOneKey, h::SlotFlush,

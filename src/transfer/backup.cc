@@ -65,7 +65,8 @@ absl::StatusOr<Tally> Backup(const Options& options, const fs::path& file) {
   return synced.ok() ? tally : synced;
 }
 
-absl::StatusOr<Tally> Restore(const Options& options, const fs::path& file) {
+absl::StatusOr<Tally> Restore(const Options& options, const fs::path& file,
+                              const std::bitset<kSlotCount>& slots) {
   std::ifstream in(file, std::ios::binary);
   if (!in) return FileFailure(file);
   if (!in.seekg(0)) {
@@ -88,6 +89,7 @@ absl::StatusOr<Tally> Restore(const Options& options, const fs::path& file) {
   absl::Status status = ReadBackup(in, [&](std::string_view run) {
     done += static_cast<double>(run.size());
     while (const std::optional<Record> record = TakeRecord(run)) {
+      if (!slots[SlotOfKey(record->key.bytes)]) continue;
       if (absl::Status added = sink.Add(*record); !added.ok()) return added;
     }
     options.on_progress(done / std::max(total, 1.0), sink.tally());

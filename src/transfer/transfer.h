@@ -4,6 +4,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <bitset>
 #include <filesystem>
 #include <functional>
 
@@ -22,10 +23,17 @@ struct Tally {
   uint64_t in_other_databases = 0;
 };
 
+// Which of the keys that the cluster has already are left alone.
+enum class Keep : uint8_t {
+  kNone,
+  kExisting,
+  // Those whose version is not below the record's. Only one cluster's versions can be compared.
+  kNewer,
+};
+
 struct Options {
   CourierOptions cluster;
-  // Keys that the cluster has already are left alone.
-  bool keep_existing = false;
+  Keep keep = Keep::kNone;
   // Called often, with a share from 0 to 1.
   std::function<void(double done, const Tally&)> on_progress;
 };
@@ -34,8 +42,10 @@ struct Options {
 // The file appears only once it is whole and synced.
 absl::StatusOr<Tally> Backup(const Options& options, const std::filesystem::path& file);
 
-// Checks the whole file before it writes anything. Keys get new versions.
-absl::StatusOr<Tally> Restore(const Options& options, const std::filesystem::path& file);
+// Checks the whole file before it writes anything. It restores only the keys of `slots`, and gives
+// them new versions.
+absl::StatusOr<Tally> Restore(const Options& options, const std::filesystem::path& file,
+                              const std::bitset<kSlotCount>& slots);
 
 // Deletes every key that existed when it began. One that is written meanwhile may stay or go.
 absl::StatusOr<Tally> Flush(const Options& options);

@@ -12,8 +12,12 @@ struct Flags : AdminFlags {
 std::string Describe(const Json& result) {
   if (result["slots"].empty()) return "None of those slots is unavailable: nothing has changed.";
   std::string text = "These slots go on with what has survived:";
-  for (const Json& slots : result["slots"]) text += " " + ShowSlots(slots);
-  return text;
+  std::string lost;
+  for (const Json& slots : result["slots"]) {
+    text += " " + ShowSlots(slots);
+    lost += (lost.empty() ? "" : ",") + ShowSlots(slots);
+  }
+  return text + "\nTo fill them from a backup: gimbal restore FILE --keep-newer --slots " + lost;
 }
 
 Action Define(CLI::App& app) {

@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <regex>
 #include <thread>
 
 #include "cli/flags.h"
@@ -40,16 +39,7 @@ absl::Status AdminFlags::Print(const absl::StatusOr<Json>& result,
 }
 
 CLI::Option* AddSlotsArgument(CLI::App& app, SlotRange& slots, const std::string& help) {
-  const auto parse = [&slots](const std::string& text) {
-    std::smatch parts;
-    if (std::regex_match(text, parts, std::regex(R"((\d{1,5})(?:-(\d{1,5}))?)"))) {
-      const size_t first = std::stoul(parts[1]);
-      const size_t last = parts[2].matched ? std::stoul(parts[2]) : first;
-      slots = {static_cast<Slot>(first), static_cast<Slot>(last)};
-      if (first <= last && last < kSlotCount) return;
-    }
-    throw CLI::ValidationError(fmt::format("'{}' is not FIRST-LAST, within 0-16383", text));
-  };
+  const auto parse = [&slots](const std::string& text) { slots = ParseSlotsFlag(text); };
   return app.add_option_function<std::string>("slots", parse, help)->type_name("FIRST-LAST");
 }
 

@@ -1,3 +1,4 @@
+#include "cli/flags.h"
 #include "cli/subcommand.h"
 #include "cli/transfer/transfer_command.h"
 
@@ -6,21 +7,44 @@ namespace {
 
 struct Flags : TransferFlags {
   std::string file;
+  std::bitset<kSlotCount> slots = std::bitset<kSlotCount>().set();
 };
+
+void AddFlagsForALoss(CLI::App& app, Flags& flags) {
+  const auto parse = [&flags](const std::vector<std::string>& ranges) {
+    flags.slots.reset();
+    for (const std::string& range : ranges) {
+      for (const Slot slot : ParseSlotsFlag(range).Each()) flags.slots.set(slot);
+    }
+  };
+  app.add_option_function<std::vector<std::string>>("--slots", parse,
+                                                    "Restore only these slots [all]")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("FIRST-LAST,...");
+  app.add_flag_callback(
+         "--keep-newer", [&flags] { flags.options.keep = transfer::Keep::kNewer; },
+         "Leave keys that were written after the backup, which must be of this cluster")
+      ->needs("--slots")
+      ->excludes("--keep-existing");
+}
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   app.add_option("file", flags->file, "From `gimbal backup`, of a cluster of any size")->required();
   flags->AddKeepExisting(app);
+  AddFlagsForALoss(app, *flags);
   flags->AddTo(app);
   flags->AddMaxRate(app);
   app.footer(
       "The file is checked first. Its keys then replace those in the cluster, with new versions;\n"
-      "other keys stay. It is safe to run again after a failure.\n\n"
+      "other keys stay. It is safe to run again after a failure. Keys that were deleted since the\n"
+      "backup come back, so after `gimbal accept-loss` give --keep-newer and the lost --slots.\n\n"
       "Example:\n  gimbal restore monday.gimbal --servers 127.0.0.1:7000");
   return [flags] {
-    return flags->Run("Restored",
-                      [&](const auto& options) { return Restore(options, flags->file); });
+    return flags->Run("Restored", [&](const auto& options) {
+      return Restore(options, flags->file, flags->slots);
+    });
   };
 }
 

@@ -46,7 +46,9 @@ void TransferFlags::AddMaxRate(CLI::App& app) {
 }
 
 void TransferFlags::AddKeepExisting(CLI::App& app) {
-  app.add_flag("--keep-existing", options.keep_existing, "Leave keys that the cluster has already");
+  app.add_flag_callback(
+      "--keep-existing", [this] { options.keep = transfer::Keep::kExisting; },
+      "Leave keys that the cluster has already, however old");
 }
 
 absl::Status TransferFlags::Run(

@@ -38,6 +38,13 @@ bool AreUsersRecordsOf(Slot slot, std::string_view run) {
   return run.empty();
 }
 
+bool AreOlderThan(Version version, std::string_view run) {
+  while (const std::optional<Record> record = TakeRecord(run)) {
+    if (record->version >= version) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 void SlotDump(Args args, Transaction& transaction, Reply& reply) {
@@ -63,8 +70,9 @@ void SlotDump(Args args, Transaction& transaction, Reply& reply) {
 }
 
 void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
-  const bool keeps_existing = IsWord(args[2], "NX");
-  if (!keeps_existing && !IsWord(args[2], "REPLACE")) return reply.Error(kSyntaxError);
+  const bool keeps_newer = IsWord(args[2], "NEWER");
+  const bool keeps_any = keeps_newer || IsWord(args[2], "NX");
+  if (!keeps_any && !IsWord(args[2], "REPLACE")) return reply.Error(kSyntaxError);
   // The largest record is larger than an argument may be.
   std::string joined;
   for (const std::string_view piece : args.subspan(3)) joined += piece;
@@ -72,11 +80,15 @@ void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
   if (!AreUsersRecordsOf(SlotOfKey(args[1]), run)) {
     return reply.Error("ERR the records are malformed, or not all of that slot");
   }
+  if (keeps_newer && !AreOlderThan(transaction.WriteVersion(), run)) {
+    return reply.Error(
+        "ERR the records are another cluster's, so their versions mean nothing here");
+  }
   int64_t stored = 0;
   while (const std::optional<Record> record = TakeRecord(run)) {
-    if (record->ExpiredAt(transaction.Now()) || (keeps_existing && transaction.Get(record->key))) {
-      continue;
-    }
+    if (record->ExpiredAt(transaction.Now())) continue;
+    const std::optional<Record> existing = keeps_any ? transaction.Get(record->key) : std::nullopt;
+    if (existing && (!keeps_newer || existing->version >= record->version)) continue;
     transaction.Put(record->key, record->type, record->value, record->expires_at);
     ++stored;
   }

@@ -18,5 +18,19 @@ TEST(Slots, CursorsOfTheOldOrderAreNeitherGivenNorTaken) {
               testing::StartsWith("*3\r\n:0\r\n:72"));
 }
 
+// The store is as an old disk left it, and the backup was made one write later.
+TEST(Slots, ALoadThatKeepsNewerKeysReplacesOlderOnes) {
+  FakeNode node;
+  for (const char* write : {"set {k}old stale", "set other v", "set {k}new later"}) node(write);
+  const auto load = [&](Version version) {
+    std::string run;
+    for (const char* key : {"{k}old", "{k}new"}) AppendRecord({{key}, "saved", version}, run);
+    return node.Run(std::vector<std::string_view>{"slotload", "k", "newer", run});
+  };
+  EXPECT_THAT(load(Version{100}), testing::StartsWith("-ERR the records are another cluster's"));
+  EXPECT_EQ(load(Version{2}), ":1\r\n");
+  EXPECT_EQ(node("mget {k}old {k}new"), "*2\r\n$5\r\nsaved\r\n$5\r\nlater\r\n");
+}
+
 }  // namespace
 }  // namespace gimbal

@@ -8,10 +8,15 @@ namespace {
 // Of one command, and so of one entry in a tablet's log.
 constexpr size_t kRunBytes = 32 * 1024;
 
+std::string_view WordFor(Keep keep) {
+  if (keep == Keep::kNone) return "REPLACE";
+  return keep == Keep::kExisting ? "NX" : "NEWER";
+}
+
 }  // namespace
 
 RecordSink::RecordSink(const Options& options)
-    : keep_existing_(options.keep_existing),
+    : keep_(options.keep),
       courier_(options.cluster, [](Slot, const RespValue&) { return absl::OkStatus(); }) {}
 
 absl::Status RecordSink::Add(const Record& record) {
@@ -29,8 +34,7 @@ void RecordSink::Queue(Slot slot, std::string& run) {
   Courier::Job job;
   const std::string_view first = std::string_view(run).substr(0, kValueBytesMax);
   const std::string_view rest = std::string_view(run).substr(first.size());
-  AppendCommand({"SLOTLOAD", ShortKeyOf(slot), keep_existing_ ? "NX" : "REPLACE", first, rest},
-                job.command);
+  AppendCommand({"SLOTLOAD", ShortKeyOf(slot), WordFor(keep_), first, rest}, job.command);
   courier_.Add(slot, std::move(job));
   run.clear();
 }

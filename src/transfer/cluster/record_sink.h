@@ -25,7 +25,7 @@ class RecordSink {
  private:
   void Queue(Slot slot, std::string& run);
 
-  const bool keep_existing_;
+  const Keep keep_;
   Courier courier_;
   std::map<Slot, std::string> runs_;
   size_t unflushed_bytes_ = 0;
