@@ -98,6 +98,53 @@ void AScanSeesAnInheritedKeyAboveItsTombstone(Story& s) {
   ExpectTheKeyListed(s, BeginScan(s, s.tablet().Owner()));
 }
 
+// The number in a reply to SLOTCOUNT.
+int64_t CountIn(std::string_view reply) {
+  Expect(reply.starts_with("*2\r\n"), "SLOTCOUNT answered {}", reply);
+  return IntegerIn(reply.substr(4, reply.find('\r', 4) - 2));
+}
+
+// More than the workload beside a story has.
+constexpr int kManyKeys = 1000;
+
+Command SetManyKeys(Slot slot) {
+  Command mset{"MSET"};
+  for (int key = 0; key < kManyKeys; ++key) {
+    mset.insert(mset.end(), {KeyIn(slot, fmt::format("many{}", key)), "v"});
+  }
+  return mset;
+}
+
+void ACountWaitsForAFillingSlot(Story& s) {
+  Expect(s.Ask(SetManyKeys(Story::kSlot + 1)).starts_with("+OK"), "the keys were not stored");
+  auto bulk = s.Lose<SlotPull>();
+  const NodeId owner = s.MoveTo(s.Outsider());
+  s.See(s.BeginAt(owner, "DBSIZE"), "-TRYAGAIN 50 a slot is still being copied");
+  const Awaited count = s.BeginAt(owner, "SLOTCOUNT k");
+  s.SeeWaiting(count);
+  bulk.Lift();
+  s.AwaitSettled();
+  Expect(CountIn(s.Await(s.BeginAt(owner, "SLOTCOUNT k"))) >= kManyKeys, "keys were not counted");
+}
+
+// The write is to a later slot of the tablet, and its entry is still pending at both members.
+void ACountSeesPendingWrites(Story& s) {
+  const Tablet tablet = s.tablet();
+  const auto acks = s.Hold<Ack>(20ms, To(tablet.Owner()));
+  Client client(s.world, s.cluster);
+  const auto send = [&](NodeId node, const Command& command) {
+    Awaited reply = std::make_shared<std::optional<std::string>>();
+    client.Call(Address::Of(node), node != tablet.Owner(), command,
+                [reply](auto text) { reply->emplace(text.value_or("")); });
+    return reply;
+  };
+  send(tablet.Owner(), SetManyKeys(Story::kSlot + 1));
+  const Awaited at_owner = send(tablet.Owner(), Story::Parse("SLOTCOUNT k"));
+  Expect(CountIn(s.Await(at_owner)) >= kManyKeys, "the owner missed the connection's write");
+  const Awaited at_backup = send(tablet.members[1], Story::Parse("SLOTCOUNT k"));
+  Expect(CountIn(s.Await(at_backup)) >= kManyKeys, "the backup missed an acknowledged write");
+}
+
 // An entry of all the keys that a step visits could stall the shard, or outgrow a message.
 void AFlushOfLargeKeysMakesSmallEntries(Story& s) {
   for (int key = 0; key < 40; ++key) s.See(fmt::format("SET {:060000} v", key), "+OK");
@@ -170,6 +217,8 @@ std::vector<Script> CompoundStories() {
           {"a-scan-waits-for-a-filling-slot", AScanWaitsForAFillingSlot},
           {"a-scan-sees-an-inherited-key-above-its-tombstone",
            AScanSeesAnInheritedKeyAboveItsTombstone},
+          {"a-count-waits-for-a-filling-slot", ACountWaitsForAFillingSlot},
+          {"a-count-sees-pending-writes", ACountSeesPendingWrites},
           {"a-flush-of-large-keys-makes-small-entries", AFlushOfLargeKeysMakesSmallEntries},
           {"keys-that-were-made-to-collide-do-not", KeysThatWereMadeToCollideDoNot},
           {"a-member-awaits-the-clusters-secret", AMemberAwaitsTheClustersSecret},

@@ -28,8 +28,8 @@ Kinds ListKinds() {
   add(CommandKind::kRead, {"get", "mget", "strlen", "getrange", "getv", "slotdump"});
   add(CommandKind::kRead, {"hget", "hmget", "hgetall", "hexists", "hlen", "hstrlen", "hscan"});
   add(CommandKind::kRead, {"hkeys", "hvals", "exists", "touch", "type", "ttl", "pttl"});
-  add(CommandKind::kRead, {"expiretime", "pexpiretime"});
-  add(CommandKind::kReadAtOwner, {"stamp", "slotcount"});
+  add(CommandKind::kRead, {"expiretime", "pexpiretime", "slotcount"});
+  add(CommandKind::kReadAtOwner, {"stamp"});
   add(CommandKind::kKeyless, {"ping", "echo", "select", "asking", "wait", "cluster", "info"});
   add(CommandKind::kKeyless, {"role", "slowlog", "latency", "config", "command"});
   add(CommandKind::kOfAConnection, {"multi", "exec", "discard", "watch", "unwatch", "hello"});

@@ -19,7 +19,8 @@ constexpr size_t kSlotsFlushedAtOnce = 64;
 constexpr Result kMisfit{.outcome = Outcome::kRefused,
                          .error = "ERR the reply does not fit the request"};
 
-// A step is submitted when another has just ended, so the router has room for it.
+// A step is a read, so it goes to a member that has every key, if there is one.
+// It is submitted when another has just ended, so the router has room for it.
 class Count : public std::enable_shared_from_this<Count> {
  public:
   Count(Router& router, Client::Timeout timeout, Client::Callback done)
@@ -28,7 +29,7 @@ class Count : public std::enable_shared_from_this<Count> {
   bool CountFrom(Slot slot) {
     const std::array<std::string_view, 2> words{"SLOTCOUNT", ShortKeyOf(slot)};
     return router_.Submit(
-        {.verb = Verb::kAskOwner, .key = words[1], .timeout = timeout_, .words = words},
+        {.verb = Verb::kRead, .key = words[1], .timeout = timeout_, .words = words},
         [self = shared_from_this(), slot](const Result& result) { self->Add(slot, result); });
   }
 

@@ -97,7 +97,7 @@ Route CheckOne(Args args, Rights rights, Reply& reply) {
   }
   const bool writes = command->access == Access::kWrite;
   if (!slot || command->on_slot == nullptr) return {.command = command, .writes = writes};
-  return {.command = command, .slot = *slot, .writes = writes};
+  return {.command = command, .slot = *slot, .writes = writes, .spans_slots = command->spans_slots};
 }
 
 Route Check(Args args, Rights rights, Reply& reply, const Route* carrier = nullptr);
@@ -131,7 +131,8 @@ Route Check(Args args, Rights rights, Reply& reply, const Route* carrier) {
   const Route route = CheckOne(args, rights, reply);
   if (route.command == nullptr) return {};
   if (carrier != nullptr) {
-    if (!route.slot || route.command->carries >= carrier->command->carries) {
+    if (!route.slot || route.command->carries >= carrier->command->carries ||
+        (route.command->sweeps && carrier->command->carries == Carries::kTransaction)) {
       reply.Error(fmt::format("ERR '{}' is not allowed inside '{}'", route.command->name,
                               carrier->command->name));
       return {};

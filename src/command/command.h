@@ -90,6 +90,9 @@ class NodeView {
 
 void ReplyTryAgain(Reply& reply, std::string_view why);
 
+// Why a request that needs a whole slot has timed out. Tools know it, and go on waiting.
+inline constexpr std::string_view kSlotIsFilling = "a slot is still being copied to this node";
+
 // A row of the command table.
 struct Command;
 std::string_view NameOf(const Command& command);
@@ -105,6 +108,8 @@ struct Route {
   bool writes = false;
   // An EXEC after WATCH, which can succeed only on this connection.
   bool watches = false;
+  // It also reads the later slots of its tablet.
+  bool spans_slots = false;
   // For a step of a procedure, which writes no reply.
   Procedure* procedure = nullptr;
   // A write must not run after this.

@@ -123,7 +123,9 @@ class FakeNode : public NodeView, private Transaction {
     return std::nullopt;
   }
 
-  KeyCount CountKeysToEndOfTablet() override { return {records_.size(), kAllSlots.last}; }
+  KeyCount CountKeysToEndOfTablet(Counted /*counted*/) override {
+    return {records_.size(), kAllSlots.last};
+  }
   uint32_t ScanPositionOf(const Key& key) const override { return IndexHashOf({}, key); }
 
   void DoPut(const Key& key, ValueType type, std::string_view value, WallMs expires_at) override {

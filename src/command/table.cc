@@ -79,6 +79,16 @@ constexpr Command OnWholeSlot(Command command) {
   return command;
 }
 
+constexpr Command Sweeping(Command command) {
+  command.sweeps = true;
+  return After(InMulti::kRefused, OnWholeSlot(command));
+}
+
+constexpr Command SpanningSlots(Command command) {
+  command.spans_slots = true;
+  return Sweeping(command);
+}
+
 constexpr Command Carrying(Carries carries, Command command) {
   command.carries = carries;
   return After(InMulti::kRefused, OnWholeSlot(command));
@@ -136,7 +146,7 @@ constexpr Command kVersions[] = {
 };
 
 constexpr Command kSlots[] = {
-    OnWholeSlot(
+    Sweeping(
         Read("slotdump key cursor", 3, kOneKey, h::SlotDump,
              "Returns the next cursor and some encoded records of the key's slot; cursor 0 is both "
              "ends.",
@@ -147,15 +157,15 @@ constexpr Command kSlots[] = {
         "cut into several arguments anywhere. NX replaces no key, and NEWER only one of a lower "
         "version.",
         kOwn)),
-    OnWholeSlot(
+    Sweeping(
         Write("slotflush key cursor", 3, kOneKey, h::SlotFlush,
               "Deletes some records of the key's slot. Returns the next cursor, their number and "
               "their bytes.",
               kOwn)),
-    AtOwner(OnWholeSlot(Read("slotcount key", 2, kOneKey, h::SlotCount,
-                             "Counts the keys from the key's slot to the end of its tablet, as "
-                             "DBSIZE would. Returns that number and the last of those slots.",
-                             kOwn))),
+    SpanningSlots(Read("slotcount key", 2, kOneKey, h::SlotCount,
+                       "Counts the keys from the key's slot to the end of its tablet, as "
+                       "DBSIZE would. Returns that number and the last of those slots.",
+                       kOwn)),
 };
 
 constexpr Command kHashes[] = {
@@ -313,8 +323,8 @@ constexpr Command kServer[] = {
     Node("role", 1, h::ShowRole, "Says whether this address is a primary's or a replica's.",
          "Lists no replicas and no offsets. A replica names its own shard as its primary."),
     Node("dbsize", 1, h::DbSize, "Counts the keys in the slots that this node owns.",
-         "During a move, counts only those that have arrived. A replica owns none, and after "
-         "READONLY refuses."),
+         "While a move or a repair fills one of them it waits, and may end with TRYAGAIN. A "
+         "replica owns none, and after READONLY refuses."),
     Node("scan cursor [MATCH pattern] [COUNT n] [TYPE type]", -2, h::Scan,
          "Lists the keys in the slots that this node owns. Waits for a slot that is filling, and "
          "misses nothing in it.",

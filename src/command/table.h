@@ -68,6 +68,10 @@ struct Command {
   KeyPositions keys;
   // Its key only selects the slot, and it may read any key there.
   bool reads_whole_slot = false;
+  // It lists or counts keys, and would not see those that its own transaction has written.
+  bool sweeps = false;
+  // It also reads the later slots of its tablet.
+  bool spans_slots = false;
   Carries carries = Carries::kNothing;
   // At most one is set; none for a command that only has subcommands.
   SlotHandler* on_slot = nullptr;

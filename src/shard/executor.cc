@@ -78,7 +78,9 @@ Executor::Result Executor::TryRead(const Call& call, Args args, WorkBudget budge
                                    std::string& out) {
   work_ = {};
   const SlotState& state = tablets_.slots()[*call.route.slot];
-  if (!Serves(state.replica, call) || !state.copy->IsComplete()) return Hold(*call.route.slot);
+  if (!Serves(state.replica, call) || !state.copy->IsComplete() || call.route.spans_slots) {
+    return Hold(*call.route.slot);
+  }
   const size_t begin = out.size();
   const Result result = RunAtMember(call, args, {.budget = budget, .may_wait = false}, out);
   if (!result.IsAnswered()) out.resize(begin);
@@ -130,7 +132,10 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
     out.resize(begin);
     if (!Execute(call, args, View::kLatest, attempt.budget, out)) return {.costly = true};
   }
-  if (transaction_.missed_slot()) return Hold(slot);
+  if (const std::optional<Slot> missed = transaction_.missed_slot()) {
+    out.resize(begin);
+    return AwaitWholeSlot(replica, *missed, reply);
+  }
   if (!transaction_.missed().empty()) {
     out.resize(begin);
     ++replica.traffic().misses;
@@ -184,6 +189,13 @@ Executor::Result Executor::PullMissedKeys(const Route& route, const Attempt& att
   return {{Wait::For::kKey, slot, missed.back().hash()}};
 }
 
+Executor::Result Executor::AwaitWholeSlot(const Replica& replica, Slot slot, Reply& reply) {
+  if (tablets_.slots()[slot].copy->IsComplete()) return Hold(slot);
+  const Fill& fill = *tablets_.fills().Find(replica.ref());
+  if (fill.IsLost(slot)) return ReplyLost(slot, fill.lost_at, reply);
+  return {.wait = {Wait::For::kChange, slot}, .awaits_fill = true};
+}
+
 // A write needs no promise: it commits only in the epoch's order, with every member's consent.
 Executor::Result Executor::Order(Owner& owner, Slot slot) {
   owner.Order(transaction_.TakeEntry());
@@ -204,7 +216,7 @@ Executor::Result Executor::FinishRead(Replica& replica, Slot slot, bool may_wait
     static_cast<Backup&>(replica).AskForCommit();
     tablets_.replicas().Touch(replica);
   }
-  return {ForCommit(slot, transaction_.depends_on())};
+  return {ForCommit(transaction_.depends_on_slot(), transaction_.depends_on())};
 }
 
 // Only a current map shows a loss. An old one may call servers down that are back, or name donors

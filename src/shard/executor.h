@@ -37,6 +37,8 @@ class Executor {
     bool costly = false;
     // It is held until the log has room.
     bool lacks_room = false;
+    // It is held until a whole slot has arrived.
+    bool awaits_fill = false;
 
     bool IsAnswered() const { return wait.what == Wait::For::kNothing && !costly; }
   };
@@ -65,6 +67,7 @@ class Executor {
   void Count(const Call& call, SlotState& state) const;
   Admission::Verdict Admit(Owner& owner, const Attempt& attempt);
   Result PullMissedKeys(const Route& route, const Attempt& attempt, Reply& reply);
+  Result AwaitWholeSlot(const Replica& replica, Slot slot, Reply& reply);
   Result Order(Owner& owner, Slot slot);
   Result FinishRead(Replica& replica, Slot slot, bool may_wait);
   Result ReplyLost(Slot slot, Instant noticed_at, Reply& reply);

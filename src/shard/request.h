@@ -89,6 +89,8 @@ struct Request {
   bool costly = false;
   // It has waited in that lane, or for room in the log.
   bool delayed_by_load = false;
+  // It was last held for a whole slot to arrive.
+  bool awaits_fill = false;
   // While held.
   HeldArgs args;
   std::string reply;

@@ -34,8 +34,22 @@ constexpr std::string_view kOverloaded = "too many requests are ahead of this on
 
 std::string_view WhyTimedOut(const Request& request) {
   if (request.wait.what == Wait::For::kKey) return "the key has not arrived yet";
+  if (request.awaits_fill) return kSlotIsFilling;
   if (request.wait.what == Wait::For::kNothing && request.costly) return kOverloaded;
   return "the tablet's members are not all reachable";
+}
+
+bool MayShareASlot(const Route& one, const Route& other) {
+  return one.slot == other.slot ||
+         (one.slot && other.slot && (one.spans_slots || other.spans_slots));
+}
+
+// A count waits only for the last of the entries that it read. In their own epoch that commits them
+// all, but a handover that splits the tablet decides on each part's log by itself.
+bool OutlivedItsEpoch(const Request& request, const SlotTable& slots) {
+  if (!request.call.route.spans_slots) return false;
+  const Replica* replica = slots[request.wait.slot].replica;
+  return replica == nullptr || replica->ref().epoch != EpochOf(Version{request.wait.value});
 }
 
 }  // namespace
@@ -235,7 +249,7 @@ bool Session::MayWait(Args args) const {
 bool Session::MustFollowHeld(const Call& call, Args args, const Request* self) const {
   for (const Request& earlier : replies_.places()) {
     if (&earlier == self) break;
-    if (earlier.state != State::kHeld || earlier.call.route.slot != call.route.slot) continue;
+    if (earlier.state != State::kHeld || !MayShareASlot(earlier.call.route, call.route)) continue;
     if (earlier.call.route.writes || call.route.writes) return true;
     if (MayShareAKey(earlier.call.route, earlier.args.args(), call.route, args) &&
         !Planted("read.overtakes_a_held_read")) {
@@ -313,6 +327,7 @@ void Session::NoteAnsweredAtOnce() {
 
 void Session::Advance(Request& request, const Executor::Result& result) {
   request.ordered = result.ordered;
+  request.awaits_fill = result.awaits_fill;
   request.costly |= result.costly;
   request.delayed_by_load |= result.costly || result.lacks_room;
   services_.waitlist.Await(request, result.wait);
@@ -367,7 +382,9 @@ void Session::OnWaitEnded(Request& request, End end) {
     GiveUp(request, WhyTimedOut(request));
     run_queue.Enqueue(*this, Lane::kReady);
   } else {
-    end == End::kCommitted ? Complete(request) : GiveUp(request, "the tablet changed hands");
+    const bool holds =
+        end == End::kCommitted && !OutlivedItsEpoch(request, services_.executor.slots());
+    holds ? Complete(request) : GiveUp(request, "the tablet changed hands");
   }
   const bool flushed = replies_.Flush(link_.Output());
   if (client_.procedure && replies_.empty()) run_queue.Enqueue(*this, Lane::kReady);

@@ -47,18 +47,24 @@ class Transaction {
   virtual uint64_t StampOf(const Key& key) = 0;
 
   // As SlotStore::Scan(), with the records that Get() would give; `visit` may write. This needs the
-  // whole slot to have arrived.
+  // whole slot to have arrived, and the transaction to have written nothing yet.
   virtual std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
                                        absl::FunctionRef<void(const Record&)> visit) = 0;
   // The `hash_from` with which a scan begins at this key.
   virtual uint32_t ScanPositionOf(const Key& key) const = 0;
 
-  // The keys that have arrived and are committed, from this slot to the end of its tablet.
+  // The keys from this slot to the end of its tablet. This needs all those slots to have arrived.
   struct KeyCount {
     size_t keys = 0;
     Slot last_slot = 0;
   };
-  virtual KeyCount CountKeysToEndOfTablet() = 0;
+  enum class Counted : uint8_t {
+    // As Get() would see them before this transaction, which may mean a wait for a commit.
+    kAsRead,
+    // Only for an owner, and for a connection that has no write under way.
+    kCommitted,
+  };
+  virtual KeyCount CountKeysToEndOfTablet(Counted counted) = 0;
 
   // Both copy their arguments. Sizes must be within the limits in store/record/record.h.
   void Put(const Key& key, ValueType type, std::string_view value, WallMs expires_at) {

@@ -22,7 +22,7 @@ def filling(cluster):
     cluster.admin("move", "10-109", "--to", target, "--max-rate", "500K", "--no-wait", "--ownership-first")
     connection = cluster.connect(target)
     wait_until(lambda: connection.call("EXISTS", next(iter(records))) == 1, "the handover")
-    assert connection.call("DBSIZE") < len(records)
+    assert target in cluster.tablet(SLOTS[0])["filling"]
     return connection, records
 
 
@@ -32,6 +32,18 @@ def test_scan_misses_nothing_in_slots_that_are_filling(filling):
     deleted = list(records)[-50:]
     assert connection.pipeline([("DEL", key) for key in deleted]) == [1] * len(deleted)
     assert sorted(connection.scan()) == sorted(records.keys() - deleted)
+
+
+def test_dbsize_is_right_or_refused_in_slots_that_are_filling(new_cluster):
+    cluster = new_cluster()
+    records, proxy = load(cluster.client(), (10, 10), 10_000), Connection(cluster.add_proxy().port)
+    target = cluster.outsiders(cluster.tablet(10))[0]
+    cluster.admin("move", "10", "--to", target, "--max-rate", "10K", "--no-wait", "--ownership-first")
+    connection = cluster.connect(target)
+    wait_until(lambda: connection.call("EXISTS", next(iter(records))) == 1, "the handover")
+    assert connection.call("DBSIZE") == "TRYAGAIN 50 a slot is still being copied to this node"
+    with proxy:
+        assert proxy.call("DBSIZE") == len(records)
 
 
 def test_flushall_does_not_claim_keys_that_have_not_arrived(cluster, filling):

@@ -113,7 +113,8 @@ void SlotFlush(Args args, Transaction& transaction, Reply& reply) {
 }
 
 void SlotCount(Args /*args*/, Transaction& transaction, Reply& reply) {
-  const Transaction::KeyCount count = transaction.CountKeysToEndOfTablet();
+  const Transaction::KeyCount count =
+      transaction.CountKeysToEndOfTablet(Transaction::Counted::kAsRead);
   reply.Array(2);
   reply.Integer(static_cast<int64_t>(count.keys));
   reply.Integer(count.last_slot);

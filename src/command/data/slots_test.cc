@@ -18,6 +18,17 @@ TEST(Slots, CursorsOfTheOldOrderAreNeitherGivenNorTaken) {
               testing::StartsWith("*3\r\n:0\r\n:72"));
 }
 
+TEST(Slots, NoTransactionListsOrCountsKeys) {
+  FakeNode node;
+  for (const std::string sweep : {"3 slotdump k 0", "3 slotflush k 0", "2 slotcount k"}) {
+    node.Receive("multi\nset k v\n");
+    EXPECT_THAT(node(sweep.substr(2)), testing::StartsWith("-ERR"));
+    EXPECT_THAT(node("exec"), testing::StartsWith("-EXECABORT"));
+    EXPECT_THAT(node("transact k 0 3 set k v " + sweep), testing::HasSubstr("not allowed inside"));
+  }
+  EXPECT_EQ(node("once 1 1 0 slotflush k 0"), "*3\r\n:0\r\n:0\r\n:0\r\n");
+}
+
 // The store is as an old disk left it, and the backup was made one write later.
 TEST(Slots, ALoadThatKeepsNewerKeysReplacesOlderOnes) {
   FakeNode node;

@@ -199,7 +199,7 @@ class CountKeys final : public Procedure {
   }
 
   void RunStep(Slot /*slot*/, Transaction& transaction) override {
-    step_ = transaction.CountKeysToEndOfTablet();
+    step_ = transaction.CountKeysToEndOfTablet(Transaction::Counted::kCommitted);
   }
 
   size_t MemoryBytes() const override { return 0; }

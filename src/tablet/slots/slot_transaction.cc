@@ -11,6 +11,10 @@ namespace {
 // A scan may delete every key that it meets, and all in one entry.
 constexpr size_t kScanKeyBytesMax = size_t{256} * 1024;
 
+// Behind more than these, a count waits. They take about 10 ms, so it is never refused as too
+// costly.
+constexpr size_t kCountedPendingRecordsMax = 50'000;
+
 constexpr Duration kWorkPerScannedKey = 100ns;
 // For any entry of the index, also a tombstone or a ONCE record, which yields no key.
 constexpr Duration kWorkPerScannedEntry = 20ns;
@@ -43,11 +47,12 @@ void SlotTransaction::Begin(const Replica& replica, Slot slot, const Copy& copy,
   replica_ = &replica;
   copy_ = &copy;
   slot_ = slot;
+  depends_on_slot_ = slot;
   view_ = view;
   now_ = 0;
   missed_.clear();
   depends_on_ = {};
-  missed_slot_ = false;
+  missed_slot_.reset();
   looked_up_ = false;
   if (wrote()) DiscardWrites();
 }
@@ -117,7 +122,7 @@ uint64_t SlotTransaction::StampOf(const Key& key) {
 std::optional<uint32_t> SlotTransaction::Scan(uint32_t hash_from, size_t count,
                                               absl::FunctionRef<void(const Record&)> visit) {
   if (!copy_->IsComplete() && !Planted("scan.lists_an_incomplete_slot")) {
-    missed_slot_ = true;
+    missed_slot_ = slot_;
     return hash_from;
   }
   const size_t entries = std::min(count, copy_->records->IndexSize());
@@ -134,14 +139,48 @@ std::optional<uint32_t> SlotTransaction::Scan(uint32_t hash_from, size_t count,
   return next;
 }
 
-Transaction::KeyCount SlotTransaction::CountKeysToEndOfTablet() {
+Transaction::KeyCount SlotTransaction::CountKeysToEndOfTablet(Counted counted) {
   // Another owner may have acknowledged the inherited entries, which are not in the store yet.
-  missed_slot_ |= !replica_->HasStarted();
+  if (!replica_->HasStarted() && (replica_->IsOwner() || !replica_->log().empty())) {
+    missed_slot_ = slot_;
+  }
   const SlotRange slots{slot_, replica_->ref().slots.last};
   meter().Charge(static_cast<int64_t>(slots.Size()) * kWorkPerCountedSlot);
   KeyCount count{.last_slot = slots.last};
-  for (const Slot slot : slots.Each()) count.keys += slots_[slot].copy->records->RecordCount();
+  for (const Slot slot : slots.Each()) {
+    const Copy& copy = *slots_[slot].copy;
+    if (!copy.IsComplete() && !Planted("count.takes_missing_for_absent")) missed_slot_ = slot;
+    count.keys += copy.records->RecordCount();
+  }
+  if (counted == Counted::kAsRead && view_ == View::kLatest && !missed_slot_ &&
+      !Planted("count.skips_pending_entries")) {
+    CountPendingKeys(slots, count.keys);
+  }
   return count;
+}
+
+void SlotTransaction::CountPendingKeys(SlotRange slots, size_t& keys) {
+  meter().Charge(std::ssize(replica_->log().entries()) * kWorkPerPendingEntry);
+  size_t records = 0;
+  for (const Entry& entry : replica_->log().entries()) {
+    if (!slots.Contains(entry.slot)) continue;
+    depends_on_ = entry.version;
+    depends_on_slot_ = entry.slot;
+    std::string_view run = entry.records;
+    while (const std::optional<Record> record = TakeRecord(run)) {
+      if (++records > kCountedPendingRecordsMax) {
+        missed_slot_ = slot_;
+        return;
+      }
+      const Key& key = record->key;
+      meter().ChargeLookup(key.bytes.size());
+      if (key.space != KeySpace::kUser) continue;
+      if (replica_->log().Find(entry.slot, key)->version != record->version) continue;
+      const std::optional<Record> stored = slots_[entry.slot].copy->records->Find(key);
+      keys += record->IsTombstone() ? 0 : 1;
+      keys -= stored && !stored->IsTombstone() ? 1 : 0;
+    }
+  }
 }
 
 void SlotTransaction::AddPendingKeys(uint64_t from, uint64_t end, std::vector<Key>& keys) {

@@ -35,7 +35,7 @@ class SlotTransaction final : public Transaction {
   uint64_t StampOf(const Key& key) override;
   std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
                                absl::FunctionRef<void(const Record&)> visit) override;
-  KeyCount CountKeysToEndOfTablet() override;
+  KeyCount CountKeysToEndOfTablet(Counted counted) override;
   uint32_t ScanPositionOf(const Key& key) const override {
     return copy_->records->IndexHashOf(key);
   }
@@ -46,14 +46,17 @@ class SlotTransaction final : public Transaction {
 
   // Keys that have not arrived. If there are any, the run means nothing.
   const std::vector<MissedKey>& missed() const { return missed_; }
-  // Nor does it if it scanned a slot that is still filling, or counted before the epoch started.
-  bool missed_slot() const { return missed_slot_; }
+  // Nor does it if it scanned or counted this slot, which is still filling or whose epoch has not
+  // started.
+  std::optional<Slot> missed_slot() const { return missed_slot_; }
 
   // Whether it read any key. A plain SET does not.
   bool looked_up() const { return looked_up_; }
 
   // The newest pending entry that it read, if any.
   Version depends_on() const { return depends_on_; }
+  // That entry's slot. Only a count can depend on another slot than its own.
+  Slot depends_on_slot() const { return depends_on_slot_; }
 
   // Reading an expired record is a write too: only a logged deletion makes it absent.
   bool wrote() const { return !writes_.empty(); }
@@ -76,6 +79,8 @@ class SlotTransaction final : public Transaction {
   std::optional<Record> FindReplaced(const Key& key) const;
   // Those that only pending entries have, with hashes from `from` up to `end`.
   void AddPendingKeys(uint64_t from, uint64_t end, std::vector<Key>& keys);
+  // Changes `keys` by what the pending entries of these slots add and delete.
+  void CountPendingKeys(SlotRange slots, size_t& keys);
   void Write(const Record& record);
   void IndexWrites();
 
@@ -91,9 +96,10 @@ class SlotTransaction final : public Transaction {
   mutable WallMs now_ = 0;
 
   std::vector<MissedKey> missed_;
-  bool missed_slot_ = false;
+  std::optional<Slot> missed_slot_;
   bool looked_up_ = false;
   Version depends_on_{};
+  Slot depends_on_slot_ = 0;
   // One encoded record each. Overwritten ones stay, since views of them may be in use.
   std::vector<std::string> writes_;
   // Brought up to date only when needed, which for a plain SET is never.
