@@ -46,3 +46,6 @@ A step that waited with four members still kept its slots from relief: it was no
 was bound for, so the overloaded one looked idle. The balancer now also watches who serves the requests at present, and lets that shard's handovers go.
 A step that is decided before the first report arrives still goes through. An error for a node that has lost a slot was weighed again and left: it would break the promise
 that a move shows clients nothing but `MOVED`, and still not see every miss.
+
+That was later judged the wrong way round, since an error is better than a wrong answer. A node that has lost slots
+[now fails the sweeps that may miss them](bug-sweeps-missed-slots-that-moved.md).

@@ -40,7 +40,7 @@ def new_redis(tmp_path):
             stack.callback(ports.release)
             command = ["redis-server", "--bind", "127.0.0.1", "--port", ports.first, "--cluster-port", ports.first + 1,
                        "--save", "", "--dir", tmp_path, *flags]
-            server = Process("redis", ports.first, command, tmp_path).start()
+            server = Process(f"redis-{ports.first}", ports.first, command, tmp_path).start()
             stack.callback(server.kill)
             wait_until(lambda: "Ready to accept connections" in server.log(), "Redis to start")
             return server.address, stack.enter_context(Connection(server.port))

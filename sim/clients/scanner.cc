@@ -31,9 +31,18 @@ void Scanner::GoOn(const std::shared_ptr<Scan>& scan, const std::string& cursor)
 }
 
 void Scanner::OnReply(const std::shared_ptr<Scan>& scan, std::string_view reply) {
-  if (reply.empty() || reply.starts_with("-CLUSTERDOWN")) {
+  if (reply.empty() || reply.starts_with("-CLUSTERDOWN") ||
+      reply.starts_with("-ERR slots have left") ||
+      reply.starts_with("-TRYAGAIN 50 this node has no map")) {
     --running_;
     return;
+  }
+  if (!std::exchange(scan->has_begun, true)) {
+    // It may have lost some before the first request came.
+    const std::map<Slot, Epoch> now = OwnedBy(scan->node);
+    for (const auto& [slot, epoch] : scan->owned) {
+      if (now.contains(slot) && now.at(slot) == epoch) scan->owed.insert(slot);
+    }
   }
   RespValue page;
   ReadResp(reply, page);
@@ -54,8 +63,9 @@ void Scanner::ExpectNoneMissed(const Scan& scan) {
     // With an epoch in between, the slot may have been elsewhere when the scan passed it.
     const bool throughout = before != scan.owned.end() && after != still_owned.end() &&
                             after->second <= Next(before->second);
-    Expect(!throughout || scan.listed.contains(key), "SCAN at {} missed {}", Describe(scan.node),
-           key);
+    const bool is_owed =
+        throughout || (scan.owed.contains(SlotOfKey(key)) && cluster_.IsRunning(scan.node));
+    Expect(!is_owed || scan.listed.contains(key), "SCAN at {} missed {}", Describe(scan.node), key);
   }
 }
 

@@ -10,8 +10,8 @@
 
 namespace gimbal::sim {
 
-// Runs SCAN from end to end at the owners of some keys that never change. A scan must list every
-// one of those whose slot the node owned throughout.
+// Runs SCAN from end to end at the owners of some keys that never change. A scan that ends without
+// an error must list every one of those whose slot the node owned when it began.
 class Scanner {
  public:
   // The keys must exist already.
@@ -28,6 +28,9 @@ class Scanner {
     // Of the slots that the node owned at the start.
     std::map<Slot, Epoch> owned;
     std::set<std::string, std::less<>> listed;
+    bool has_begun = false;
+    // The slots that it still owned at the first reply.
+    std::set<Slot> owed;
   };
 
   void Begin();

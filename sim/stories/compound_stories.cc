@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/resp_reader.h"
 #include "sim/stories/stories.h"
 
 namespace gimbal::sim {
@@ -96,6 +97,60 @@ void AScanSeesAnInheritedKeyAboveItsTombstone(Story& s) {
   s.RunFor(10ms);
   Expect(!s.tablet().started, "the entry is not pending any more");
   ExpectTheKeyListed(s, BeginScan(s, s.tablet().Owner()));
+}
+
+constexpr std::string_view kScanFails = "-ERR slots have left this node";
+constexpr std::string_view kFlushFails = "-UNCERTAIN slots have left this node";
+
+// It matches no key, so its first page ends at the first slot that has one.
+Awaited ScanFrom(Story& s, NodeId node, const std::string& cursor = "0") {
+  return s.console.Send(Address::Of(node), {"SCAN", cursor, "MATCH", "none", "COUNT", "1"});
+}
+
+std::string CursorIn(const std::string& page) {
+  RespValue value;
+  ReadResp(page, value);
+  Expect(value.elements.size() == 2, "SCAN answered {}", page);
+  return std::string(value.elements[0].text);
+}
+
+void AScanFailsIfASlotAheadOfItLeaves(Story& s) {
+  s.See("SET k old", "+OK");
+  const NodeId owner = s.tablet().Owner();
+  const std::string cursor = CursorIn(s.Await(ScanFrom(s, owner)));
+  const auto move = [&](SlotRange slots) {
+    s.Move({.slots = slots, .to = NameOf(s.Outsider())});
+    s.AwaitSettled();
+  };
+  move({0, 10});
+  s.See(ScanFrom(s, owner, cursor), "*2");
+  move({Story::kSlot + 200, Story::kSlot + 210});
+  s.See(ScanFrom(s, owner, cursor), kScanFails);
+}
+
+// The slots that move have no part in the workload, which is never flushed.
+void ASlotMovesToANodeThatWasSwept(Story& s) {
+  const NodeId taker = s.cluster.TabletOf(kSlotCount / 2).Owner();
+  const NodeId giver = s.cluster.TabletOf(kAllSlots.last).Owner();
+  const auto move = [&](Slot slot) {
+    s.Move({.slots = {slot, slot}, .to = NameOf(NumberOf(taker))});
+    s.AwaitSettled();
+    return s.cluster.TabletOf(slot).Owner();
+  };
+  Conversation older(s, giver);
+  s.See(older.Say({"PING"}), "+PONG");
+  const NodeId owner = move(kAllSlots.last);
+  s.See(ScanFrom(s, giver), "*2");
+  s.See(s.BeginAt(giver, "FLUSHALL"), "+OK");
+
+  s.See(ScanFrom(s, owner), "*2");
+  s.See(s.BeginAt(owner, "FLUSHALL"), "+OK");
+  Expect(move(kAllSlots.last - 1) == owner, "the slot went to another shard");
+  s.See(ScanFrom(s, giver), kScanFails);
+  s.See(s.BeginAt(giver, "FLUSHALL"), kFlushFails);
+  s.See(older.Say({"FLUSHALL"}), kFlushFails);
+  s.See(ScanFrom(s, giver), "*2");
+  s.See(older.Say({"FLUSHALL"}), "+OK");
 }
 
 // The number in a reply to SLOTCOUNT.
@@ -217,6 +272,8 @@ std::vector<Script> CompoundStories() {
           {"a-scan-waits-for-a-filling-slot", AScanWaitsForAFillingSlot},
           {"a-scan-sees-an-inherited-key-above-its-tombstone",
            AScanSeesAnInheritedKeyAboveItsTombstone},
+          {"a-scan-fails-if-a-slot-ahead-of-it-leaves", AScanFailsIfASlotAheadOfItLeaves},
+          {"a-slot-moves-to-a-node-that-was-swept", ASlotMovesToANodeThatWasSwept},
           {"a-count-waits-for-a-filling-slot", ACountWaitsForAFillingSlot},
           {"a-count-sees-pending-writes", ACountSeesPendingWrites},
           {"a-flush-of-large-keys-makes-small-entries", AFlushOfLargeKeysMakesSmallEntries},

@@ -182,6 +182,19 @@ void AnOldMapShowsNoLoss(Story& s) {
   s.See(s.BeginAt(bystander, "GET k"), "-TRYAGAIN");
 }
 
+// The bystander's map replies call it the primary of the lost slot.
+void SweepsDoNotPassOverALostSlot(Story& s) {
+  const Nodes members = SetSlotApart(s);
+  for (const NodeId member : members) s.Pause(member);
+  SeeClusterDownOnlyThere(s);
+  const NodeId bystander = s.cluster.TabletOf(Story::kSlot + 1).Owner();
+  s.See(s.BeginAt(bystander, "DBSIZE"), "-CLUSTERDOWN");
+  const Command scan{"SCAN", std::to_string((uint64_t{Story::kSlot} << 32) + 1)};
+  s.See(s.console.Send(Address::Of(bystander), scan), "-CLUSTERDOWN");
+  for (const NodeId member : members) s.ServerOf(member).Resume();
+  s.AwaitSettled();
+}
+
 void AReplacedOwnerCountsNoKeys(Story& s) {
   s.See("SET k old", "+OK");
   const Tablet before = s.tablet();
@@ -213,6 +226,7 @@ std::vector<Script> LossStories() {
   return {{"an-epoch-that-may-have-served-is-not-skipped", AnEpochThatMayHaveServedIsNotSkipped},
           {"a-replaced-filler-claims-no-loss", AReplacedFillerClaimsNoLoss},
           {"an-old-map-shows-no-loss", AnOldMapShowsNoLoss},
+          {"sweeps-do-not-pass-over-a-lost-slot", SweepsDoNotPassOverALostSlot},
           {"a-replaced-owner-counts-no-keys", AReplacedOwnerCountsNoKeys},
           {"a-deep-pipeline-is-answered-in-time", ADeepPipelineIsAnsweredInTime},
           {"three-members-return", ThreeMembersReturn},

@@ -232,7 +232,7 @@ Route Commands::Resolve(Args& args, ClientState& client, Reply& reply) {
   } else if (route.command->on_node == handlers::GimbalDeadline) {
     // It applies to the very next request, so it must be neither held nor turned away.
     WorkMeter meter;
-    NodeCall call{args, node_, users_, client, *map_replies_, slow_log_, meter, reply};
+    NodeCall call{args, node_, users_, client, *map_replies_, slow_log_, sweep_guard_, meter, reply};
     handlers::GimbalDeadline(call);
     return {};
   }
@@ -293,7 +293,8 @@ MeteredRun Commands::RunOnNode(const Command& command, Args args, ClientState& c
   return RunMetered(
       meter, budget, Reply(out, client.protocol),
       [&](Reply metered) {
-        NodeCall call{args, node_, users_, client, *map_replies_, slow_log_, meter, metered};
+        NodeCall call{args,      node_,        users_, client, *map_replies_,
+                      slow_log_, sweep_guard_, meter,  metered};
         command.on_node(call);
       },
       [] {});

@@ -11,6 +11,7 @@
 #include "base/slot.h"
 #include "command/multi/multi_state.h"
 #include "command/node/slow_log.h"
+#include "command/node/sweep_guard.h"
 #include "command/procedure.h"
 #include "command/reply.h"
 #include "command/request_parser.h"
@@ -50,6 +51,7 @@ struct ClientState {
   std::string library_name;
   std::string library_version;
   MultiState multi;
+  SweepGuard::Known known_losses{};
   // Left by a command instead of a reply, for the shard to run and then reset.
   std::unique_ptr<Procedure> procedure;
 
@@ -166,6 +168,7 @@ class Commands {
                                      std::string& out);
 
   SlowLog& slow_log() { return slow_log_; }
+  SweepGuard& sweep_guard() { return sweep_guard_; }
 
  private:
   void CheckLogin(ClientState& client) const;
@@ -175,6 +178,7 @@ class Commands {
   Users users_;
   uint32_t users_version_ = 0;
   SlowLog slow_log_;
+  SweepGuard sweep_guard_;
   std::vector<std::string> exec_request_;
   std::vector<std::string_view> exec_args_;
   std::unique_ptr<MapReplies> map_replies_;

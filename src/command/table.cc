@@ -329,15 +329,16 @@ constexpr Command kServer[] = {
          "Lists the keys in the slots that this node owns. Waits for a slot that is filling, and "
          "misses nothing in it.",
          "COUNT stops at 1,000 and a pattern at 1 KiB; one that needs more than 10 million steps "
-         "of backtracking in a slot is refused. As in Redis, a scan of every node can miss "
-         "a slot that changes owner during it; the balancer's routine steps wait. A replica "
+         "of backtracking in a slot is refused. It fails with ERR if a slot that the client may "
+         "miss has left the node: "
+         "then scan every primary again. The balancer's routine steps wait. A replica "
          "owns none, and after READONLY refuses."),
     Needing(Rights::kReadWrite,
             Node("flushall [SYNC|ASYNC]", -1, h::FlushAll,
                  "Deletes the keys in the slots that this node owns.",
                  "Not atomic: it deletes a few thousand at a time, for at most 1.4 s. If keys are "
                  "left then, or a move or a fault ends it, the reply is UNCERTAIN: repeat it until "
-                 "it is OK, or run `gimbal flush`.")),
+                 "every primary says OK in the same round, or run `gimbal flush`.")),
     Needing(Rights::kReadWrite,
             Node("flushdb [SYNC|ASYNC]", -1, h::FlushAll, "The same as FLUSHALL.")),
     Family("slowlog", "Shows slow requests."),

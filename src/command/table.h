@@ -19,6 +19,7 @@ struct NodeCall {
   ClientState& client;
   MapReplies& map_replies;
   SlowLog& slow_log;
+  SweepGuard& sweep_guard;
   WorkMeter& meter;
   Reply reply;
 

@@ -107,7 +107,12 @@ void Shard::OnMessage(NodeId from, const Message& message) {
 
 void Shard::On(NodeId from, const MapUpdate& update) {
   if (departure_ && from.IsCoordinator()) departure_->OnCoordinatorHeard(context_.clock.Now());
-  if (!map_follower_.Apply(update) || stopped_) return;
+  if (!map_follower_.Apply(update)) return;
+  // A change to a server can change who is shown as the primary of any tablet.
+  const bool only_tablets = update.servers.empty() && update.servers_removed.empty();
+  commands_.sweep_guard().OnMapChanged(
+      context_.self, map(), only_tablets ? update.tablets : map().tablets(), context_.clock.Now());
+  if (stopped_) return;
   if (!has_seen_full_replication_ && map().IsLive(options_.server.id)) {
     has_seen_full_replication_ = IsFullyReplicated(map()) || Planted("ready.ignores_repairs");
   }
@@ -138,6 +143,11 @@ void Shard::On(NodeId from, const StopAnyway& order) {
 void Shard::On(NodeId from, const Ping& ping) {
   map_follower_.OnPeerVersion(from, ping.map_version);
   tablets_.On(from, ping);
+}
+
+void Shard::On(NodeId from, const Seal& seal) {
+  commands_.sweep_guard().OnSeal(seal, context_.clock.Now());
+  tablets_.On(from, seal);
 }
 
 void Shard::On(NodeId /*from*/, const Outcome& outcome) {
@@ -207,6 +217,7 @@ void Shard::Advance() {
   pool_.Receive();
   const Instant now = context_.clock.Now();
   tablets_.flow().Advance(now, meters_.recent, scheduler_.IsNeverIdle());
+  context_.unswept = commands_.sweep_guard().Advance(now);
   if (!stopped_) tablets_.Advance(now);
   waitlist_.Expire(now);
   run_queue_.EndTurn([this] {

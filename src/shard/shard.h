@@ -123,6 +123,7 @@ class Shard : private TabletEvents, private NodeView {
   void On(NodeId from, const StopAnyway& order);
   void On(NodeId from, const Outcome& outcome);
   void On(NodeId from, const Ping& ping);
+  void On(NodeId from, const Seal& seal);
 
   void OnCommitted(Slot slot, Version version) override { waitlist_.OnCommitted(slot, version); }
   void OnKeyPulled(Slot slot, uint64_t hash) override { waitlist_.OnKeyPulled(slot, hash); }

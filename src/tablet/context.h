@@ -35,6 +35,8 @@ struct Context {
   Store& store;
   const ClusterMap& map;
   TabletEvents& events;
+  // Kept up to date by the shard, for its seals to carry.
+  Unswept unswept;
 
   Room OwnRoom() const { return {pool.Unreserved(), pool.Allowance()}; }
 };

@@ -104,10 +104,20 @@ struct Pong {
   GIMBAL_FIELDS(ping_sent_at, map_version, room, promised)
 };
 
+// Which sweeps of every primary cannot have passed a node by: clients have long known it as a
+// primary, and none has lately sent it that command.
+struct Unswept {
+  bool by_scans = false;
+  bool by_flushes = false;
+  GIMBAL_FIELDS(by_scans, by_flushes)
+};
+
 // Owner of a proposal to the earlier members: serve no epoch before this one in these slots.
 struct Seal {
   TabletRef proposal;
-  GIMBAL_FIELDS(proposal)
+  Unswept unswept;
+  GIMBAL_FIELDS(proposal, unswept)
+  static constexpr size_t kFieldsAdded = 1;
 };
 
 // A time for which a former member may still be answering reads.

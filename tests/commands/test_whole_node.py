@@ -83,6 +83,36 @@ def test_a_large_flush_is_answered_in_time_and_repeating_it_ends_it(new_cluster)
     assert connection.call("DBSIZE") == 0
 
 
+def move_a_slot_between_two_turns(cluster, command):
+    """Returns the first primary's reply, and the name of the second, which has just given it a slot with a key."""
+    giver, taker = cluster.tablet(0)["owner"], cluster.tablet(16383)["owner"]
+    cluster.client().call("SET", key_in(0), "v")
+    reply = cluster.connect(taker).call(*command)
+    cluster.admin("move", "0", "--to", taker)
+    return reply, giver
+
+
+@pytest.mark.parametrize("command", [["SCAN", 0], ["FLUSHALL"]], ids=["scan", "flushall"])
+def test_a_sweep_of_every_primary_fails_if_a_slot_has_slipped_past_it(cluster, command):
+    _, giver = move_a_slot_between_two_turns(cluster, command)
+    assert "slots have left this node" in cluster.connect(giver).call(*command)
+    assert "slots have left this node" not in cluster.connect(giver).call(*command)
+
+
+@pytest.mark.xfail(strict=True, reason="a node cannot tell which sweep a new connection's request belongs to")
+def test_the_second_of_two_scans_on_new_connections_fails_too(cluster):
+    _, giver = move_a_slot_between_two_turns(cluster, ["SCAN", 0])
+    cluster.connect(giver).call("SCAN", 0)  # Another client's.
+    assert "slots have left this node" in cluster.connect(giver).call("SCAN", 0)
+
+
+@pytest.mark.xfail(strict=True, reason="each count is right, but they are of different moments")
+def test_the_sum_of_dbsize_misses_no_slot_that_moves_between_two_counts(cluster):
+    first, giver = move_a_slot_between_two_turns(cluster, ["DBSIZE"])
+    second = cluster.connect(giver).call("DBSIZE")
+    assert not isinstance(second, int) or first + second == 1
+
+
 def test_the_balancer_waits_for_a_scan(new_cluster):
     cluster = new_cluster(servers=3)
     records = load(cluster.client(), (0, 16383), 2000)

@@ -40,16 +40,21 @@ class DigestSlots final : public Procedure {
   DigestPart so_far_;
 };
 
-}  // namespace
-
 using Kind = MapReplies::Kind;
 
-void ClusterSlots(NodeCall& call) { call.map_replies.Write(Kind::kSlots, call.reply); }
+void ShowPrimaries(NodeCall& call, Kind kind) {
+  call.sweep_guard.OnMapShown();
+  call.map_replies.Write(kind, call.reply);
+}
 
-void ClusterShards(NodeCall& call) { call.map_replies.Write(Kind::kShards, call.reply); }
+}  // namespace
+
+void ClusterSlots(NodeCall& call) { ShowPrimaries(call, Kind::kSlots); }
+
+void ClusterShards(NodeCall& call) { ShowPrimaries(call, Kind::kShards); }
 
 void ClusterNodes(NodeCall& call) {
-  call.map_replies.Write(call.AtBackup() ? Kind::kNodesAtBackup : Kind::kNodes, call.reply);
+  ShowPrimaries(call, call.AtBackup() ? Kind::kNodesAtBackup : Kind::kNodes);
 }
 
 void ClusterInfo(NodeCall& call) { call.map_replies.Write(Kind::kInfo, call.reply); }

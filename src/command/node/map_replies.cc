@@ -33,7 +33,7 @@ Endpoints LiveMembers(const Tablet& tablet, const ClusterMap& map) {
 
 // Some clients refuse a map with a gap, and none does anything useful with a dead address. So the
 // primary is the first live member, which is about to be made owner if it is not yet; with none,
-// it is this shard, which will say what is wrong.
+// it is this shard, which will say what is wrong. AnswersFor() must agree.
 Endpoints ShownMembers(const Tablet& tablet, const NodeView& node) {
   Endpoints members = LiveMembers(tablet, node.Map());
   if (members.empty()) members.push_back({node.Self(), &node.Server()});

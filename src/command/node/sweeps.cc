@@ -18,14 +18,30 @@
 namespace gimbal::handlers {
 namespace {
 
-// The first slot from `from` on that the node owns, or kSlotCount.
+// The first slot from `from` on that the node answers for, or kSlotCount.
 size_t NextOwnedSlot(const NodeView& node, size_t from) {
   if (from >= kSlotCount) return kSlotCount;
   for (const Tablet& tablet : node.Map().Overlapping({static_cast<Slot>(from), kAllSlots.last})) {
-    if (tablet.Owner() == node.Self()) return std::max<size_t>(from, tablet.slots.first);
+    if (AnswersFor(node.Self(), tablet, node.Map()))
+      return std::max<size_t>(from, tablet.slots.first);
   }
   return kSlotCount;
 }
+
+// Returns true, having written the error, if the node cannot know yet which slots are its own.
+bool RefuseWithoutAMap(const NodeView& node, Reply& reply) {
+  if (!node.Map().tablets().empty()) return false;
+  ReplyTryAgain(reply, "this node has no map of the slots yet");
+  return true;
+}
+
+// Not TRYAGAIN, which clients would repeat at this node alone.
+constexpr std::string_view kScanMissesSlots =
+    "ERR slots have left this node, so the scan may miss keys: load the map again and scan every "
+    "primary from cursor 0, or scan through `gimbal proxy`";
+constexpr std::string_view kFlushMissesSlots =
+    "UNCERTAIN slots have left this node, and may have kept their keys: load the map again and "
+    "flush every primary, or run `gimbal flush`";
 
 // One SCAN replies after so many slots, or once it has so many bytes of keys.
 constexpr size_t kScanSlotsMax = 512;
@@ -39,25 +55,37 @@ void ReplyScan(uint64_t cursor, const std::vector<std::string>& keys, Reply& rep
 }
 
 // A place in the scan is (slot << 32 | the hash to go on from), the same on every server. The
-// cursor is one more than that, since 0 must mean the end even when nothing has been visited.
+// cursor is one more than that, since 0 must mean the end even when nothing has been visited. In a
+// scan of one node, it also has the SweepGuard's tag above the place.
 class ScanKeys final : public Procedure {
  public:
   // Whether the slots that other nodes own are passed over, or are left for the next request.
   enum class Scope : uint8_t { kNode, kCluster };
 
-  ScanKeys(const NodeView& node, Scope scope, uint64_t cursor, ScanOptions options)
-      : node_(node),
+  ScanKeys(const NodeCall& call, Scope scope, uint64_t cursor, ScanOptions options)
+      : node_(call.node),
+        guard_(call.sweep_guard),
+        known_losses_(call.client.known_losses),
         scope_(scope),
         options_(std::move(options)),
-        place_(cursor == 0 ? 0 : cursor - 1) {}
+        place_(cursor == 0 ? 0 : cursor - 1) {
+    if (scope_ == Scope::kCluster) return;
+    tag_ = place_ / kPlaces;
+    place_ %= kPlaces;
+  }
 
   std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) override {
+    if (RefuseWithoutAMap(node_, reply)) return {};
     const bool is_stuck = scope_ == Scope::kCluster && steps_ == 1 && !last.error.empty();
     if (is_stuck || last.error.starts_with("-CLUSTERDOWN") || last.error.starts_with("-ERR")) {
       reply.Raw(last.error);
       return {};
     }
     if (steps_ > 0 && last.error.empty()) AcceptStep();
+    if (scope_ == Scope::kNode && !RenewTag()) {
+      reply.Error(kScanMissesSlots);
+      return {};
+    }
     const size_t owned = NextOwnedSlot(node_, place_ >> 32);
     const size_t slot = scope_ == Scope::kNode ? owned : std::min(place_ >> 32, kSlotCount);
     place_ = std::max(place_, uint64_t{slot} << 32);
@@ -66,7 +94,7 @@ class ScanKeys final : public Procedure {
                        last.error.empty() && key_bytes_ < kScanReplyBytes &&
                        visited_ < options_.count && steps_++ < kScanSlotsMax;
     if (go_on && slot < kSlotCount) return {static_cast<Slot>(slot)};
-    ReplyScan(slot < kSlotCount ? place_ + 1 : 0, keys_, reply);
+    ReplyScan(slot < kSlotCount ? tag_ * kPlaces + place_ + 1 : 0, keys_, reply);
     return {};
   }
 
@@ -89,6 +117,8 @@ class ScanKeys final : public Procedure {
   }
 
  private:
+  static constexpr uint64_t kPlaces = uint64_t{kSlotCount} << 32;
+
   struct Step {
     std::vector<std::string> keys;
     size_t key_bytes = 0;
@@ -101,6 +131,15 @@ class ScanKeys final : public Procedure {
            GlobMatches(options_.pattern, record.key.bytes, meter);
   }
 
+  // Returns false if slots have left the node that the client may not find elsewhere.
+  bool RenewTag() {
+    const bool may_miss_slots =
+        tag_ != 0 ? guard_.HasLostSince(tag_, place_ >> 32)
+                  : place_ == 0 && guard_.TakeWarning(Sweep::kScan, known_losses_);
+    tag_ = guard_.NewTag();
+    return !may_miss_slots;
+  }
+
   void AcceptStep() {
     key_bytes_ += std::exchange(step_.key_bytes, 0);
     std::ranges::move(step_.keys, std::back_inserter(keys_));
@@ -109,9 +148,12 @@ class ScanKeys final : public Procedure {
   }
 
   const NodeView& node_;
+  SweepGuard& guard_;
+  SweepGuard::Known& known_losses_;
   const Scope scope_;
   ScanOptions options_;
   uint64_t place_;
+  uint64_t tag_ = 0;
   std::vector<std::string> keys_;
   size_t key_bytes_ = 0;
   size_t visited_ = 0;
@@ -126,14 +168,12 @@ constexpr size_t kFlushKeysPerRound = 2048;
 // Logs a deletion for every key, so that a flush is as safe across moves and crashes as DEL is.
 class FlushSlots final : public Procedure {
  public:
-  explicit FlushSlots(const NodeView& node) {
-    for (size_t slot = NextOwnedSlot(node, 0); slot < kSlotCount;
-         slot = NextOwnedSlot(node, slot + 1)) {
-      waiting_.push_back(static_cast<Slot>(slot));
-    }
-  }
+  explicit FlushSlots(const NodeCall& call)
+      : node_(call.node), guard_(call.sweep_guard), known_losses_(call.client.known_losses) {}
 
   std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) override {
+    if (RefuseWithoutAMap(node_, reply)) return {};
+    if (!std::exchange(has_begun_, true)) Begin();
     if (!last.error.empty()) {
       const std::string_view why = std::string_view(last.error).substr(1, last.error.size() - 3);
       reply.Error(fmt::format("UNCERTAIN only some keys may have been deleted: {}", why));
@@ -154,8 +194,10 @@ class FlushSlots final : public Procedure {
       progress.from = *progress.next;
       round.push_back(slot);
     }
-    if (round.empty()) reply.Ok();
-    return round;
+    if (!round.empty()) return round;
+    // Only now, because a client may repeat a flush that ran out of time at this node alone.
+    guard_.TakeWarning(Sweep::kFlush, known_losses_) ? reply.Error(kFlushMissesSlots) : reply.Ok();
+    return {};
   }
 
   void RunStep(Slot slot, Transaction& transaction) override {
@@ -172,6 +214,18 @@ class FlushSlots final : public Procedure {
     std::optional<uint32_t> next;
   };
 
+  void Begin() {
+    guard_.OnSwept(Sweep::kFlush);
+    for (const Tablet& tablet : node_.Map().tablets()) {
+      if (!AnswersFor(node_.Self(), tablet, node_.Map())) continue;
+      for (const Slot slot : tablet.slots.Each()) waiting_.push_back(slot);
+    }
+  }
+
+  const NodeView& node_;
+  SweepGuard& guard_;
+  SweepGuard::Known& known_losses_;
+  bool has_begun_ = false;
   std::vector<Slot> waiting_;
   std::map<Slot, Progress> active_;
 };
@@ -182,6 +236,7 @@ class CountKeys final : public Procedure {
   explicit CountKeys(const NodeView& node) : node_(node) {}
 
   std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) override {
+    if (RefuseWithoutAMap(node_, reply)) return {};
     // A tablet that has moved away meanwhile is its new owner's to count.
     if (!last.error.empty() && !last.error.starts_with("-MOVED")) {
       reply.Raw(last.error);
@@ -241,8 +296,9 @@ void BeginScan(NodeCall& call, Args args, ScanKeys::Scope scope) {
     if (RefuseToStandIn(call)) return;
     if (call.AtBackup()) return ReplyScan(0, {}, call.reply);
     call.node.OnScan();
+    call.sweep_guard.OnSwept(Sweep::kScan);
   }
-  call.client.procedure = std::make_unique<ScanKeys>(call.node, scope, *cursor, std::move(options));
+  call.client.procedure = std::make_unique<ScanKeys>(call, scope, *cursor, std::move(options));
 }
 
 }  // namespace
@@ -260,7 +316,7 @@ void FlushAll(NodeCall& call) {
     return call.reply.Error(kSyntaxError);
   }
   if (call.AtBackup()) return call.reply.Ok();
-  call.client.procedure = std::make_unique<FlushSlots>(call.node);
+  call.client.procedure = std::make_unique<FlushSlots>(call);
 }
 
 void DbSize(NodeCall& call) {

@@ -72,7 +72,7 @@ void Handover::SendSeals(Instant now) {
     const Instant overdue = sent->second + kSealPatience;
     if (!first && (now < overdue || !peers_.HasAnswered(member, overdue))) continue;
     sent->second = now;
-    context_.outbox.Send(member, Seal{ref()});
+    context_.outbox.Send(member, Seal{ref(), context_.unswept});
   }
 }
 

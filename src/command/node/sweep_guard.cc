@@ -1,0 +1,118 @@
+#include "command/node/sweep_guard.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+// Stands for whatever an earlier process at this address owned.
+constexpr TabletRef kPredecessors{kAllSlots, Epoch{}};
+
+}  // namespace
+
+// As ShownMembers() in map_replies.cc.
+bool AnswersFor(NodeId node, const Tablet& tablet, const ClusterMap& map) {
+  if (tablet.Owner() == node) return true;
+  if (Planted("sweep.passes_over_lost_slots")) return false;
+  const auto* const first_live =
+      std::ranges::find_if(tablet.members, [&](NodeId any) { return map.IsLive(any.server); });
+  return first_live == tablet.members.end() || *first_live == node;
+}
+
+void SweepGuard::OnMapChanged(NodeId self, const ClusterMap& map, std::span<const Tablet> changed,
+                              Instant now) {
+  if (map.tablets().empty()) return;
+  const bool is_first = parts_.empty();
+  parts_.resize(kSlotCount);
+  for (const Tablet& tablet : changed) {
+    const Part other = AnswersFor(self, tablet, map) ? Part::kStandIn : Part::kNone;
+    Update(tablet, tablet.Owner() == self ? Part::kOwner : other, now);
+  }
+  stands_in_ = std::ranges::find(parts_, Part::kStandIn) != parts_.end();
+  shown_as_stand_in_ &= stands_in_;
+  if (std::ranges::find(parts_, Part::kOwner) == parts_.end()) {
+    owner_since_.reset();
+  } else if (!owner_since_) {
+    owner_since_ = is_first ? Instant::min() : now;
+  }
+  if (!is_first) return;
+  // So that a cursor from an earlier process is unlikely to be taken.
+  tag_ = static_cast<uint64_t>(self.server) % kTagMax;
+  if (!owner_since_) losses_[kPredecessors] = {now, ++losses_seen_};
+}
+
+void SweepGuard::Update(const Tablet& tablet, Part part, Instant now) {
+  const std::span<Part> parts = PartsOf(tablet.slots);
+  const Part before = std::ranges::max(parts);
+  std::ranges::fill(parts, part);
+  // Clients know it as the primary from the time when it was the owner.
+  if (before == Part::kOwner && part == Part::kStandIn) shown_as_stand_in_ = true;
+  if (before == Part::kNone || part != Part::kNone) return;
+
+  for (std::optional<size_t>& end : lost_below_) {
+    if (end) end = std::max(*end, size_t{tablet.slots.last} + 1);
+  }
+  if (before == Part::kStandIn && !shown_as_stand_in_) return;
+  Loss& loss = losses_[{tablet.slots, tablet.epoch}];
+  loss = {now, ++losses_seen_, loss.harmless};
+}
+
+void SweepGuard::OnSeal(const Seal& seal, Instant now) {
+  if (parts_.empty()) return;
+  if (!losses_.contains(seal.proposal) &&
+      std::ranges::max(PartsOf(seal.proposal.slots)) != Part::kOwner) {
+    return;
+  }
+  Loss& loss = losses_.try_emplace(seal.proposal, Loss{now}).first->second;
+  loss.harmless[static_cast<size_t>(Sweep::kScan)] |= seal.unswept.by_scans;
+  loss.harmless[static_cast<size_t>(Sweep::kFlush)] |= seal.unswept.by_flushes;
+}
+
+Unswept SweepGuard::Advance(Instant now) {
+  const Instant long_ago = now - kSweepTimeMax;
+  if (now >= next_forgetting_at_) {
+    next_forgetting_at_ = now + 1s;
+    std::erase_if(losses_, [&](const auto& entry) { return entry.second.at < long_ago; });
+  }
+  for (Instant& at : swept_at_) at = std::min(at, now);
+  if (!owner_since_ || *owner_since_ > long_ago) return {};
+  return {.by_scans = swept_at_[static_cast<size_t>(Sweep::kScan)] < long_ago,
+          .by_flushes = swept_at_[static_cast<size_t>(Sweep::kFlush)] < long_ago};
+}
+
+bool SweepGuard::IsMadeGood(const TabletRef& loss) {
+  if (loss == kPredecessors) return owner_since_.has_value();
+  return std::ranges::min(PartsOf(loss.slots)) != Part::kNone;
+}
+
+bool SweepGuard::TakeWarning(Sweep sweep, Known& known) {
+  const auto kind = static_cast<size_t>(sweep);
+  bool warns = false;
+  for (auto& [tablet, loss] : losses_) {
+    if (loss.number == 0 || loss.harmless[kind]) continue;
+    if ((loss.reported[kind] && loss.number <= known[kind]) || IsMadeGood(tablet)) continue;
+    warns = loss.reported[kind] = true;
+  }
+  if (warns) known[kind] = losses_seen_;
+  return warns && !Planted("sweep.forgets_earlier_losses");
+}
+
+// The tag changes only when it must, so it comes round again only after that many losses, each with
+// a scan between it and the next.
+uint64_t SweepGuard::NewTag() {
+  if (lost_below_[tag_] != size_t{0}) {
+    tag_ = tag_ % kTagMax + 1;
+    lost_below_[tag_] = 0;
+  }
+  return tag_;
+}
+
+bool SweepGuard::HasLostSince(uint64_t tag, size_t slot) const {
+  if (Planted("scan.passes_over_slots_that_left")) return false;
+  return tag > kTagMax || !lost_below_[tag] || slot < *lost_below_[tag];
+}
+
+}  // namespace gimbal

@@ -1,0 +1,78 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "command/fake_node.h"
+
+namespace gimbal {
+namespace {
+
+using testing::StartsWith;
+
+TEST(Sweeps, ANodeWithoutAMapRefusesThem) {
+  FakeNode node;
+  for (const char* sweep : {"flushall", "scan 0", "dbsize"}) {
+    EXPECT_THAT(node(sweep), StartsWith("-TRYAGAIN"));
+  }
+}
+
+class SweepGuardTest : public testing::Test {
+ protected:
+  static constexpr NodeId kSelf{ServerId{1}, 0};
+  static constexpr NodeId kOther{ServerId{2}, 0};
+
+  // Gives every slot to `owner`, in a new epoch.
+  void Give(NodeId owner, ServerState state = ServerState::kUp) {
+    const MapVersion version = map_.version() + 1;
+    CHECK(map_.Apply({.cluster = 9,
+                      .to = version,
+                      .servers = {{.id = owner.server, .state = state}},
+                      .tablets = {{kAllSlots, static_cast<Epoch>(version), {owner}}}}));
+    guard_.OnMapChanged(kSelf, map_, map_.tablets(), now_);
+  }
+
+  bool WarnsANewConnection() {
+    SweepGuard::Known known = guard_.KnownToANewConnection();
+    return guard_.TakeWarning(Sweep::kFlush, known);
+  }
+
+  Instant now_ = Instant{} + 1h;
+  ClusterMap map_;
+  SweepGuard guard_;
+};
+
+TEST_F(SweepGuardTest, AProcessThatStartsWithoutSlotsMayHaveReplacedAPrimary) {
+  Give(kOther);
+  EXPECT_TRUE(WarnsANewConnection());
+  EXPECT_FALSE(WarnsANewConnection());
+  EXPECT_TRUE(guard_.HasLostSince(/*tag=*/5, /*slot=*/0));
+}
+
+TEST_F(SweepGuardTest, ANewPrimaryMayBeUnknownToClients) {
+  Give(kOther);
+  Give(kSelf);
+  EXPECT_FALSE(guard_.Advance(now_).by_scans);
+  EXPECT_TRUE(guard_.Advance(now_ + 11min).by_scans);
+}
+
+TEST_F(SweepGuardTest, ALossCountsUntilItIsUndoneOrOld) {
+  for (const NodeId owner : {kSelf, kOther, kSelf}) Give(owner);
+  EXPECT_FALSE(WarnsANewConnection());
+  Give(kOther);
+  guard_.Advance(now_ + 11min);
+  EXPECT_FALSE(WarnsANewConnection());
+}
+
+TEST_F(SweepGuardTest, AStandInWarnsOnlyIfAClientMayHaveSeenIt) {
+  Give(kOther, ServerState::kDown);
+  Give(kOther);
+  WarnsANewConnection();
+  for (const bool is_shown : {false, true}) {
+    Give(kOther, ServerState::kDown);
+    if (is_shown) guard_.OnMapShown();
+    Give(kOther);
+    EXPECT_EQ(WarnsANewConnection(), is_shown);
+  }
+}
+
+}  // namespace
+}  // namespace gimbal
