@@ -94,12 +94,13 @@ def test_servers_that_return_after_the_wait_for_them_has_ended(new_cluster):
     check()
 
 
-def test_no_thread_that_waits_for_an_idle_core_can_keep_a_dead_servers_sockets_open(new_cluster):
+def test_a_killed_server_needs_no_idle_core_to_exit_and_its_pager_holds_no_socket(new_cluster):
     pid = new_cluster(servers=3, memory="1G")["s1"].pid
-    threads = Path(f"/proc/{pid}/task").iterdir()
-    idle = [thread for thread in threads if os.sched_getscheduler(int(thread.name)) == os.SCHED_IDLE]
-    assert idle
-    assert not [held for thread in idle for held in (thread / "fd").iterdir() if held.is_socket()]
+    threads = list(Path(f"/proc/{pid}/task").iterdir())
+    pagers = [thread for thread in threads if (thread / "comm").read_text().startswith("pager")]
+    assert pagers
+    assert not [held for thread in pagers for held in (thread / "fd").iterdir() if held.is_socket()]
+    assert not [thread for thread in threads if os.sched_getscheduler(int(thread.name)) == os.SCHED_IDLE]
 
 
 def test_stopping_again_at_every_stage_of_a_restart(new_cluster):

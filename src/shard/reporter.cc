@@ -125,8 +125,7 @@ void Reporter::SendLoad(Instant now) {
   next_load_at_ = now + kLoadInterval / kStripes;
 
   LoadReport load{.period = now - std::exchange(stripe_counted_since_[stripe], now)};
-  for (const Replica& replica : tablets_.replicas().All()) {
-    if (!replica.ref().slots.Overlaps(slots)) continue;
+  for (const Replica& replica : tablets_.replicas().Overlapping(slots)) {
     for (const Slot slot : replica.ref().slots.Intersect(slots).Each()) {
       SlotState& state = tablets_.slots()[slot];
       const uint32_t reads = std::exchange(state.reads, 0);
@@ -154,8 +153,8 @@ void Reporter::SendLatency(Instant now) {
       .replicated = since_last(&LatencyReport::replicated, meters_.replicated),
       .held = since_last(&LatencyReport::held, meters_.held),
       .round_trips = since_last(&LatencyReport::round_trips, tablets_.peers().round_trips())};
-  for (const Replica& replica : tablets_.replicas().All()) {
-    TabletTraffic traffic = std::exchange(tablets_.replicas().Find(replica.ref())->traffic(), {});
+  for (Replica& replica : tablets_.replicas().All()) {
+    TabletTraffic traffic = std::exchange(replica.traffic(), {});
     if (traffic.reads == 0 && traffic.writes == 0 && traffic.misses == 0) continue;
     traffic.slots = replica.ref().slots;
     report.tablets.push_back(traffic);

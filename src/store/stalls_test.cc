@@ -36,7 +36,7 @@ TEST(Stalls, ASlotIsFreedInSmallSteps) {
   EXPECT_EQ(pool.Used(), 0U);
 }
 
-// The pager runs only on an idle core, so on a busy machine this may take several attempts.
+// The pager gives way to other threads, so on a busy machine this may take several attempts.
 TEST(Stalls, BulkDataLandsOnPagesThatAreAlreadyThere) {
   if (!kResidentSizeIsOurs) GTEST_SKIP();
   constexpr uint64_t kRecords = kMiB / NumberedRecords::kKeyValueBytes;

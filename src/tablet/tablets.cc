@@ -132,6 +132,7 @@ void Tablets::AdvanceHandovers(Instant now) {
       Owner& owner = replicas_.Install<Owner>(std::move(*install), handover.earlier_members(),
                                               handover.sealing_began());
       if (!Planted("owner.takes_unknown_room_for_plenty")) peers_.TellRoom(owner);
+      starting_.push_back(owner.ref());
       OnInstalled(owner);
     }
     at = handovers_.erase(at);
@@ -144,17 +145,20 @@ void Tablets::Advance(Instant now) {
 }
 
 void Tablets::Tick(Instant now) {
+  const auto has_started = [&](const TabletRef& tablet) {
+    const Owner* owner = replicas_.FindOwner(tablet);
+    return owner == nullptr || owner->HasStarted();
+  };
+  std::erase_if(starting_, has_started);
+  for (const TabletRef& tablet : starting_) peers_.TellAnswers(*replicas_.FindOwner(tablet));
   replicas_.Tick(now);
   peers_.Tick(now);
   reservations_.Tick(now);
   key_puller_.Tick(now);
   bulk_puller_.Tick(now);
   fills_.PutHotSlotsFirst();
-  const bool starting = std::ranges::any_of(replicas_.All(), [](const Replica& replica) {
-    return replica.IsOwner() && !replica.HasStarted();
-  });
   Duration interval = kPingInterval;
-  if (starting || !handovers_.empty()) {
+  if (!std::ranges::all_of(starting_, has_started) || !handovers_.empty()) {
     interval = kBusyTickInterval;
   } else if (fills_.AnyIncomplete()) {
     const Duration scaled = kTickIntervalPerReplica * std::ssize(replicas_.All());
@@ -178,7 +182,7 @@ Instant Tablets::NextDeadline() const {
 std::vector<ReplicaStatus> Tablets::UnsettledReplicas() const {
   std::vector<ReplicaStatus> statuses;
   for (const Replica& replica : replicas_.All()) {
-    const Owner* owner = replicas_.FindOwner(replica.ref());
+    const Owner* owner = replica.IsOwner() ? static_cast<const Owner*>(&replica) : nullptr;
     const bool worn = owner != nullptr && owner->IsWorn();
     const Tablet* known = context_.map.FindTablet(replica.ref().slots.first);
     if (known != nullptr && known->settled >= replica.ref().epoch && !worn) continue;

@@ -80,6 +80,8 @@ class Tablets {
   Replicas replicas_;
   Peers peers_;
   std::map<TabletRef, Handover> handovers_;
+  // The tablets that the shard owns, and that had not started at the last tick.
+  std::vector<TabletRef> starting_;
   Fills fills_;
   FlowController flow_;
   FillReservations reservations_;

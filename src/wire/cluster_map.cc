@@ -58,11 +58,11 @@ const Tablet* ClusterMap::FindTablet(Slot slot) const {
 }
 
 std::span<const Tablet> ClusterMap::Overlapping(SlotRange slots) const {
-  const auto begin = std::ranges::partition_point(
-      tablets_, [&](const Tablet& tablet) { return tablet.slots.last < slots.first; });
-  auto end = begin;
-  while (end != tablets_.end() && end->slots.first <= slots.last) ++end;
-  return {begin, end};
+  const auto first = std::ranges::lower_bound(last_slots_, slots.first);
+  if (first == last_slots_.end()) return {};
+  auto last = first;
+  while (*last < slots.last && last + 1 != last_slots_.end()) ++last;
+  return std::span(tablets_).subspan(first - last_slots_.begin(), last - first + 1);
 }
 
 // The map does not say which donors are complete, so the loss of any counts.
@@ -106,6 +106,8 @@ bool ClusterMap::Apply(const MapUpdate& update) {
     tablets.reserve(laid.size());
     for (const Tablet* tablet : laid) tablets.push_back(*tablet);
     tablets_ = std::move(tablets);
+    last_slots_.clear();
+    for (const Tablet& tablet : tablets_) last_slots_.push_back(tablet.slots.last);
   }
   if (snapshot) {
     servers_.clear();

@@ -187,6 +187,9 @@ class ClusterMap {
   bool balancer_on_ = false;
   std::map<ServerId, ServerInfo> servers_;
   std::vector<Tablet> tablets_;
+  // The last slot of each tablet. Unlike thousands of tablets, these stay in the cache for
+  // searches.
+  std::vector<Slot> last_slots_;
 };
 
 }  // namespace gimbal

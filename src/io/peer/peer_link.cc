@@ -18,6 +18,9 @@ constexpr Duration kBulkSilenceMax = 1500ms;
 
 constexpr Duration kHelloWaitMax = 5s;
 constexpr size_t kHandshakeReadBytesMax = 4096;
+// In one turn. Turns grow with the shard's tablets and requests, and a link that was read only once
+// in each would fall ever further behind.
+constexpr size_t kUrgentReadBytesMax = size_t{1024} * 1024;
 
 // Of what has skipped the queue. Bulk windows are far smaller, so only a stuck peer can fill it.
 constexpr size_t kBacklogBytesMax = 2 * kFramePayloadBytesMax;
@@ -126,7 +129,13 @@ void PeerLink::OnReady(Readiness ready) {
   if (ready.write) AskForFlush();
   if (!introduced_) stream_.Reoffer([this](std::string_view input) { return TakeFrames(input); });
   if (!ready.read && !ready.failed) return;
-  Read(handshake_.done() ? SIZE_MAX : kHandshakeReadBytesMax);
+  if (!handshake_.done()) return Read(kHandshakeReadBytesMax);
+  const size_t piece = loop_.Scratch().size();
+  for (size_t left = lane_ == Lane::kUrgent ? kUrgentReadBytesMax / piece : 1; left > 0; --left) {
+    const uint64_t moved = stream_.BytesMoved();
+    Read(piece);
+    if (closed_ || stream_.BytesMoved() - moved < piece) break;
+  }
 }
 
 void PeerLink::Read(size_t bytes_max) {

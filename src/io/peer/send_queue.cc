@@ -12,6 +12,9 @@ std::optional<SendQueue::Subject> SendQueue::SubjectOf(const Message& message) {
   if (const auto* install = std::get_if<Install>(&message)) {
     return Subject(message.index(), install->tablet, {}, 0);
   }
+  if (const auto* seal = std::get_if<Seal>(&message)) {
+    return Subject(message.index(), seal->proposal, {}, 0);
+  }
   if (const auto* sealed = std::get_if<Sealed>(&message)) {
     return Subject(message.index(), sealed->proposal, {}, 0);
   }

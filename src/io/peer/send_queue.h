@@ -15,7 +15,7 @@ namespace gimbal {
 // leaves in pieces, so that the connection can send a ping between any two frames.
 //
 // Like the network, the queue may lose a message: it drops one when it is full, and when the same
-// log or the same entries are waiting already. The protocol repeats those if a later ping is
+// seal, log or entries are waiting already. The protocol repeats those if a later ping is
 // answered first, which on a slow link would otherwise fill the queue with copies.
 class SendQueue {
  public:

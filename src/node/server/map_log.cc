@@ -7,6 +7,9 @@
 namespace gimbal {
 namespace {
 
+// The shard serves nobody while it writes them, and a failover can change thousands of tablets.
+constexpr size_t kLinesPerMapMax = 256;
+
 std::string Names(const ClusterMap& map, const char* label, const Nodes& nodes) {
   std::string text = nodes.empty() ? "" : label;
   for (const NodeId node : nodes) {
@@ -47,19 +50,23 @@ void MapLog::LogServers(const ClusterMap& map) {
 
 void MapLog::LogTablets(const ClusterMap& map) {
   static constexpr std::array kPhaseNames = {"proposed", "started", "settled"};
-  const Stages before = std::exchange(tablets_, {});
+  const std::vector<Stage> before = std::exchange(tablets_, {});
+  auto old = before.begin();
+  size_t changed = 0;
   for (const Tablet& tablet : map.tablets()) {
     if (!Includes(tablet.members, self_) && !Includes(tablet.donors, self_)) continue;
     Phase phase = tablet.started ? Phase::kStarted : Phase::kProposed;
     if (tablet.IsSettled()) phase = Phase::kSettled;
-    const auto stage = tablets_[tablet.slots] = {tablet.epoch, phase};
-    if (const auto old = before.find(tablet.slots); old != before.end() && old->second == stage) {
-      continue;
-    }
+    const Stage& stage = tablets_.emplace_back(tablet.slots, tablet.epoch, phase);
+    while (old != before.end() && *old < stage) ++old;
+    if ((old != before.end() && *old == stage) || ++changed > kLinesPerMapMax) continue;
     spdlog::info("map {}: slots {}-{} epoch {} {}:{}{}{}", map.version(), tablet.slots.first,
                  tablet.slots.last, static_cast<uint32_t>(tablet.epoch),
                  kPhaseNames[static_cast<size_t>(phase)], Names(map, " members", tablet.members),
                  Names(map, ", filling", tablet.filling), Names(map, ", donors", tablet.donors));
+  }
+  if (changed > kLinesPerMapMax) {
+    spdlog::info("map {}: {} more tablets have changed", map.version(), changed - kLinesPerMapMax);
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <map>
 #include <optional>
+#include <tuple>
+#include <vector>
 
 #include "base/time.h"
 #include "wire/cluster_map.h"
@@ -21,14 +23,15 @@ class MapLog {
 
  private:
   enum class Phase : uint8_t { kProposed, kStarted, kSettled };
-  using Stages = std::map<SlotRange, std::pair<Epoch, Phase>>;
+  using Stage = std::tuple<SlotRange, Epoch, Phase>;
 
   void LogServers(const ClusterMap& map);
   void LogTablets(const ClusterMap& map);
 
   const NodeId self_;
   std::map<ServerId, ServerState> servers_;
-  Stages tablets_;
+  // In the order of their slots.
+  std::vector<Stage> tablets_;
   std::optional<Instant> next_warning_;
 };
 

@@ -1,6 +1,6 @@
 #include "store/paging/crew.h"
 
-#include "store/paging/idle_thread.h"
+#include "store/paging/background_thread.h"
 
 namespace gimbal {
 
@@ -27,7 +27,7 @@ void Crew::Run(size_t count, absl::FunctionRef<void(size_t)> job) {
 }
 
 void Crew::Help() {
-  BecomeIdleThread("pager-crew");
+  BecomeBackgroundThread("pager-crew");
   std::unique_lock lock(mutex_);
   while (!stopping_) {
     posted_.wait(lock, [&] { return stopping_ || unstarted_ > 0; });

@@ -11,7 +11,7 @@
 
 namespace gimbal {
 
-// Idle threads that help another idle thread with a few jobs. Never for a shard: it takes a lock.
+// Background threads that help another one with a few jobs. Never for a shard: it takes a lock.
 class Crew {
  public:
   explicit Crew(size_t helpers);

@@ -4,7 +4,7 @@
 #include <ctime>
 #include <utility>
 
-#include "store/paging/idle_thread.h"
+#include "store/paging/background_thread.h"
 
 namespace gimbal {
 namespace {
@@ -79,7 +79,7 @@ void Pager::Wake() {
 }
 
 void Pager::Run() {
-  BecomeIdleThread("pager");
+  BecomeBackgroundThread("pager");
   while (!stopping_) {
     woken_ = false;
     const Time now = std::chrono::steady_clock::now();

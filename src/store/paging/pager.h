@@ -17,8 +17,8 @@
 
 namespace gimbal {
 
-// The thread that takes page faults, and gives pages back, on behalf of the shards. It runs only
-// on a core that is otherwise idle, so it shares no lock with them: should it fall behind, they
+// The thread that takes page faults, and gives pages back, on behalf of the shards. It gives way
+// to them all the time, so it shares no lock with them: should it fall behind, they
 // take their own faults. It sleeps while nothing changes. See journal/faulting-and-freeing.md.
 class Pager {
  public:

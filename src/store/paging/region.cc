@@ -79,7 +79,7 @@ bool Region::FaultStep(Crew& crew) {
     const size_t end = std::min(to, start + kHugePageBytes);
     for (size_t page = start; page < end; page += kPageBytes) {
       Touch(base_ + page);
-      // Even an idle thread gets a whole time slice now and then, and a shard may be waiting.
+      // A shard may be waiting for this core.
       if (page % kBytesBetweenYields == 0) std::this_thread::yield();
     }
   });

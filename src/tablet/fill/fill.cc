@@ -151,6 +151,7 @@ void Fills::Extend(Fill& fill, Slot slot, Version since) {
 }
 
 void Fills::PutHotSlotsFirst() {
+  if (!AnyIncomplete()) return;
   for (auto& [tablet, fill] : fills_) {
     if (!std::exchange(fill.missed_since_sorted, false)) continue;
     // A sweep that has begun goes on: nothing is gained until it ends.

@@ -13,6 +13,10 @@ constexpr int kUnansweredPingsMax = kSuspicion / kPingInterval;
 
 constexpr size_t kProbedServers = 3;
 
+// A list of more tablets than this is not sent again until it has been answered, or a later ping
+// has. Pings overtake all other messages, so a peer that is slow to read would get nothing else.
+constexpr size_t kShortListMax = 256;
+
 // Ticks come a little early or late; a ping should not slip by a whole one.
 constexpr Duration kPingSlack = 5ms;
 
@@ -26,7 +30,7 @@ void Peers::Need(const Nodes& nodes) {
 
 void Peers::Refresh() {
   for (auto& [node, peer] : peers_) peer.needed = false;
-  for (const Replica& replica : replicas_.All()) Need(replica.members());
+  for (const NodeId member : replicas_.Members()) Need({member});
   for (const Tablet& tablet : context_.map.tablets()) {
     // Its requests wait on the donors, so the coordinator must learn if it cannot reach them.
     if (tablet.Owner() == context_.self && tablet.filling.size() == tablet.members.size()) {
@@ -72,8 +76,10 @@ void Peers::PingSoon(const Nodes& nodes) {
 
 void Peers::SendPing(NodeId to, Peer& peer, Instant now) {
   Ping ping{.sent_at = now, .map_version = context_.map.version()};
-  for (const Replica& replica : replicas_.All()) {
-    if (Includes(replica.members(), to)) ping.tablets.push_back(replica.ref());
+  peer.list_withheld = peer.answered_ping_at < peer.long_list_sent_at;
+  if (!peer.list_withheld) {
+    ping.tablets = replicas_.SharedWith(to);
+    if (ping.tablets.size() > kShortListMax) peer.long_list_sent_at = now;
   }
   context_.outbox.Send(to, ping);
   peer.ping_soon = false;
@@ -82,6 +88,8 @@ void Peers::SendPing(NodeId to, Peer& peer, Instant now) {
 void Peers::OnPing(NodeId from, const Ping& ping) {
   const Instant now = context_.clock.Now();
   Pong pong{ping.sent_at, context_.map.version(), context_.OwnRoom()};
+  const bool is_silent = IsSilent(from);
+  pong.promised.reserve(ping.tablets.size());
   for (const TabletRef& tablet : ping.tablets) {
     Replica* replica = replicas_.Find(tablet);
     if (replica == nullptr || !Includes(replica->members(), from)) {
@@ -89,7 +97,7 @@ void Peers::OnPing(NodeId from, const Ping& ping) {
       continue;
     }
     // It is unlikely to hear this answer either, and its successor would wait the promise out.
-    if (IsSilent(from)) continue;
+    if (is_silent) continue;
     replica->promises().Give(from, now);
     pong.promised.push_back(tablet);
     // It has just been installed, perhaps after this shard first asked.
@@ -108,6 +116,9 @@ void Peers::OnPong(NodeId from, const Pong& pong) {
   Peer& peer = found->second;
   peer.answered_ping_at = std::max(peer.answered_ping_at, pong.ping_sent_at);
   peer.room = pong.room;
+  if (peer.list_withheld && peer.answered_ping_at >= peer.long_list_sent_at) {
+    peer.ping_soon = any_ping_soon_ = true;
+  }
   if (round_trip < kSuspicion) round_trips_.Record(round_trip);
   // An answer that is too late to renew a promise does not show that the link works again.
   if (peer.silent && now - pong.ping_sent_at >= kPromise &&
@@ -127,12 +138,7 @@ void Peers::OnPong(NodeId from, const Pong& pong) {
     replica->promises().Take(from,
                              Planted("promise.counted_from_answer") ? now : pong.ping_sent_at);
     if (!held) context_.events.OnChanged(tablet.slots);
-    if (Owner* owner = replicas_.FindOwner(tablet)) owner->OnRoom(from, pong.room);
-  }
-  for (Replica& replica : replicas_.All()) {
-    if (replica.IsOwner() && !replica.HasStarted()) {
-      static_cast<Owner&>(replica).OnPong(from, pong.ping_sent_at);
-    }
+    if (replica->IsOwner()) static_cast<Owner*>(replica)->OnRoom(from, pong.room);
   }
   if (!peer.needed && !peer.silent) peers_.erase(found);
 }
@@ -142,6 +148,13 @@ void Peers::TellRoom(Owner& owner) const {
     const auto found = peers_.find(member);
     if (found == peers_.end()) continue;
     if (const std::optional<Room>& room = found->second.room) owner.OnRoom(member, *room);
+  }
+}
+
+void Peers::TellAnswers(Owner& owner) const {
+  for (const NodeId member : owner.members()) {
+    const auto found = peers_.find(member);
+    if (found != peers_.end()) owner.OnPong(member, found->second.answered_ping_at);
   }
 }
 

@@ -30,6 +30,8 @@ class Peers {
   // Tells a new owner how much room its backups had when they last answered. The writes that were
   // held through its handover are admitted before any backup has acknowledged the install.
   void TellRoom(Owner& owner) const;
+  // Tells an owner that has not started which pings its backups have answered.
+  void TellAnswers(Owner& owner) const;
 
   bool HasAnswered(NodeId node, Instant asked_since) const;
   bool IsSilent(NodeId node) const;
@@ -44,6 +46,10 @@ class Peers {
     Instant pinged_at = Instant::min();
     // When the newest ping that it answered was sent.
     Instant answered_ping_at = Instant::min();
+    // When it was last sent a ping that listed many tablets.
+    Instant long_list_sent_at = Instant::min();
+    // The last ping listed none, because that one was still unanswered.
+    bool list_withheld = false;
     // As of its last answer.
     std::optional<Room> room;
     // Counted in pings, not time, so that a shard that was itself paused accuses nobody.

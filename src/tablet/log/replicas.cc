@@ -23,6 +23,20 @@ Backup* Replicas::FindBackup(const TabletRef& tablet) const {
   return replica != nullptr && !replica->IsOwner() ? static_cast<Backup*>(replica) : nullptr;
 }
 
+const Replicas::TabletsByMember& Replicas::Shared() const {
+  if (!shared_.empty()) return shared_;
+  for (const Replica& replica : All()) {
+    for (const NodeId member : replica.members()) shared_[member].push_back(replica.ref());
+  }
+  return shared_;
+}
+
+const std::vector<TabletRef>& Replicas::SharedWith(NodeId node) const {
+  static const std::vector<TabletRef> kNone;
+  const auto found = Shared().find(node);
+  return found == shared_.end() ? kNone : found->second;
+}
+
 bool Replicas::SealBefore(const TabletRef& successor) {
   bool sealed_any = false;
   for (const Slot slot : successor.slots.Each()) {
@@ -37,6 +51,7 @@ bool Replicas::SealBefore(const TabletRef& successor) {
     replica->Seal();
     if (replica->touched_) std::erase(touched_, replica);
     replicas_.erase(slots.first);
+    shared_.clear();
     context_.events.OnChanged(slots);
     sealed_any = true;
   }

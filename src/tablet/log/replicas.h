@@ -1,6 +1,8 @@
 #pragma once
 
-#include <map>
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
 #include <memory>
 #include <ranges>
 #include <vector>
@@ -26,6 +28,20 @@ class Replicas {
     return replicas_ | std::views::transform([](const auto& at) -> Replica& { return *at.second; });
   }
 
+  // Those that share a slot with the range.
+  auto Overlapping(SlotRange slots) const {
+    const Replica* first = slots_[slots.first].replica;
+    return std::ranges::subrange(
+               replicas_.lower_bound(first != nullptr ? first->ref().slots.first : slots.first),
+               replicas_.upper_bound(slots.last)) |
+           std::views::transform([](const auto& at) -> Replica& { return *at.second; });
+  }
+
+  // The tablets that the shard shares with `node`. The list lasts until the next install or seal.
+  const std::vector<TabletRef>& SharedWith(NodeId node) const;
+  // The members of all of them, the shard itself too.
+  auto Members() const { return std::views::keys(Shared()); }
+
   // Seals every replica of an earlier epoch that shares a slot with `successor`, and refuses such
   // epochs from now on. Returns whether there was any.
   bool SealBefore(const TabletRef& successor);
@@ -41,6 +57,7 @@ class Replicas {
     auto replica = std::make_unique<Role>(context_, slots_, std::move(install), rest...);
     Role& role = *replica;
     replicas_[tablet.slots.first] = std::move(replica);
+    shared_.clear();
     Touch(role);
     context_.events.OnChanged(tablet.slots);
     return role;
@@ -52,11 +69,17 @@ class Replicas {
   void Tick(Instant now);
 
  private:
+  using TabletsByMember = absl::btree_map<NodeId, std::vector<TabletRef>>;
+
+  const TabletsByMember& Shared() const;
+
   Context& context_;
   SlotTable& slots_;
   // By first slot.
-  std::map<Slot, std::unique_ptr<Replica>> replicas_;
+  absl::btree_map<Slot, std::unique_ptr<Replica>> replicas_;
   std::vector<Replica*> touched_;
+  // Every ping needs these, and they seldom change. Empty until they are next needed.
+  mutable TabletsByMember shared_;
 };
 
 }  // namespace gimbal

@@ -1,4 +1,4 @@
-#include "store/paging/idle_thread.h"
+#include "store/paging/background_thread.h"
 
 #include <pthread.h>
 #include <sched.h>
@@ -6,10 +6,10 @@
 
 namespace gimbal {
 
-void BecomeIdleThread(const char* name) {
+void BecomeBackgroundThread(const char* name) {
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE);  // Does nothing before Linux 5.9.
   const sched_param no_priority{};
-  pthread_setschedparam(pthread_self(), SCHED_IDLE, &no_priority);
+  pthread_setschedparam(pthread_self(), SCHED_BATCH, &no_priority);
   pthread_setname_np(pthread_self(), name);
 }
 

@@ -1,0 +1,80 @@
+// What a shard with thousands of tablets sends to peers that are slow to answer.
+
+#include <gtest/gtest.h>
+
+#include <utility>
+#include <vector>
+
+#include "shard/shard.h"
+#include "wire/timing.h"
+
+namespace gimbal {
+namespace {
+
+// The shard backs up every tablet, and the test plays their owner.
+class ManyTabletsTest : public testing::Test, Clock, Outbox {
+ protected:
+  static constexpr size_t kTablets = 2048;
+  static constexpr NodeId kOwner{ServerId{2}};
+
+  ManyTabletsTest() {
+    const Nodes members{kOwner, shard_.id(), {ServerId{3}}};
+    MapUpdate map{.cluster = 1, .to = 1};
+    for (const NodeId member : members) map.servers.push_back({.id = member.server});
+    for (size_t first = 0, size = kSlotCount / kTablets; first < kSlotCount; first += size) {
+      const SlotRange slots{static_cast<Slot>(first), static_cast<Slot>(first + size - 1)};
+      map.tablets.push_back({slots, Epoch{1}, members});
+    }
+    shard_.OnMessage(NodeId::Coordinator(0), map);
+    for (const Tablet& tablet : map.tablets) {
+      shard_.OnMessage(kOwner, Install{{tablet.slots, tablet.epoch}, members, {{tablet.slots}}});
+    }
+  }
+
+  // Returns the pings that the owner was sent meanwhile.
+  std::vector<Ping> Run(Duration time) {
+    for (const Instant until = now_ + time; now_ < until; now_ += 1ms) {
+      shard_.FinishTurn(now_, [] {});
+    }
+    return std::exchange(pings_, {});
+  }
+
+  void Answer(const Ping& ping) {
+    shard_.OnMessage(kOwner, Pong{.ping_sent_at = ping.sent_at, .promised = ping.tablets});
+  }
+
+  static size_t TabletsListed(const std::vector<Ping>& pings) {
+    size_t tablets = 0;
+    for (const Ping& ping : pings) tablets += ping.tablets.size();
+    return tablets;
+  }
+
+ private:
+  Instant Now() const override { return now_; }
+  WallMs WallNow() const override { return 1; }
+  void Send(NodeId to, const Message& message) override {
+    const auto* ping = std::get_if<Ping>(&message);
+    if (ping != nullptr && to == kOwner) pings_.push_back(*ping);
+  }
+
+  Instant now_{1h};
+  std::vector<Ping> pings_;
+  MemoryPool pool_{1024 * kMiB, MemoryPool::Backing::kHeap};
+  Shard shard_{{.server = {.id = ServerId{1}}}, *this, *this, pool_};
+};
+
+TEST_F(ManyTabletsTest, PingsGoOnButTheTabletsAreNotListedAgainUntilThePeerAnswers) {
+  const std::vector<Ping> pings = Run(10 * kPingInterval);
+  EXPECT_GE(pings.size(), 10);
+  EXPECT_EQ(TabletsListed(pings), kTablets);
+  Answer(pings.front());
+  EXPECT_EQ(TabletsListed(Run(1ms)), kTablets);
+}
+
+TEST_F(ManyTabletsTest, AListThatWasLostIsSentAgainWhenALaterPingIsAnswered) {
+  Answer(Run(2 * kPingInterval).back());
+  EXPECT_EQ(TabletsListed(Run(1ms)), kTablets);
+}
+
+}  // namespace
+}  // namespace gimbal
