@@ -6,6 +6,7 @@ import re
 import resource
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -194,8 +195,14 @@ def test_interrupting_the_command_does_not_stop_the_move(cluster):
 
 def test_an_idle_range_passes_ownership_first_and_says_why(cluster):
     load(cluster.client(), SLOTS, RECORDS)
-    wait_until(lambda: cluster.http("/v1/latency")["seconds"][-2:] and not any(
-        second["requests"] for second in cluster.http("/v1/latency")["seconds"][-2:]), "quiet")
+    loaded_at_ms = 1000 * time.time()
+
+    def is_quiet():
+        # The list lacks the current second, so at first it may end with the quiet seconds before the load.
+        later = [second for second in cluster.http("/v1/latency")["seconds"] if second["at_ms"] > loaded_at_ms]
+        return [second["requests"] for second in later[-2:]] == [0, 0]
+
+    wait_until(is_quiet, "two quiet seconds")
     move = cluster.admin("move", RANGE, "--to", cluster.outsiders(cluster.tablet(SLOTS[0]))[0])
     assert (move["way"], move["why"]) == ("ownership-first", "the range is idle")
     assert move["p99_us"] == {"before": 0, "during": 0, "after": 0}

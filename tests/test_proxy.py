@@ -15,7 +15,7 @@ import pytest
 from commands.random_commands import RandomCommands
 from commands.test_differential import agree
 from harness import (GIMBAL, SLOTS, Connection, PortBlock, Process, SecureCluster, encode, hostile, key_in, load,
-                     members, run_gimbal, wait_until)
+                     members, pause_together, run_gimbal, wait_until)
 from harness.http import get
 
 MIB = 2**20
@@ -128,8 +128,7 @@ def test_a_late_key_is_a_tryagain_element_and_never_nil(new_cluster):
     proxy = cluster.connect("p1")
     late, other = key_in(0), key_in(0, "other")
     assert proxy.pipeline([("SET", late, "v"), ("SET", key_in(1), "w")]) == ["OK", "OK"]
-    for name in stopped:
-        cluster[name].pause()
+    pause_together([cluster[name] for name in stopped])
     wait_until(lambda: proxy.call("MGET", late, key_in(1))[1] == "w", "the other key to be served")
     replies = proxy.pipeline([("MGET", late, key_in(1)), ("MGET", late, other), ("GET", late), ("PING",)])
     assert [reply.code for reply in (replies[0][0], *replies[1], replies[2])] == ["TRYAGAIN"] * 4

@@ -1,6 +1,7 @@
 #include "store/store.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <chrono>
 #include <thread>
@@ -164,6 +165,8 @@ TEST(StoreTest, ResidentMemoryFollowsTheData) {
 
 TEST(StoreTest, FreedPagesAreKeptUntilAnotherShardNeedsTheBudget) {
   if (!kResidentSizeIsOurs) GTEST_SKIP();
+  // The heap that earlier tests have freed must not count, since it may be given back at any time.
+  malloc_trim(0);
   const size_t before = ResidentBytes();
   MemoryPool pool(128 * kMiB, Backing::kMapped, {.keeps_freed_for = 1h});
   NumberedRecords giver(pool, 1);

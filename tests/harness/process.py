@@ -32,6 +32,14 @@ def run_gimbal(*args, **options):
     return subprocess.run(command, capture_output=True, text=True, timeout=2 * PATIENCE, **options)
 
 
+def pause_together(processes):
+    """Signals them all before it waits for any, so that the last ones have no time to take over from the first."""
+    for process in processes:
+        os.kill(process.pid, signal.SIGSTOP)
+    for process in processes:
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+
+
 class Process:
     def __init__(self, name, port, command, folder):
         self.name, self.port = name, port
@@ -72,8 +80,7 @@ class Process:
         self.start()
 
     def pause(self):
-        self._popen.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, self.pid, os.WSTOPPED)
+        pause_together([self])
 
     def resume(self):
         self._popen.send_signal(signal.SIGCONT)
