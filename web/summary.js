@@ -13,6 +13,7 @@ function verdict({healthy, servers, tablets}) {
   const lost = inState('unavailable');
   if (lost > 0) return ['unavailable', `${lost} of ${tablets.length} tablets unavailable`];
   if (inState('repairing') > 0) return ['repairing', 'Repairing'];
+  if (tablets.some((tablet) => tablet.shares_a_machine)) return ['repairing', 'Copies share a machine'];
   if (inState('moving') > 0) return ['moving', 'Moving'];
   return healthy ? ['ok', 'Healthy'] : ['repairing', 'Waiting to hear from the servers'];
 }

@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "{{ $value }} copies are still missing"
 
+      - alert: GimbalCopiesShareAMachine
+        expr: gimbal_tablets_sharing_a_machine > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} tablets would not survive the loss of two machines"
+
       - alert: GimbalNoActiveCoordinator
         expr: absent(gimbal_coordinator_active == 1)
         for: 1m

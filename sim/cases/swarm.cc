@@ -188,7 +188,7 @@ class Swarm {
     if (choice == 0) draining_.push_back(server);
     upkeep_running_ = true;
     scenario_.Order([=](Admin& admin) {
-      if (choice == 0) admin.Drain(server, ignore);
+      if (choice == 0) admin.Drain(server, /*force=*/false, ignore);
       if (choice == 1) admin.Rebalance(false, ignore);
       if (choice == 2) admin.SetBalancer(true, ignore);
     });

@@ -259,6 +259,30 @@ void ATrickleOfLateAnswersHidesNoBrokenLink(Story& s) {
   s.Saw("peer.answered_too_late");
 }
 
+void ARebootedMachineIsReadyOnlyWithItsCopies(Story& s) {
+  s.See("SET k kept", "+OK");
+  const std::string machine = s.cluster.server(0).info().host;
+  std::vector<ServerNumber> rebooted;
+  for (ServerProcess& server : s.cluster.servers()) {
+    if (server.info().host != machine) continue;
+    rebooted.push_back(server.host());
+    s.faults.Crash(server);
+  }
+  s.AwaitSettled();
+  for (const ServerNumber number : rebooted) s.cluster.StartServer(number);
+  s.Await("the probe to pass", [&] { return s.cluster.server(0).IsReady(); });
+  const ClusterMap& map = s.cluster.map();
+  for (const Tablet& tablet : map.tablets()) {
+    Expect(std::ranges::any_of(tablet.members,
+                               [&](NodeId member) {
+                                 return map.FindServer(member.server)->host == machine &&
+                                        !Includes(tablet.filling, member);
+                               }),
+           "it is ready, but has no copy of {}", Describe(tablet));
+  }
+  s.See("GET k", "kept");
+}
+
 }  // namespace
 
 std::vector<Script> CoordinatorStories() {
@@ -275,6 +299,9 @@ std::vector<Script> CoordinatorStories() {
       {"an-overtaken-capped-move-still-ends", AnOvertakenCappedMoveStillEnds},
       {"a-rebalance-waits-for-calm-after-a-repair", ARebalanceWaitsForCalmAfterARepair},
       {"a-lost-machine-takes-one-copy", ALostMachineTakesOneCopy, {.servers_per_machine = 3}},
+      {"a-rebooted-machine-is-ready-only-with-its-copies",
+       ARebootedMachineIsReadyOnlyWithItsCopies,
+       {.servers_per_machine = 4}},
       {"etcd-is-rolled-back", EtcdIsRolledBack},
       {"etcd-is-emptied", EtcdIsEmptied},
       {"a-standby-starts-from-a-snapshot", AStandbyStartsFromASnapshot},

@@ -85,7 +85,9 @@ NodeId Story::AwaitEpochAfter(Epoch epoch) {
 }
 
 void Story::Drain(ServerNumber server) {
-  const auto drain = [=](Admin& admin, Admin::Done done) { admin.Drain(NameOf(server), done); };
+  const auto drain = [=](Admin& admin, Admin::Done done) {
+    admin.Drain(NameOf(server), /*force=*/false, done);
+  };
   Expect(Insist(drain).ok(), "the drain was refused");
 }
 

@@ -79,6 +79,8 @@ struct TabletStatus {
   bool started = false;
   // How far it is from three complete copies on live servers. A move's donors make up for fillers.
   uint32_t copies_missing = 0;
+  // The cluster knows of three machines, and it is on fewer.
+  bool shares_a_machine = false;
   // The share of its slots that the slowest member has complete.
   double progress = 1;
   Traffic traffic;
@@ -90,6 +92,8 @@ struct TabletStatus {
 
 struct ClusterStatus {
   // Every tablet has three complete copies on live servers. False before init.
+  bool replicated = false;
+  // And none of them shares a machine.
   bool healthy = false;
   std::string coordinator;
   MapVersion map_version = 0;
@@ -230,8 +234,9 @@ class Admin {
   // Operators' moves, running and recent.
   virtual std::vector<MoveStatus> Moves() const = 0;
 
-  // Follow it by ServerStatus::copies.
-  virtual void Drain(const std::string& server, Done done) = 0;
+  // Follow it by ServerStatus::copies. Without `force` it makes no copies share a machine. With
+  // it, a server that is down is given up too.
+  virtual void Drain(const std::string& server, bool force, Done done) = 0;
   virtual void CancelDrain(const std::string& server, Done done) = 0;
 
   // Gives the balancer's plan, which is empty when there is nothing to gain. Unless it is a dry

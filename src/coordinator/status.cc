@@ -143,7 +143,23 @@ TabletStatus DescribeTablet(const Context& context, const Tablet& tablet) {
   return status;
 }
 
+// A server that has been told to stop is draining, but is expected back.
+bool KnowsThreeMachines(const Context& context) {
+  Nodes leavers;
+  for (const auto& [id, server] : context.map().servers()) {
+    if (context.IsLeaving(id)) leavers.push_back({id});
+  }
+  return context.map().KnowsThreeMachines(leavers);
+}
+
 }  // namespace
+
+size_t CountSharingAMachine(const Context& context) {
+  if (!KnowsThreeMachines(context)) return 0;
+  return std::ranges::count_if(context.map().tablets(), [&](const Tablet& tablet) {
+    return context.map().CountMachines(tablet.members) < kCopies;
+  });
+}
 
 size_t CountUnavailable(const Context& context) {
   return std::ranges::count_if(context.map().tablets(), [&](const Tablet& tablet) {
@@ -157,7 +173,7 @@ ClusterStatus DescribeCluster(const Context& context) {
   const bool hears_any = std::ranges::any_of(map.servers(), [&](const auto& entry) {
     return context.reports.Find(entry.first) != nullptr;
   });
-  ClusterStatus status{.healthy = !map.tablets().empty() && hears_any,
+  ClusterStatus status{.replicated = !map.tablets().empty() && hears_any,
                        .map_version = map.version(),
                        .balancer_on = map.balancer_on()};
   status.repairable_crashes = MemoryAccount(context).RepairableCrashes();
@@ -168,9 +184,15 @@ ClusterStatus DescribeCluster(const Context& context) {
       servers[info.name] = DescribeServer(context, info);
     }
   }
+  const bool knows_three_machines = KnowsThreeMachines(context);
   for (const Tablet& tablet : map.tablets()) {
-    const TabletStatus& shown = status.tablets.emplace_back(DescribeTablet(context, tablet));
-    status.healthy = status.healthy && HasThreeCopies(context, tablet, shown.state);
+    TabletStatus& shown = status.tablets.emplace_back(DescribeTablet(context, tablet));
+    status.replicated = status.replicated && HasThreeCopies(context, tablet, shown.state);
+    // What a tablet that lacks a copy lacks is told by its state.
+    const bool is_whole = map.CountCompleteCopies(tablet) >= kCopies;
+    shown.shares_a_machine =
+        knows_three_machines &&
+        (is_whole ? !map.IsOnThreeMachines(tablet) : map.CountMachines(tablet.members) < kCopies);
 
     ServerStatus& owner = servers[shown.owner];
     owner.slots_owned += tablet.slots.Size();
@@ -180,6 +202,8 @@ ClusterStatus DescribeCluster(const Context& context) {
       for (const std::string& name : context.Names(*holders)) ++servers[name].copies;
     }
   }
+  status.healthy =
+      status.replicated && std::ranges::none_of(status.tablets, &TabletStatus::shares_a_machine);
   for (auto& [name, server] : servers) status.servers.push_back(std::move(server));
   return status;
 }

@@ -71,6 +71,7 @@ void Term::Decide() {
   RenewWornTablets(context_);
   MergeTablets(context_);
   NoteUnavailable();
+  NoteSharedMachines();
   RepeatStopAnyway();
 }
 
@@ -84,6 +85,13 @@ void Term::RepeatStopAnyway() {
       outbox_.Send({id, static_cast<uint16_t>(shard)}, StopAnyway{id});
     }
   }
+}
+
+void Term::NoteSharedMachines() {
+  const size_t count = CountSharingAMachine(context_);
+  if (std::exchange(shares_machines_, count > 0) == (count > 0)) return;
+  if (count == 0) return context_.events.Add("repair", "every tablet has members on three hosts");
+  context_.events.Add("repair", "{} tablets have two copies on one host", count);
 }
 
 void Term::NoteUnavailable() {
@@ -150,8 +158,8 @@ void Term::SetWay(MoveId id, Way way, Done done) {
   ConfirmWhenRecorded(moves_.SetWay(id, way), std::move(done));
 }
 
-void Term::Drain(const std::string& server, Done done) {
-  ConfirmWhenRecorded(balancer_.Drain(server), std::move(done));
+void Term::Drain(const std::string& server, bool force, Done done) {
+  ConfirmWhenRecorded(balancer_.Drain(server, force), std::move(done));
 }
 
 void Term::CancelDrain(const std::string& server, Done done) {

@@ -50,7 +50,7 @@ class Term : public Admin {
   void SetWay(MoveId id, Way way, Done done) override;
   absl::StatusOr<MoveStatus> MoveProgress(MoveId id) const override { return moves_.Progress(id); }
   std::vector<MoveStatus> Moves() const override { return moves_.All(); }
-  void Drain(const std::string& server, Done done) override;
+  void Drain(const std::string& server, bool force, Done done) override;
   void CancelDrain(const std::string& server, Done done) override;
   void Rebalance(bool dry_run, Reply<std::vector<PlannedMove>> reply) override;
   void SetBalancer(bool on, Done done) override;
@@ -62,6 +62,7 @@ class Term : public Admin {
   void ReviewAmnesia();
   void NoteUnavailable();
   void RepeatStopAnyway();
+  void NoteSharedMachines();
 
   void ConfirmWhenRecorded(const absl::Status& status, Done done);
   template <typename T>
@@ -82,6 +83,7 @@ class Term : public Admin {
   std::string amnesia_;
   bool amnesia_is_certain_ = false;
   size_t unavailable_ = 0;
+  bool shares_machines_ = false;
   Instant next_upkeep_;
   // It is not recorded: after a takeover these servers stay until they have saved, or the operator
   // insists again.

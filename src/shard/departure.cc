@@ -110,9 +110,11 @@ std::string_view Describe(Departure::Stage stage) {
 
 bool IsFullyReplicated(const ClusterMap& map) {
   const auto is_live = [&](NodeId member) { return map.IsLive(member.server); };
+  const bool knows_three_machines = map.KnowsThreeMachines();
   return std::ranges::all_of(map.tablets(), [&](const Tablet& tablet) {
     return std::ranges::all_of(tablet.members, is_live) &&
-           (tablet.IsSettled() || !map.IsRestoring(tablet));
+           (tablet.IsSettled() || !map.IsRestoring(tablet)) &&
+           (!knows_three_machines || map.IsOnThreeMachines(tablet));
   });
 }
 

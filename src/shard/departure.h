@@ -74,8 +74,8 @@ class Departure {
 // For the log.
 std::string_view Describe(Departure::Stage stage);
 
-// Whether one more server may be stopped or killed: every tablet's members are live, and none is
-// being repaired.
+// Whether one more server may be stopped or killed: every tablet's members are live, none is
+// being repaired, and each is on three machines if the cluster knows of three.
 bool IsFullyReplicated(const ClusterMap& map);
 
 }  // namespace gimbal

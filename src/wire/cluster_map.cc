@@ -1,6 +1,7 @@
 #include "wire/cluster_map.h"
 
 #include <iterator>
+#include <set>
 
 namespace gimbal {
 namespace {
@@ -81,6 +82,39 @@ bool ClusterMap::IsRestoring(const Tablet& tablet) const {
 
 bool ClusterMap::DescendsFrom(MapVersion version) const {
   return version <= version_ && !AnyContains(skipped_, version);
+}
+
+size_t ClusterMap::CountMachines(const Nodes& nodes) const {
+  absl::InlinedVector<std::string_view, 2 * kCopies> hosts;
+  for (const NodeId node : nodes) {
+    const ServerInfo* server = FindServer(node.server);
+    if (server != nullptr && std::ranges::count(hosts, server->host) == 0) {
+      hosts.push_back(server->host);
+    }
+  }
+  return hosts.size();
+}
+
+bool ClusterMap::KnowsThreeMachines(const Nodes& expected_back) const {
+  std::set<std::string_view> hosts;
+  for (const auto& [id, server] : servers_) {
+    if (server.state == ServerState::kDraining && !Includes(expected_back, {id})) continue;
+    hosts.insert(server.host);
+    if (hosts.size() == kCopies) return true;
+  }
+  return false;
+}
+
+bool ClusterMap::IsOnThreeMachines(const Tablet& tablet) const {
+  Nodes complete;
+  for (const NodeId member : tablet.members) {
+    if (!Includes(tablet.filling, member)) complete.push_back(member);
+  }
+  // If there are more donors than it takes, some of them may have left before they were complete.
+  if (complete.size() + tablet.donors.size() <= kCopies) {
+    complete.insert(complete.end(), tablet.donors.begin(), tablet.donors.end());
+  }
+  return CountMachines(tablet.members) >= kCopies && CountMachines(complete) >= kCopies;
 }
 
 bool ClusterMap::Apply(const MapUpdate& update) {

@@ -175,6 +175,14 @@ class ClusterMap {
     return tablet.rate_max == 0 || IsRestoring(tablet) ? 0 : tablet.rate_max;
   }
 
+  // Servers with the same host are on one machine, and fail together.
+  size_t CountMachines(const Nodes& nodes) const;
+  // Whether the servers are on kCopies machines or more. One that is down counts for as long as it
+  // is listed. One that is draining does not, unless it is among those that are `expected_back`.
+  bool KnowsThreeMachines(const Nodes& expected_back = {}) const;
+  // Its members are on kCopies machines, and so are the copies that are sure to be complete.
+  bool IsOnThreeMachines(const Tablet& tablet) const;
+
   // Returns false, and changes nothing, if the update does not follow from this map.
   bool Apply(const MapUpdate& update);
   MapUpdate Snapshot() const;

@@ -10,6 +10,7 @@ namespace {
 struct Flags : AdminFlags {
   std::string server;
   bool cancel = false;
+  bool force = false;
   bool no_wait = false;
 };
 
@@ -40,7 +41,8 @@ absl::StatusOr<Json> AwaitEmpty(AdminClient& client, const std::string& name) {
 
 absl::Status Run(const Flags& flags) {
   AdminClient client = flags.Client();
-  auto result = client.Post("/v1/drain", {{"server", flags.server}, {"cancel", flags.cancel}});
+  auto result = client.Post(
+      "/v1/drain", {{"server", flags.server}, {"cancel", flags.cancel}, {"force", flags.force}});
   const char* outcome = flags.cancel ? "is no longer draining" : "is draining";
   if (result.ok() && !flags.cancel && !flags.no_wait) {
     result = AwaitEmpty(client, flags.server);
@@ -54,6 +56,8 @@ Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   app.add_option("server", flags->server, "Its name")->required();
   app.add_flag("--cancel", flags->cancel, "Stop draining, and let it take data again");
+  app.add_flag("--force", flags->force,
+               "Even if copies then share a machine, or the server is down for good");
   app.add_flag("--no-wait", flags->no_wait, "Return without waiting for it to be empty");
   flags->AddTo(app);
   app.footer("Example:\n  gimbal drain s3");

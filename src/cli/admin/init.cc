@@ -49,7 +49,8 @@ absl::StatusOr<Json> InitCluster(AdminClient& client, size_t servers, Duration p
     return now["healthy"] || SystemClock().Now() >= deadline;
   });
   if (!status.ok() || (*status)["healthy"]) return status;
-  return absl::UnavailableError("the tablets are laid out, but not all serve; see `gimbal status`");
+  return absl::UnavailableError(
+      "the tablets are laid out, but not all are healthy; see `gimbal status`");
 }
 
 }  // namespace gimbal

@@ -23,7 +23,8 @@ absl::StatusOr<Json> Recover(AdminClient& client) {
     progress.Show(static_cast<double>(done) / static_cast<double>(tablets.size()),
                   fmt::format("{} of {} tablets have three copies", done, tablets.size()));
     lost_again = count(TabletState::kUnavailable) > 0;
-    return now["healthy"] || lost_again;
+    // The third machine may never come back. A coordinator of format 3 says only `healthy`.
+    return now.value("replicated", false) || now["healthy"] || lost_again;
   });
   if (!status.ok()) return status;
   if (lost_again) {

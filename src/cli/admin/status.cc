@@ -65,6 +65,17 @@ std::string ShowDisks(const Json& status) {
   return text.empty() ? text : text + "\n";
 }
 
+std::string ShowSharedMachines(const Json& status) {
+  const auto count = std::ranges::count_if(status["tablets"], [](const Json& tablet) {
+    return tablet.value("shares_a_machine", false);
+  });
+  if (count == 0) return "";
+  return fmt::format(
+      "ALARM: {} of the tablets have two copies on one machine. They are parted as soon as a third "
+      "machine has a server with room. To give a machine up, `gimbal drain --force` its servers.\n",
+      count);
+}
+
 std::string ShowMemoryForRepairs(const Json& status) {
   const auto waiting = std::ranges::count_if(status["tablets"], [](const Json& tablet) {
     return !tablet.value("lacking_memory", Json()).empty();
@@ -103,7 +114,7 @@ std::string Verdict(const Json& status) {
 std::string Describe(const Json& status) {
   std::string text = ShowServers(status["servers"]) + "\n\n";
   if (!status["tablets"].empty()) text += ShowTablets(status["tablets"]) + "\n\n";
-  text += ShowDisks(status) + ShowMemoryForRepairs(status);
+  text += ShowDisks(status) + ShowSharedMachines(status) + ShowMemoryForRepairs(status);
   return text + fmt::format("{}. Coordinator {} is active; the balancer is {}.", Verdict(status),
                             status["coordinator"].get<std::string>(),
                             status["balancer"] ? "on" : "off");
@@ -113,7 +124,8 @@ Action Define(CLI::App& app) {
   auto flags = std::make_shared<AdminFlags>();
   flags->AddTo(app);
   app.footer(
-      "Healthy means that every tablet has three complete copies on live servers.\n\n"
+      "Healthy means that every tablet has three complete copies on live servers, and on three\n"
+      "machines if the cluster knows of three.\n\n"
       "Examples:\n  gimbal status --at 127.0.0.1:7400\n  gimbal status --json | jq .healthy");
   return [flags] { return flags->Print(flags->Client().Get("/v1/status", kPatience), Describe); };
 }

@@ -44,19 +44,21 @@ void Balancer::Review() {
   // A copy that is on its way out is not yet off its server's account, so one step waits for the
   // last.
   const bool makes_room = now >= calm_at_ && HasARepairThatWaitsForMemory() && !IsMoving();
-  if (repairing || (!on && !HasCopiesToDrain() && !makes_room)) {
+  if (repairing || (!on && !HasCopiesToDrain() && !makes_room && !HasCopiesToPart(context_))) {
     memory_ = ownership_ = present_requests_ = {};
     return;
   }
 
   Plan plan(context_, moves_.Pinned(), Plan::Pace::kLimited);
   if (makes_room) PlanRoomForRepairs(plan);
+  PlanParting(plan);
   if (WaitsForAScan()) {
-    PlanOnlyRelief(plan);
+    if (on) PlanOnlyRelief(plan);
     return plan.CarryOut(moves_);
   }
   present_requests_ = {};
-  PlanDrains(plan).IgnoreError();  // Room may yet be made; the server stays draining meanwhile.
+  // Room may yet be made; the server stays draining meanwhile.
+  PlanDrains(plan, roster_.forced()).IgnoreError();
   if (on) {
     PlanSeparation(plan);
     PlanLevels(plan);
@@ -108,7 +110,8 @@ absl::StatusOr<std::vector<PlannedMove>> Balancer::Rebalance(bool dry_run) {
   }
   if (MustYieldToRepair()) return Refusal("tablets are being repaired");
   Plan plan(context_, moves_.Pinned(), Plan::Pace::kUnlimited);
-  PlanDrains(plan).IgnoreError();
+  PlanParting(plan);
+  PlanDrains(plan, roster_.forced()).IgnoreError();
   PlanSeparation(plan);
   const auto anyone = [](NodeId) { return true; };
   PlanMemory(plan, anyone);
@@ -130,14 +133,17 @@ void Balancer::Switch(bool on) {
   context_.events.Add("balancer", "the balancer is {}: an operator asked", on ? "on" : "off");
 }
 
-absl::Status Balancer::Drain(const std::string& name) {
+absl::Status Balancer::Drain(const std::string& name, bool force) {
   const ServerInfo* server = context_.FindByName(name);
   if (server == nullptr) return Refusal("unknown server {}", name);
-  if (server->state == ServerState::kDraining) return absl::OkStatus();
+  const ServerId id = server->id;
+  if (server->state == ServerState::kDraining || (server->state == ServerState::kDown && force)) {
+    if (force) roster_.ForceDrain(id);
+    return absl::OkStatus();
+  }
   if (server->state != ServerState::kUp) {
     return Refusal("{} is {}", name, NameOf(server->state));
   }
-  const ServerId id = server->id;
   const size_t others = context_.Willing().size() - (context_.IsWilling(id) ? 1 : 0);
   if (others < kCopies && !context_.map().tablets().empty()) {
     return Refusal("three copies need three servers, and only {} would be left", others);
@@ -151,9 +157,12 @@ absl::Status Balancer::Drain(const std::string& name) {
                          context_.load,  context_.latencies, trial,
                          context_.events};
   Plan plan(supposed, {}, Plan::Pace::kUnlimited);
-  if (absl::Status status = PlanDrains(plan); !status.ok()) return status;
+  std::set<ServerId> forced = roster_.forced();
+  for (const NodeId leaver : plan.placement().leavers()) forced.insert(leaver.server);
+  if (force) forced.insert(id);
+  if (absl::Status status = PlanDrains(plan, forced); !status.ok()) return status;
 
-  roster_.SetDraining(id, true);
+  force ? roster_.ForceDrain(id) : roster_.SetDraining(id, true);
   context_.events.Add("drain", "{} is draining: an operator asked", name);
   next_round_ = context_.clock.Now();
   return absl::OkStatus();

@@ -28,7 +28,7 @@ class Balancer {
   // The first slots of its tablets that must keep their owners for now, though they have copied.
   std::set<Slot> HandoversThatWait() const;
   // Drains go on whether the balancer is on or off.
-  absl::Status Drain(const std::string& name);
+  absl::Status Drain(const std::string& name, bool force);
   absl::Status CancelDrain(const std::string& name);
 
  private:

@@ -1,6 +1,8 @@
 // The goals that concern where copies are.
 
 #include <algorithm>
+#include <ranges>
+#include <string_view>
 #include <tuple>
 
 #include "base/marks.h"
@@ -16,6 +18,8 @@ namespace {
 constexpr double kOutranksPeersFrom = 1.25;
 // A tablet that a repair has just changed is not moved again at once to make room for another.
 constexpr Duration kRestBeforeShedding = 5s;
+// Each search looks at many servers, and a round must not hold up the coordinator's beats.
+constexpr size_t kSearchesPerRoundMax = 512;
 
 // Whether a step must keep within the bound on peers.
 enum class Peers { kBounded, kAny };
@@ -135,7 +139,7 @@ void ShedACopy(Plan& plan, ServerId giver, const Nodes& avoid) {
     for (; slots; slots = plan.census().memory().FirstHalf(*slots, giver)) {
       const std::optional<Nodes> members =
           plan.placement().Complete(tablet, *slots, kept, Placement::Need::kOptional, avoid);
-      if (!members) continue;
+      if (!members || IsOnFewerMachines(plan.context(), *members, tablet.members)) continue;
       // The fills that wait would otherwise use up the copies that the giver may take part in.
       if (!plan.MayCopy(stock, *slots, *members, /*urgent=*/true)) break;
       Mark("coordinator.made_room_for_a_repair");
@@ -145,7 +149,76 @@ void ShedACopy(Plan& plan, ServerId giver, const Nodes& avoid) {
   }
 }
 
+// The members without the last one that shares a machine, which is never the owner.
+Nodes WithoutASharer(const ClusterMap& map, const Nodes& members) {
+  for (const NodeId member : members | std::views::reverse) {
+    Nodes rest = Without(members, member);
+    if (map.CountMachines(rest) == map.CountMachines(members)) return rest;
+  }
+  return members;
+}
+
+// A server that limps is among them: slow writes are better than lost ones.
+Nodes TakersByRoom(const Plan& plan) {
+  Nodes takers;
+  for (const ServerInfo* server : plan.context().Willing()) {
+    if (!plan.context().detector.IsShaky(server->id)) takers.push_back({server->id});
+  }
+  std::ranges::stable_sort(takers, std::greater(),
+                           [&](NodeId taker) { return plan.census().memory().Room(taker.server); });
+  return takers;
+}
+
+// As many of the stock's slots as fit on the first of `takers` that is on another machine.
+std::optional<SlotRange> WhatFitsApart(const Plan& plan, const Plan::Stock& stock,
+                                       const Nodes& takers) {
+  const Context& context = plan.context();
+  const auto taker = std::ranges::find_if(takers, [&](NodeId candidate) {
+    return std::ranges::none_of(stock.tablet->members, [&](NodeId member) {
+      return context.Server(member.server).host == context.Server(candidate.server).host;
+    });
+  });
+  if (taker == takers.end()) return std::nullopt;
+  const MemoryAccount& memory = plan.census().memory();
+  std::optional<SlotRange> slots = stock.slots;
+  while (slots && memory.RoomAfter(taker->server, *slots) < 0) {
+    slots = plan.MaySplit() ? memory.FirstHalf(*slots, taker->server) : std::nullopt;
+  }
+  return slots;
+}
+
 }  // namespace
+
+bool HasCopiesToPart(const Context& context) {
+  std::set<std::string_view> hosts;
+  for (const ServerInfo* server : context.Willing()) hosts.insert(server->host);
+  const ClusterMap& map = context.map();
+  return hosts.size() >= kCopies && std::ranges::any_of(map.tablets(), [&](const Tablet& tablet) {
+           return map.CountMachines(tablet.members) < kCopies;
+         });
+}
+
+void PlanParting(Plan& plan) {
+  const Context& context = plan.context();
+  const ClusterMap& map = context.map();
+  if (!HasCopiesToPart(context)) return;
+  const Nodes takers = TakersByRoom(plan);
+  size_t searches = 0;
+  for (Plan::Stock& stock : plan.stocks()) {
+    const Tablet& tablet = *stock.tablet;
+    if (stock.used_up || map.CountMachines(tablet.members) >= kCopies) continue;
+    const std::optional<SlotRange> slots = WhatFitsApart(plan, stock, takers);
+    if (!slots) continue;
+    if (!plan.MayStep() || ++searches > kSearchesPerRoundMax) return;
+    const std::optional<Nodes> members =
+        plan.placement().Complete(tablet, *slots, WithoutASharer(map, tablet.members),
+                                  Placement::Need::kOptional, tablet.members);
+    if (members && IsOnFewerMachines(context, tablet.members, *members) &&
+        plan.MayCopy(stock, *slots, *members, /*urgent=*/true)) {
+      plan.Step(stock, *slots, *members, "copies share a host");
+    }
+  }
+}
 
 void PlanRoomForRepairs(Plan& plan) {
   const MemoryAccount& memory = plan.census().memory();
@@ -160,7 +233,7 @@ void PlanRoomForRepairs(Plan& plan) {
   }
 }
 
-absl::Status PlanDrains(Plan& plan) {
+absl::Status PlanDrains(Plan& plan, const std::set<ServerId>& forced) {
   const Context& context = plan.context();
   absl::Status status;
   for (Plan::Stock& stock : plan.stocks()) {
@@ -168,12 +241,19 @@ absl::Status PlanDrains(Plan& plan) {
     for (const NodeId member : stock.tablet->members) {
       if (context.Server(member.server).state == ServerState::kDraining) leavers.push_back(member);
     }
-    if (leavers.empty() || !plan.MayStep()) continue;
+    if (leavers.empty() || stock.used_up || !plan.MayStep()) continue;
+    const auto is_forced = [&](NodeId leaver) { return forced.contains(leaver.server); };
     const std::optional<Nodes> members = Replace(plan, stock, leavers);
     if (!members) {
       status =
           Refusal("no other server has the memory to take {} ({:.1f} MB)", Describe(stock.slots),
                   static_cast<double>(context.load.Of(stock.slots).memory_bytes) / 1e6);
+    } else if (IsOnFewerMachines(context, *members, stock.tablet->members) &&
+               std::ranges::none_of(leavers, is_forced)) {
+      status = Refusal(
+          "copies of {} would share a machine, since no server on another can take one; add a "
+          "server, or use --force",
+          Describe(stock.slots));
     } else if (plan.MayCopy(stock, stock.slots, *members, /*urgent=*/false)) {
       const bool owner_leaves = Includes(leavers, stock.tablet->Owner());
       plan.Step(stock, stock.slots, owner_leaves ? WithIdlestAsOwner(plan, *members) : *members,

@@ -5,6 +5,8 @@
 
 #include <absl/status/status.h>
 
+#include <set>
+
 #include "coordinator/balance/levels.h"
 #include "coordinator/balance/plan.h"
 
@@ -14,10 +16,16 @@ namespace gimbal::coordination {
 // all the room is on servers that are members of the waiting tablet already.
 void PlanRoomForRepairs(Plan& plan);
 
-// Takes every copy off the draining servers. Says why, if some copy has nowhere to go.
-absl::Status PlanDrains(Plan& plan);
+// Whether some tablet is on fewer than three machines, though willing servers are on three.
+bool HasCopiesToPart(const Context& context);
+// Gives each such tablet, or as much of it as fits, a copy on another machine.
+void PlanParting(Plan& plan);
 
-// Separates copies that a repair had to put in one zone or on one host.
+// Takes every copy off the draining servers. Says why, if some copy has nowhere to go. Only the
+// drains that are `forced` may leave a tablet on fewer machines.
+absl::Status PlanDrains(Plan& plan, const std::set<ServerId>& forced);
+
+// Separates the other copies that a repair had to put in one zone or on one host.
 void PlanSeparation(Plan& plan);
 
 // Gives each server copies in proportion to its memory.

@@ -95,6 +95,10 @@ class Planner {
             ? placement_.Complete(old, slots, {owner}, Placement::Need::kOptional, old.members)
             : placement_.HandOver(old, owner);
     if (!members) return Refusal("no two other servers can take copies of {}", Describe(slots));
+    if (IsOnFewerMachines(context_, *members, old.members)) {
+      return Refusal("copies of {} would share a machine, on {}", Describe(slots),
+                     context_.List(*members));
+    }
     if (!Includes(old.members, owner)) {
       target_bytes_ += placement_.census().memory().Lacking(target_.id, slots);
     }

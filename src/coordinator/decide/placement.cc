@@ -41,6 +41,11 @@ int Crowding(const Context& context, const Nodes& nodes) {
   return crowding;
 }
 
+bool IsOnFewerMachines(const Context& context, const Nodes& members, const Nodes& than) {
+  const ClusterMap& map = context.map();
+  return map.CountMachines(members) < std::min(kCopies, map.CountMachines(than));
+}
+
 int LeastCrowding(const Context& context) {
   std::set<std::string_view> hosts;
   std::set<std::string_view> zones;
@@ -58,10 +63,14 @@ int LeastCrowding(const Context& context) {
 }
 
 Placement::Placement(const Context& context) : context_(context), census_(context) {
+  std::set<std::string_view> hosts;
   for (const auto& [id, server] : context.map().servers()) {
-    if (server.state != ServerState::kDown) live_.push_back(id);
+    if (server.state == ServerState::kDown) continue;
+    live_.push_back(id);
+    hosts.insert(server.host);
     if (server.state == ServerState::kDraining && context.IsLeaving(id)) leavers_.push_back({id});
   }
+  machines_ = hosts.size();
 }
 
 std::optional<Nodes> Placement::Complete(const Tablet& old, SlotRange slots, Nodes members,
@@ -81,6 +90,8 @@ std::optional<ServerId> Placement::Recruit(const Tablet& old, SlotRange slots, c
   const double weight = census_.Weight(slots);
   std::optional<std::pair<Rank, ServerId>> best;
   size_t fit_seen = 0;
+  const size_t machines_used = context_.map().CountMachines(members);
+  const bool machines_matter = machines_used < machines_ && machines_ < live_.size();
 
   const auto consider = [&](ServerId id) {
     if (!context_.map().IsLive(id) || NodeOn(members, id) || NodeOn(avoid, id)) return;
@@ -89,23 +100,29 @@ std::optional<ServerId> Placement::Recruit(const Tablet& old, SlotRange slots, c
     if (context_.detector.AnyBroken(joined)) return;
     const double lacking = memory.Lacking(id, slots, size);
     const double overflow = std::clamp(lacking - memory.Room(id), 0.0, lacking);
+    const bool draining = context_.Server(id).state == ServerState::kDraining;
+    const auto would_accept = [&] {
+      return memory.WouldAccept(id, slots, context_.map().CountCompleteCopies(old));
+    };
+    const auto adds_a_machine = [&] {
+      return !draining && context_.map().CountMachines(joined) > machines_used &&
+             (overflow == 0 || would_accept());
+    };
     const Rank rank{.unheard = !context_.reports.Hears(id) || context_.detector.IsAccused(id),
                     .shaky = context_.detector.IsShaky(id),
+                    .adds_no_machine = machines_matter && !adds_a_machine(),
                     .overflow = overflow / std::max<double>(1, context_.Server(id).memory_budget),
-                    .draining = context_.Server(id).state == ServerState::kDraining,
+                    .draining = draining,
                     .limping = context_.detector.IsLimping(id),
                     .crowding = Crowding(context_, joined),
                     .lacks_most = need == Need::kRelief && lacking > size / 2,
                     .strains_peers = StrainsPeers(joined),
                     // What it is already filling counts again, so that a repair is spread.
                     .burden = census_.Fullness(id, weight * (1 + census_.Of(id).tablets_filling))};
-    const bool has_room =
-        need == Need::kRelief
-            ? memory.WouldAccept(id, slots, context_.map().CountCompleteCopies(old))
-            : overflow == 0;
+    const bool has_room = need == Need::kRelief ? would_accept() : overflow == 0;
     const bool fit = !rank.unheard && has_room && !rank.draining;
     if (!fit && need != Need::kVital) return;
-    if (fit) ++fit_seen;
+    if (fit && !rank.adds_no_machine) ++fit_seen;
     if (!best || rank < best->first) best = {rank, id};
   };
 

@@ -15,6 +15,8 @@ inline constexpr size_t kPeersMax = 16;
 
 // How badly some copies would fail together: pairs in one zone, and, worse, pairs on one host.
 int Crowding(const Context& context, const Nodes& nodes);
+// Only a failure, a server that is told to stop, or an operator's force may bring this about.
+bool IsOnFewerMachines(const Context& context, const Nodes& members, const Nodes& than);
 // No kCopies of the willing servers are less crowded than this.
 int LeastCrowding(const Context& context);
 
@@ -59,6 +61,8 @@ class Placement {
   struct Rank {
     bool unheard = false;
     bool shaky = false;
+    // Some server might put the copy on another machine, and this one would not, or has no room.
+    bool adds_no_machine = false;
     // The share of its budget by which the copy would cut into its room to serve.
     double overflow = 0;
     bool draining = false;
@@ -77,6 +81,8 @@ class Placement {
   const Context& context_;
   Census census_;
   std::vector<ServerId> live_;
+  // Of the live servers.
+  size_t machines_ = 0;
   Nodes leavers_;
 };
 

@@ -171,7 +171,8 @@ void Repair::ReplaceLimpers() {
     const Nodes kept = KeptWithout(context_, placement.census(), tablet, limper);
     std::optional<Nodes> members =
         placement.Complete(tablet, tablet.slots, kept, Placement::Need::kOptional, tablet.members);
-    if (!members || std::ranges::any_of(NotIn(kept, *members), limps)) {
+    if (!members || std::ranges::any_of(NotIn(kept, *members), limps) ||
+        IsOnFewerMachines(context_, *members, tablet.members)) {
       const NodeId heir = kept.front();
       if (limper != tablet.Owner() || limps(heir) || Includes(tablet.filling, heir)) continue;
       absentees_.RememberLayout(tablet);

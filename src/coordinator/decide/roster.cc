@@ -10,6 +10,7 @@ namespace gimbal::coordination {
 namespace {
 
 const std::string kDrainingNote = "draining";
+const std::string kForcedNote = "forced-drains";
 
 // After a cut, servers come back one by one.
 constexpr Duration kRegroupTime = 500ms;
@@ -18,14 +19,24 @@ constexpr Duration kRegroupTime = 500ms;
 constexpr Duration kRestartTime = 30s;
 
 constexpr Duration kRemovalInterval = 500ms;
+// Forgetting a server ends its drain, which a short pause should not.
+constexpr Duration kForcedKeptFor = 10s;
+
+std::set<ServerId> IdsIn(const Notes& notes, const std::string& name) {
+  const auto note = notes.find(name);
+  if (note == notes.end()) return {};
+  const auto ids = FromStored<std::vector<ServerId>>(note->second);
+  return ids ? std::set(ids->begin(), ids->end()) : std::set<ServerId>();
+}
 
 }  // namespace
 
-Roster::Roster(const Context& context, const Notes& notes) : context_(context) {
-  if (const auto note = notes.find(kDrainingNote); note != notes.end()) {
-    const auto ids = FromStored<std::vector<ServerId>>(note->second);
-    if (ids) draining_.insert(ids->begin(), ids->end());
-  }
+Roster::Roster(const Context& context, const Notes& notes)
+    : context_(context),
+      draining_(IdsIn(notes, kDrainingNote)),
+      forced_(IdsIn(notes, kForcedNote)) {
+  // A coordinator of format 3 may have cancelled some of them.
+  std::erase_if(forced_, [&](ServerId id) { return !draining_.contains(id); });
 }
 
 void Roster::Review() {
@@ -41,12 +52,19 @@ void Roster::SetDraining(ServerId id, bool draining) {
     draining_.insert(id);
   } else {
     draining_.erase(id);
+    if (forced_.erase(id) > 0) context_.draft.PutNote(kForcedNote, ToStored(forced_));
   }
   context_.draft.PutNote(kDrainingNote, ToStored(draining_));
   if (!context_.map().IsLive(id) || context_.Server(id).state == ServerState::kStopping) return;
   ServerInfo server = context_.Server(id);
   server.state = draining ? ServerState::kDraining : ServerState::kUp;
   context_.draft.PutServer(server);
+}
+
+void Roster::ForceDrain(ServerId id) {
+  SetDraining(id, true);
+  forced_.insert(id);
+  context_.draft.PutNote(kForcedNote, ToStored(forced_));
 }
 
 void Roster::AwaitTheStopped() {
@@ -162,7 +180,7 @@ void Roster::RemoveTheForgotten() {
   for (const auto& [id, server] : context_.map().servers()) {
     if (server.state != ServerState::kDown) continue;
     if (context_.FindByName(server.name)->id != id ||
-        context_.reports.Unheard(id) > kReportsKeptFor) {
+        context_.reports.Unheard(id) > (forced_.contains(id) ? kForcedKeptFor : kReportsKeptFor)) {
       forgotten.insert(id);
     }
   }

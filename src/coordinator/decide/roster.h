@@ -18,6 +18,10 @@ class Roster {
 
   // A drain lasts through a pause or a cut, but not through a restart.
   void SetDraining(ServerId id, bool draining);
+  // The operator gives the server up, even if copies then share machines. Once it is down and holds
+  // nothing it is forgotten, so that its machine is no longer missed.
+  void ForceDrain(ServerId id);
+  const std::set<ServerId>& forced() const { return forced_; }
 
   // Many servers were down and are coming back, so the rest may be about to.
   bool IsRegrouping() const { return awaits_stopped_ || context_.clock.Now() < regrouping_until_; }
@@ -35,6 +39,7 @@ class Roster {
 
   const Context& context_;
   std::set<ServerId> draining_;
+  std::set<ServerId> forced_;
   // Servers whose refusal is already logged.
   std::set<ServerId> refused_;
   Instant regrouping_until_;

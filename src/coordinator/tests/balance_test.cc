@@ -17,7 +17,7 @@ class Balance : public Rig {
     ASSERT_TRUE(Call([&](auto done) { admin().SetBalancer(true, done); }).ok());
   }
   absl::Status Drain(const std::string& name) {
-    return Call([&](auto done) { admin().Drain(name, done); });
+    return Call([&](auto done) { admin().Drain(name, /*force=*/false, done); });
   }
 
   // The largest of the live servers' amounts, as a multiple of their mean.

@@ -108,6 +108,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   // For the servers yet to be added.
   uint16_t shards_ = 1;
   size_t zones_ = 0;
+  // By name. Any other gets a host of its own.
+  std::map<std::string, std::string> hosts_;
   uint64_t memory_budget_ = uint64_t{1} << 30;
 
   uint64_t bytes_per_slot_ = 1000;

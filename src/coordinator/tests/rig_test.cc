@@ -67,7 +67,7 @@ Rig::Server& Rig::AddServer(const std::string& name) {
   Server& server = servers_[ServerId{index + 1}];
   server.info = {.id = ServerId{index + 1},
                  .name = name,
-                 .host = "host-" + name,
+                 .host = hosts_.contains(name) ? hosts_[name] : "host-" + name,
                  .zone = zones_ == 0 ? "" : fmt::format("z{}", index % zones_),
                  .shards = shards_,
                  .memory_budget = memory_budget_};

@@ -180,7 +180,7 @@ TEST_F(Ways, ADrainChoosesAndCorrectsAsAMoveDoes) {
   AddServer("s6").fills = false;
   server("s6").pull_latency = 5ms;
   MakeOwnershipFirstLookGood();
-  ASSERT_TRUE(Call([&](auto done) { admin().Drain(before_.owner, done); }).ok());
+  ASSERT_TRUE(Call([&](auto done) { admin().Drain(before_.owner, /*force=*/false, done); }).ok());
   const auto s6_owns_while_filling = [&] {
     return std::ranges::any_of(admin().Status().tablets, [](const TabletStatus& tablet) {
       return tablet.owner == "s6" && !tablet.filling.empty();

@@ -64,6 +64,7 @@ void to_json(Json& json, const TabletStatus& tablet) {
           {"state", NameOf(tablet.state)},
           {"started", tablet.started},
           {"copies_missing", tablet.copies_missing},
+          {"shares_a_machine", tablet.shares_a_machine},
           {"progress", tablet.progress},
           {"disks", tablet.disks},
           {"records", tablet.records},
@@ -73,13 +74,10 @@ void to_json(Json& json, const TabletStatus& tablet) {
 }
 
 void to_json(Json& json, const ClusterStatus& cluster) {
-  json = {{"healthy", cluster.healthy},
-          {"coordinator", cluster.coordinator},
-          {"map_version", cluster.map_version},
-          {"balancer", cluster.balancer_on},
-          {"repairable_crashes", cluster.repairable_crashes},
-          {"servers", cluster.servers},
-          {"tablets", cluster.tablets}};
+  json = {{"healthy", cluster.healthy},         {"replicated", cluster.replicated},
+          {"coordinator", cluster.coordinator}, {"map_version", cluster.map_version},
+          {"balancer", cluster.balancer_on},    {"repairable_crashes", cluster.repairable_crashes},
+          {"servers", cluster.servers},         {"tablets", cluster.tablets}};
 }
 
 Way WayNamed(std::string_view name) {

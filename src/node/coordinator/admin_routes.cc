@@ -77,7 +77,7 @@ void Drain(const Call& call) {
   const bool cancel = call.arguments.value("cancel", false);
   Admin::Done done = ReplyWith(call, {{"server", server}, {"draining", !cancel}});
   cancel ? call.admin.CancelDrain(server, std::move(done))
-         : call.admin.Drain(server, std::move(done));
+         : call.admin.Drain(server, call.arguments.value("force", false), std::move(done));
 }
 
 void Rebalance(const Call& call) {

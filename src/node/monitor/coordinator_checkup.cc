@@ -53,6 +53,8 @@ void AddTablets(Metrics& out, const std::vector<TabletStatus>& tablets) {
   }
   out.Add("copies_missing", "Complete copies that tablets lack, in all.", missing);
   out.Add("copies_missing_max", "The most copies that any one tablet lacks.", worst);
+  out.Add("tablets_sharing_a_machine", "Tablets that have two copies on one machine.",
+          std::ranges::count_if(tablets, &TabletStatus::shares_a_machine));
 }
 
 // Summed, because a series for each move would pile up without end.
@@ -112,7 +114,9 @@ absl::StatusOr<Checkup> CheckUpCoordinator(const std::string& name, CoordinatorT
   Metrics& out = checkup.metrics;
   out.Add("coordinator_active", "1 if it is the one in charge.", snapshot.cluster.has_value());
   if (const auto& cluster = snapshot.cluster) {
-    out.Add("cluster_healthy", "1 if every tablet has three complete copies.", cluster->healthy);
+    out.Add("cluster_healthy",
+            "1 if every tablet has three complete copies, and none shares a machine.",
+            cluster->healthy);
     out.Add("cluster_map_version", "The latest version of the map.", cluster->map_version);
     out.Add("balancer_on", "1 if the balancer is on.", cluster->balancer_on);
     out.Add("repairable_crashes", "How many more crashes there is the memory to repair.",

@@ -16,7 +16,9 @@ absl::StatusOr<std::string> WhetherReady(std::span<const Vitals> shards) {
   if (!serving.ok()) return serving;
   if (std::ranges::any_of(shards, &Vitals::leaving)) return absl::UnavailableError("leaving");
   if (std::ranges::all_of(shards, &Vitals::ready)) return serving;
-  return absl::UnavailableError("serving, but some tablets do not have three complete copies yet");
+  return absl::UnavailableError(
+      "serving, but some tablets do not have three complete copies yet, or have two on one "
+      "machine");
 }
 
 // Summed over the shards, since each histogram is some thirty series.

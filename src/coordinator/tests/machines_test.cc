@@ -1,0 +1,149 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "coordinator/tests/rig.h"
+
+namespace gimbal::coordination {
+namespace {
+
+using namespace testing;
+
+class Machines : public Rig {
+ protected:
+  // A letter for each server names its machine.
+  void FormOn(std::string_view machines, size_t coordinators = 1) {
+    for (size_t i = 0; i < machines.size(); ++i) hosts_[fmt::format("s{}", i + 1)] = machines[i];
+    Form(machines.size(), coordinators);
+  }
+  // For six servers, which each hold half of the slots.
+  void FillTo(double share) { memory_budget_ = kSlotCount * bytes_per_slot_ / 2 / share; }
+
+  absl::Status Drain(const std::string& name, bool force = false) {
+    return Call([&](auto done) { admin().Drain(name, force, done); });
+  }
+
+  size_t SlotsSharing() {
+    size_t slots = 0;
+    for (const Tablet& tablet : map().tablets()) {
+      std::set<std::string> hosts;
+      for (const NodeId member : tablet.members) hosts.insert(servers_[member.server].info.host);
+      if (hosts.size() < kCopies) slots += tablet.slots.Size();
+    }
+    return slots;
+  }
+
+  void ExpectNeverHealthyWhileSharing(Duration duration) {
+    EXPECT_FALSE(
+        RunUntil([&] { return SlotsSharing() > 0 && admin().Status().healthy; }, duration));
+  }
+};
+
+TEST_F(Machines, OneOrTwoAreHealthy) {
+  FormOn("aaaa");
+  hosts_["s5"] = "b";
+  AddServer("s5");
+  Run(2s);
+  EXPECT_TRUE(Healthy());
+}
+
+TEST_F(Machines, ARebootedOneIsMissedAndGetsItsCopiesBackWithTheBalancerOff) {
+  FormOn("aabbcc");
+  Kill("s5");
+  Kill("s6");
+  Run(5s);
+  EXPECT_TRUE(admin().Status().replicated);
+  EXPECT_FALSE(admin().Status().healthy);
+  EXPECT_TRUE(TabletAt(0).shares_a_machine);
+
+  server("s1").scanned = true;
+  AddServer("s5");
+  AddServer("s6");
+  ExpectNeverHealthyWhileSharing(10s);
+  EXPECT_EQ(SlotsSharing(), 0);
+  EXPECT_TRUE(Healthy());
+}
+
+TEST_F(Machines, CopiesAreNotApartUntilTheNewOneIsComplete) {
+  FormOn("aabb");
+  AddServer("s5").fills = false;
+  Run(5s);
+  EXPECT_FALSE(admin().Status().healthy);
+  EXPECT_TRUE(std::ranges::none_of(
+      map().tablets(), [&](const Tablet& tablet) { return map().IsOnThreeMachines(tablet); }));
+}
+
+TEST_F(Machines, ARepairPutsAnotherMachineBeforeRoomToServe) {
+  memory_budget_ = kCopies * kSlotCount * bytes_per_slot_ / 12 / 0.83;
+  FormOn("aabbccddeeff");
+  Kill("s12");
+  EXPECT_FALSE(RunUntil([&] { return SlotsSharing() > 0; }, 3s));
+  EXPECT_TRUE(Healthy());
+}
+
+TEST_F(Machines, WhatDoesNotFitApartIsToldAndIsPartedWhenThereIsRoom) {
+  FillTo(0.6);
+  FormOn("aabbcc");
+  Kill("s6");
+  Run(1s);
+  ExpectNeverHealthyWhileSharing(10s);
+  EXPECT_GT(SlotsSharing(), 0);
+  const MapVersion version = map().version();
+  Run(3s);
+  EXPECT_EQ(map().version(), version);
+  AddServer("s6");
+  EXPECT_TRUE(Heals());
+  EXPECT_EQ(SlotsSharing(), 0);
+}
+
+TEST_F(Machines, ATabletThatFitsNowhereIsPartedInPieces) {
+  FormOn("aab");
+  memory_budget_ = kSlotCount * bytes_per_slot_ / 14;
+  for (int i = 0; i < 24; ++i) AddServer(fmt::format("small{}", i));
+  Run(1s);
+  EXPECT_TRUE(RunUntil([&] { return Healthy(); }, 30s));
+  EXPECT_EQ(SlotsSharing(), 0);
+}
+
+TEST_F(Machines, NewBackupsThatWouldShareOneAreRefused) {
+  FormOn("aaaabc");
+  const absl::Status status =
+      StartMove({.slots = {0, 99}, .to = Outsider(0), .new_backups = true}).status();
+  EXPECT_THAT(status.ToString(), HasSubstr("would share a machine"));
+  EXPECT_EQ(SlotsSharing(), 0);
+}
+
+TEST_F(Machines, ADrainThatWouldCostOneNeedsForceWhichOutlivesItsCoordinator) {
+  FormOn("aabbc", 2);
+  EXPECT_THAT(Drain("s5").ToString(), HasSubstr("would share a machine"));
+  ASSERT_TRUE(Drain("s5", /*force=*/true).ok());
+  Active()->running = false;
+  Run(2s);
+  EXPECT_TRUE(RunUntil([&] { return StatusOf("s5").copies == 0; }, 30s));
+  EXPECT_TRUE(Heals());
+  Kill("s5");
+  Run(12s);
+  EXPECT_TRUE(Healthy());
+}
+
+TEST_F(Machines, ADrainWaitsIfItComesToCostOne) {
+  FormOn("aabbcc");
+  server("s5").fills = false;
+  ASSERT_TRUE(Drain("s6").ok());
+  Kill("s5");
+  Run(10s);
+  EXPECT_GT(StatusOf("s6").copies, 0);
+}
+
+TEST_F(Machines, OneThatIsDownForGoodCanBeGivenUp) {
+  FormOn("aabbc");
+  Kill("s5");
+  Run(15s);
+  EXPECT_FALSE(Healthy());
+  ASSERT_TRUE(Drain("s5", /*force=*/true).ok());
+  EXPECT_TRUE(Heals());
+}
+
+}  // namespace
+}  // namespace gimbal::coordination
