@@ -194,3 +194,11 @@ def test_a_cluster_is_not_healthy_with_a_server_that_has_just_been_killed(cluste
     status = cluster.status()
     holds_copies = any("s1" in [tablet["owner"], *tablet["backups"]] for tablet in status["tablets"])
     assert not (status["healthy"] and holds_copies)
+
+
+def test_a_cluster_is_not_healthy_with_a_server_that_has_just_fallen_silent(cluster):
+    cluster["s1"].pause()
+    status = cluster.status()
+    cluster["s1"].resume()
+    holds_copies = any("s1" in [tablet["owner"], *tablet["backups"]] for tablet in status["tablets"])
+    assert not (status["healthy"] and holds_copies)

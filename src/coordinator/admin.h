@@ -46,6 +46,8 @@ struct ServerStatus {
   ServerInfo info;
   // It is much slower than the others, and so is given no tablets.
   bool limping = false;
+  // It has stopped reporting, but has not been declared down.
+  bool silent = false;
   // Every copy held.
   uint64_t records = 0;
   uint64_t memory_used = 0;
@@ -95,6 +97,8 @@ struct ClusterStatus {
   bool replicated = false;
   // And none of them shares a machine.
   bool healthy = false;
+  // The age of the oldest report of a member on which that rests.
+  Duration unheard{};
   std::string coordinator;
   MapVersion map_version = 0;
   bool balancer_on = false;

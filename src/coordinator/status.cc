@@ -11,6 +11,8 @@ namespace {
 
 // A handover that takes longer is not going well.
 constexpr Duration kHandoverMax = 500ms;
+// A tablet whose members are all silent for longer than a failover takes is not just delayed.
+constexpr Duration kSilenceMax = 2s;
 
 // A loss is shown as soon as it is known; what is done about it, only when that is recorded.
 bool IsLost(const Context& context, ServerId id) {
@@ -23,9 +25,11 @@ bool IsPresent(const Context& context, NodeId member) {
   return context.IsRunning(member.server) && !IsLost(context, member.server);
 }
 
-// Known before any verdict: whoever asks may be about to stop another server on the strength of it.
-bool HasEnded(const Context& context, NodeId member) {
-  return context.reports.HasHungUp(member.server, Duration{});
+// It has ended or fallen silent. That is told before any verdict, which can take 30 s: whoever asks
+// may be about to stop another server on the strength of the answer.
+bool IsInDoubt(const Context& context, NodeId member) {
+  return context.reports.HasHungUp(member.server, Duration{}) ||
+         context.reports.Unheard(member.server) >= kUnheard;
 }
 
 // With fewer, a tablet that has lost a member cannot get another, and so cannot serve.
@@ -40,13 +44,16 @@ bool HasEnoughServers(const Context& context) {
 TabletState StateOf(const Context& context, const Tablet& tablet) {
   const size_t missing = std::ranges::count_if(
       tablet.members, [&](NodeId member) { return !IsPresent(context, member); });
-  if (missing == tablet.members.size() || context.IsUnavailable(tablet) ||
+  const bool all_are_gone = std::ranges::all_of(tablet.members, [&](NodeId member) {
+    return !IsPresent(context, member) || context.reports.Unheard(member.server) >= kSilenceMax;
+  });
+  if (all_are_gone || context.IsUnavailable(tablet) ||
       (missing > 0 && !HasEnoughServers(context))) {
     return TabletState::kUnavailable;
   }
-  const bool one_has_ended =
-      std::ranges::any_of(tablet.members, [&](NodeId member) { return HasEnded(context, member); });
-  if (missing > 0 || one_has_ended || context.detector.AnyBroken(tablet.members)) {
+  const bool one_is_in_doubt = std::ranges::any_of(
+      tablet.members, [&](NodeId member) { return IsInDoubt(context, member); });
+  if (missing > 0 || one_is_in_doubt || context.detector.AnyBroken(tablet.members)) {
     return TabletState::kRepairing;
   }
   if (tablet.IsSettled()) return TabletState::kOk;
@@ -64,7 +71,7 @@ bool HasThreeCopies(const Context& context, const Tablet& tablet, TabletState st
 
 uint32_t CopiesMissing(const Context& context, const Tablet& tablet) {
   const auto runs = [&](NodeId node) {
-    return IsPresent(context, node) && !HasEnded(context, node);
+    return IsPresent(context, node) && !IsInDoubt(context, node);
   };
   size_t complete = std::ranges::count_if(tablet.members, [&](NodeId member) {
     return runs(member) && !Includes(tablet.filling, member);
@@ -108,6 +115,7 @@ ServerStatus DescribeServer(const Context& context, const ServerInfo& info) {
   const Reports::Server* heard = context.reports.Find(info.id);
   if (heard != nullptr) status.disk = DescribeDisk(info, *heard);
   if (heard == nullptr || status.info.state == ServerState::kDown) return status;
+  status.silent = IsInDoubt(context, {info.id});
   status.limping = context.detector.IsLimping(info.id);
   status.memory_used = heard->memory_used;
   for (const Reports::Shard& shard : heard->shards) status.records += shard.report.records;
@@ -193,6 +201,10 @@ ClusterStatus DescribeCluster(const Context& context) {
     shown.shares_a_machine =
         knows_three_machines &&
         (is_whole ? !map.IsOnThreeMachines(tablet) : map.CountMachines(tablet.members) < kCopies);
+
+    for (const NodeId member : tablet.members) {
+      status.unheard = std::max(status.unheard, context.reports.Unheard(member.server));
+    }
 
     ServerStatus& owner = servers[shown.owner];
     owner.slots_owned += tablet.slots.Size();

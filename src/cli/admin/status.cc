@@ -1,15 +1,20 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "cli/admin/admin_command.h"
 #include "cli/display.h"
 #include "cli/subcommand.h"
+#include "io/system_clock.h"
+#include "wire/timing.h"
 
 namespace gimbal {
 namespace {
 
 // It promises an answer or a failure within 3 s.
 constexpr Duration kPatience = 2400ms;
+constexpr Duration kPatienceToConfirm = 300ms;
 
 std::string ShowServers(const Json& servers) {
   std::vector<std::vector<std::string>> rows = {
@@ -17,6 +22,7 @@ std::string ShowServers(const Json& servers) {
   for (const Json& server : servers) {
     std::string state = server["state"];
     if (server.value("limping", false)) state += ", limping";
+    if (server.value("silent", false)) state += ", silent";
     rows.push_back({server["name"], server["address"], state, ShowCount(server["slots_owned"]),
                     ShowCount(server["records"]),
                     ShowBytes(server["memory_used"]) + " of " + ShowBytes(server["memory_budget"]),
@@ -120,6 +126,21 @@ std::string Describe(const Json& status) {
                             status["balancer"] ? "on" : "off");
 }
 
+// A server may have fallen silent since its last report. So "healthy" is believed only once every
+// member has reported since this began. One that does not is soon called silent, which ends it too.
+absl::StatusOr<Json> GetConfirmedStatus(AdminClient client) {
+  const SystemClock clock;
+  const Instant began = clock.Now();
+  while (true) {
+    const Duration waited = clock.Now() - began;
+    auto status = client.Get("/v1/status", std::max(kPatience - waited, kPatienceToConfirm));
+    if (!status.ok() || !status->value("healthy", false)) return status;
+    // A coordinator of format 3 does not say.
+    if (status->value("unheard_ms", 0.0) <= waited / 1.0ms) return status;
+    std::this_thread::sleep_for(began + waited + kReportInterval - clock.Now());
+  }
+}
+
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<AdminFlags>();
   flags->AddTo(app);
@@ -127,7 +148,7 @@ Action Define(CLI::App& app) {
       "Healthy means that every tablet has three complete copies on live servers, and on three\n"
       "machines if the cluster knows of three.\n\n"
       "Examples:\n  gimbal status --at 127.0.0.1:7400\n  gimbal status --json | jq .healthy");
-  return [flags] { return flags->Print(flags->Client().Get("/v1/status", kPatience), Describe); };
+  return [flags] { return flags->Print(GetConfirmedStatus(flags->Client()), Describe); };
 }
 
 const Subcommand kStatus("status", "Show the servers and the tablets", Define);

@@ -342,6 +342,19 @@ TEST_F(Failure, WhenMostServersFallSilentTheRestAreNotGivenTheirTablets) {
   ExpectNoChangeFor(20s);
 }
 
+TEST_F(Failure, SilenceIsToldThoughNobodyIsDeclaredDown) {
+  Form(12);
+  for (auto& [id, server] : servers_)
+    server.running = server.info.name.size() == 3 && server.info.name != "s12";
+  ExpectNoChangeFor(400ms);
+  EXPECT_FALSE(admin().Status().healthy);
+  EXPECT_TRUE(StatusOf("s1").silent);
+  ExpectNoChangeFor(3s);
+  EXPECT_THAT(admin().Status().tablets,
+              Contains(AllOf(Field(&TabletStatus::state, TabletState::kUnavailable),
+                             Field(&TabletStatus::copies_missing, kCopies))));
+}
+
 TEST_F(Failure, CongestionIsNotRepairedButLinksThatStaySilentAre) {
   Form(8);
   for (int i = 0; i < 3; ++i) {

@@ -41,6 +41,7 @@ void to_json(Json& json, const ServerStatus& server) {
           {"address", Endpoint{info.host, info.port}.ToString()},
           {"state", NameOf(info.state)},
           {"limping", server.limping},
+          {"silent", server.silent},
           {"zone", info.zone},
           {"threads", info.shards},
           {"records", server.records},
@@ -74,10 +75,15 @@ void to_json(Json& json, const TabletStatus& tablet) {
 }
 
 void to_json(Json& json, const ClusterStatus& cluster) {
-  json = {{"healthy", cluster.healthy},         {"replicated", cluster.replicated},
-          {"coordinator", cluster.coordinator}, {"map_version", cluster.map_version},
-          {"balancer", cluster.balancer_on},    {"repairable_crashes", cluster.repairable_crashes},
-          {"servers", cluster.servers},         {"tablets", cluster.tablets}};
+  json = {{"healthy", cluster.healthy},
+          {"replicated", cluster.replicated},
+          {"unheard_ms", cluster.unheard / 1.0ms},
+          {"coordinator", cluster.coordinator},
+          {"map_version", cluster.map_version},
+          {"balancer", cluster.balancer_on},
+          {"repairable_crashes", cluster.repairable_crashes},
+          {"servers", cluster.servers},
+          {"tablets", cluster.tablets}};
 }
 
 Way WayNamed(std::string_view name) {
