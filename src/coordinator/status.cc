@@ -73,11 +73,17 @@ uint32_t CopiesMissing(const Context& context, const Tablet& tablet) {
   const auto runs = [&](NodeId node) {
     return IsPresent(context, node) && !IsInDoubt(context, node);
   };
-  size_t complete = std::ranges::count_if(tablet.members, [&](NodeId member) {
+  const size_t complete = std::ranges::count_if(tablet.members, [&](NodeId member) {
     return runs(member) && !Includes(tablet.filling, member);
   });
-  if (tablet.move != MoveId{}) complete += std::ranges::count_if(tablet.donors, runs);
-  return kCopies - std::min(complete, kCopies);
+  const size_t missing = kCopies - std::min(complete, kCopies);
+  if (tablet.move == MoveId{}) return missing;
+  // A move's donors make up for its fillers. But the target of an earlier move may be among them,
+  // and the map does not say which are complete, so the loss of any counts.
+  const size_t needed = kCopies - std::min(tablet.members.size() - tablet.filling.size(), kCopies);
+  const size_t donors = std::min(needed, tablet.donors.size());
+  const size_t lost = tablet.donors.size() - std::ranges::count_if(tablet.donors, runs);
+  return missing - std::min(missing, donors - std::min(donors, lost));
 }
 
 double Progress(const Context& context, const Tablet& tablet) {

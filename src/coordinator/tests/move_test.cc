@@ -165,6 +165,22 @@ TEST_F(Move, IsOvertakenWhenTheTargetDies) {
   EXPECT_TRUE(Heals());
 }
 
+TEST_F(Move, AnEarlierTargetThatIsIncompleteDoesNotCountAsACopy) {
+  Form(6);
+  const std::string source = TabletAt(100).owner;
+  const std::string first = Outsider(100);
+  const std::string second = Outsider(100, 1);
+  server(first).fills = server(second).fills = false;
+  ASSERT_TRUE(StartMove({kRange, first}).ok());
+  ASSERT_TRUE(StartMove({kRange, second}).ok());
+  Run(200ms);
+  EXPECT_EQ(TabletAt(100).copies_missing, 0);
+  Kill(source);
+  Run(1s);
+  ASSERT_THAT(TabletAt(100).donors, UnorderedElementsAre(source, first));
+  EXPECT_EQ(TabletAt(100).copies_missing, 1);
+}
+
 TEST_F(Move, OutlivesItsCoordinatorAndItsSource) {
   Form(5, 2);
   const std::string target = Outsider(100);
