@@ -114,6 +114,13 @@ absl::Status Moves::Cancel(MoveId id) {
   }
   if (record.course.legs.empty()) return Refusal("an older coordinator has handled this move");
   Mark("move.cancelled");
+  for (const Leg& leg : record.course.legs) {
+    if (leg.from.front().server == record.target) continue;
+    for (const Tablet& tablet : context_.map().Overlapping(leg.slots)) {
+      if (tablet.move == id)
+        OvertakeSuperseded(tablet, "a later move took over, and was cancelled");
+    }
+  }
   record.course.Cancel();
   record.status.why = "an operator cancelled it";
   record.status.request.rate_max = 0;
@@ -250,11 +257,34 @@ void Moves::CloseEpoch(const Tablet& tablet) {
 }
 
 void Moves::Overtake(const Tablet& tablet, std::string_view why) {
+  OvertakeSuperseded(tablet, why);
   Record* record = FindRunning(tablet.move);
   if (record == nullptr) return;
   Mark("coordinator.move_overtaken");
   record->status.why = why;
   Finish(*record, MoveState::kOvertaken);
+}
+
+void Moves::OvertakeSuperseded(const Tablet& tablet, std::string_view why) {
+  if (tablet.move == MoveId{}) return;
+  const auto awaits_it = [&](const Record& record) {
+    return std::ranges::any_of(record.pieces, [&](const Piece& piece) {
+      return piece.slots.Overlaps(tablet.slots) && Awaits(record, piece, tablet);
+    });
+  };
+  for (auto& [id, record] : records_) {
+    if (id >= tablet.move) break;
+    if (record.settled_in != 0 || !awaits_it(record)) continue;
+    record.status.why = why;
+    Finish(record, MoveState::kOvertaken);
+  }
+}
+
+// A later move to the same target may still have to hand the slots over after they have settled.
+bool Moves::Awaits(const Record& record, const Piece& piece, const Tablet& tablet) const {
+  if (tablet.move == record.status.id || tablet.settled < piece.epoch) return true;
+  const auto later = records_.find(tablet.move);
+  return later != records_.end() && later->second.target == record.target;
 }
 
 void Moves::Follow(Record& record, MapVersion recorded) {
@@ -360,8 +390,8 @@ bool Moves::LacksMemory(const Record& record) const {
 
 bool Moves::HasSettled(const Record& record) const {
   return std::ranges::all_of(record.pieces, [&](const Piece& piece) {
-    return std::ranges::all_of(context_.map().Overlapping(piece.slots), [&](const Tablet& tablet) {
-      return tablet.move != record.status.id && tablet.settled >= piece.epoch;
+    return std::ranges::none_of(context_.map().Overlapping(piece.slots), [&](const Tablet& tablet) {
+      return Awaits(record, piece, tablet);
     });
   });
 }

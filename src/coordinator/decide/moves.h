@@ -94,6 +94,10 @@ class Moves {
   bool TryToStart(const Waiting& waiting);
   void Begin(const MoveRequest& request, MoveId id, MovePlan plan);
   void Supersede(const Tablet& tablet, const MoveRequest& later);
+  // Ends the earlier moves that have left it to the tablet's present one to finish their work.
+  void OvertakeSuperseded(const Tablet& tablet, std::string_view why);
+  // Whether the move cannot end before this tablet, which is in that piece, has come further.
+  bool Awaits(const Record& record, const Piece& piece, const Tablet& tablet) const;
   // False if none of the course's tablets is moving any more.
   bool KeepOnCourse(MoveId id, const Course& course);
   void Correct(Record& record);

@@ -165,6 +165,29 @@ TEST_F(Move, IsOvertakenWhenTheTargetDies) {
   EXPECT_TRUE(Heals());
 }
 
+TEST_F(Move, ThatWasRepeatedIsOvertakenToo) {
+  Form(5);
+  const std::string target = Outsider(100);
+  server(target).fills = false;
+  const MoveId first = *StartMove({kRange, target});
+  const MoveId second = *StartMove({kRange, target});
+  Kill(target);
+  EXPECT_EQ(EndOf(second).state, MoveState::kOvertaken);
+  EXPECT_EQ(EndOf(first).state, MoveState::kOvertaken);
+  EXPECT_EQ(EndOf(first).why, target + " is down");
+}
+
+TEST_F(Move, IsNotDoneIfItsRepeatIsCancelledBeforeTheHandover) {
+  Form(5);
+  const MoveRequest request{.slots = kRange, .to = Outsider(100), .way = Way::kCopyFirst};
+  server(request.to).fills = false;
+  const MoveId first = *StartMove(request);
+  const MoveId second = *StartMove(request);
+  ASSERT_TRUE(Call([&](auto done) { admin().CancelMove(second, done); }).ok());
+  EXPECT_EQ(EndOf(second).state, MoveState::kCancelled);
+  EXPECT_EQ(EndOf(first).state, MoveState::kOvertaken);
+}
+
 TEST_F(Move, AnEarlierTargetThatIsIncompleteDoesNotCountAsACopy) {
   Form(6);
   const std::string source = TabletAt(100).owner;
