@@ -278,7 +278,7 @@ constexpr Command kCluster[] = {
     Node("cluster|nodes", 2, h::ClusterNodes, "Lists the live primaries and the slots they own.",
          "Lists no replicas but the one that is asked: this form gives each only one primary."),
     Node("cluster|info", 2, h::ClusterInfo, "Summarises the cluster.",
-         "The state stays `ok` while some slots are unavailable."),
+         "The state stays `ok` while any slot can serve; `cluster_slots_fail` counts the others."),
     Node("cluster|myid", 2, h::ClusterMyId, "Returns this node's id.", "It changes at each start."),
     Node("cluster|keyslot key", 3, h::ClusterKeySlot, "Returns the key's slot."),
     Family("gimbal", "Serves Gimbal's own client and tests."),

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <span>
 #include <vector>
@@ -156,20 +157,32 @@ void WriteNodes(const NodeView& node, Reply& reply) {
   reply.Text(text);
 }
 
-// The state stays "ok" while some slots fail: clients will not connect otherwise, even to the rest.
+// As far as the map shows. A write needs every member; a proposal needs a member of each earlier
+// epoch; and somebody must have the data.
+bool CanServe(const Tablet& tablet, const ClusterMap& map) {
+  const auto is_live = [&](NodeId node) { return map.IsLive(node.server); };
+  const auto can_be_asked = [&](const Membership& earlier) {
+    return std::ranges::any_of(earlier.members, is_live);
+  };
+  return std::ranges::all_of(tablet.members, is_live) &&
+         std::ranges::all_of(tablet.history, can_be_asked) &&
+         (map.CountCompleteCopies(tablet) > 0 || std::ranges::any_of(tablet.donors, is_live));
+}
+
+// The state stays "ok" while any slot serves: clients will not connect otherwise, even to the rest.
 void WriteInfo(const NodeView& node, Reply& reply) {
   const ClusterMap& map = node.Map();
   size_t ok = 0;
   size_t failed = 0;
   for (const Tablet& tablet : map.tablets()) {
-    (map.IsLive(tablet.Owner().server) ? ok : failed) += tablet.slots.Size();
+    (CanServe(tablet, map) ? ok : failed) += tablet.slots.Size();
   }
   const std::map<NodeId, Primary> primaries = Primaries(node);
   reply.Text(
       fmt::format("cluster_state:{0}\r\ncluster_slots_assigned:{1}\r\ncluster_slots_ok:{2}\r\n"
                   "cluster_slots_pfail:0\r\ncluster_slots_fail:{3}\r\ncluster_known_nodes:{4}\r\n"
                   "cluster_size:{5}\r\ncluster_current_epoch:{6}\r\ncluster_my_epoch:{6}\r\n",
-                  map.tablets().empty() ? "fail" : "ok", ok + failed, ok, failed, primaries.size(),
+                  ok == 0 ? "fail" : "ok", ok + failed, ok, failed, primaries.size(),
                   CountWithSlots(primaries), map.version()));
 }
 

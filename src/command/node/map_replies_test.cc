@@ -59,8 +59,17 @@ TEST_F(MapRepliesTest, SlotsWithNoLiveMemberStayCovered) {
   EXPECT_THAT(node_("cluster nodes"),
               HasSubstr(ClientNodeId(Node(1), Role::kPrimary) +
                         " h1:7000@7001 myself,master - 0 0 4 connected 0-16383\n"));
-  EXPECT_THAT(node_("cluster info"), HasSubstr("cluster_slots_fail:16284\r\n"));
+  EXPECT_THAT(node_("cluster info"), HasSubstr("cluster_slots_fail:16384\r\n"));
   EXPECT_EQ(ClientNodeId(Node(1), Role::kPrimary).size(), 40);
+}
+
+TEST_F(MapRepliesTest, InfoCountsOnlyTheSlotsThatCanServe) {
+  TakeDown(4);
+  EXPECT_THAT(node_("cluster info"), HasSubstr("cluster_state:ok\r\n"));
+  EXPECT_THAT(node_("cluster info"), HasSubstr("cluster_slots_ok:100\r\n"));
+  EXPECT_THAT(node_("cluster info"), HasSubstr("cluster_slots_fail:16284\r\n"));
+  TakeDown(3);
+  EXPECT_THAT(node_("cluster info"), HasSubstr("cluster_state:fail\r\n"));
 }
 
 TEST_F(MapRepliesTest, EveryClientGetsTheSameSlots) {
