@@ -131,7 +131,7 @@ void Term::Resign() {
 
 void Term::Abandon() {
   moves_.AbandonWaiting();
-  Ledger::Abandon(draft_.TakeBatch());
+  while (draft_.HasBatch()) Ledger::Abandon(draft_.TakeBatch());
 }
 
 ClusterStatus Term::Status() const {

@@ -67,7 +67,7 @@ void Draft::Apply(MapUpdate update, bool balancer_on) {
 }
 
 Batch Draft::TakeBatch() {
-  Batch batch{.waiters = std::exchange(waiters_, {})};
+  Batch batch;
   if (!changes_.empty()) {
     batch.update = std::exchange(changes_, {}).ToUpdate(map_, taken_version_, next_version_);
     if (std::exchange(takes_a_snapshot_, false)) {
@@ -78,12 +78,22 @@ Batch Draft::TakeBatch() {
     }
     taken_version_ = next_version_++;
   }
-  // The notes that do not fit go with the next batch.
+  // The notes that do not fit go with the next batch. Deletions go last, or the store might be left
+  // without the newest move, whose id the next one counts on from.
   size_t bytes = 0;
-  while (!notes_.empty() && batch.notes.size() < Batch::kNotesMax) {
-    bytes += notes_.begin()->second.size();
-    if (bytes > Batch::kNoteBytesMax && !batch.notes.empty()) break;
-    batch.notes.insert(notes_.extract(notes_.begin()));
+  const auto take = [&](bool deletions) {
+    for (auto next = notes_.begin(); next != notes_.end();) {
+      const auto note = next++;
+      if (note->second.empty() != deletions) continue;
+      bytes += note->second.size();
+      const bool is_full = batch.notes.size() == Batch::kNotesMax || bytes > Batch::kNoteBytesMax;
+      if (is_full && !batch.notes.empty()) return false;
+      batch.notes.insert(notes_.extract(note));
+    }
+    return true;
+  };
+  if (take(/*deletions=*/false) && take(/*deletions=*/true)) {
+    batch.waiters = std::exchange(waiters_, {});
   }
   return batch;
 }

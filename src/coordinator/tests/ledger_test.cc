@@ -137,5 +137,14 @@ TEST_F(LargeDecisions, MayHaveManyNotesAndLongOnes) {
   EXPECT_EQ(TakeOver().notes.size(), 1000);
 }
 
+TEST_F(LargeDecisions, AreNotConfirmedBeforeTheirLastNoteIsRecorded) {
+  for (int note = 0; note < 250; ++note) draft_->PutNote(std::to_string(note), "n");
+  bool confirmed = false;
+  draft_->WhenRecorded([&](const absl::Status& status) { confirmed = status.ok(); });
+  for (int step = 0; step < 100 && !confirmed; ++step) Record(1);
+  ASSERT_TRUE(confirmed);
+  EXPECT_EQ(TakeOver().notes.size(), 250);
+}
+
 }  // namespace
 }  // namespace gimbal::coordination
