@@ -269,6 +269,10 @@ void ARebootedMachineIsReadyOnlyWithItsCopies(Story& s) {
     s.faults.Crash(server);
   }
   s.AwaitSettled();
+  s.RunFor(100ms);
+  for (ServerProcess& server : s.cluster.servers()) {
+    Expect(!server.running() || !server.IsReady(), "a server is ready on two machines");
+  }
   for (const ServerNumber number : rebooted) s.cluster.StartServer(number);
   s.Await("the probe to pass", [&] { return s.cluster.server(0).IsReady(); });
   const ClusterMap& map = s.cluster.map();

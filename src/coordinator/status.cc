@@ -171,7 +171,7 @@ bool KnowsThreeMachines(const Context& context) {
 size_t CountSharingAMachine(const Context& context) {
   if (!KnowsThreeMachines(context)) return 0;
   return std::ranges::count_if(context.map().tablets(), [&](const Tablet& tablet) {
-    return context.map().CountMachines(tablet.members) < kCopies;
+    return context.map().SharesAMachine(tablet);
   });
 }
 
@@ -202,11 +202,7 @@ ClusterStatus DescribeCluster(const Context& context) {
   for (const Tablet& tablet : map.tablets()) {
     TabletStatus& shown = status.tablets.emplace_back(DescribeTablet(context, tablet));
     status.replicated = status.replicated && HasThreeCopies(context, tablet, shown.state);
-    // What a tablet that lacks a copy lacks is told by its state.
-    const bool is_whole = map.CountCompleteCopies(tablet) >= kCopies;
-    shown.shares_a_machine =
-        knows_three_machines &&
-        (is_whole ? !map.IsOnThreeMachines(tablet) : map.CountMachines(tablet.members) < kCopies);
+    shown.shares_a_machine = knows_three_machines && map.SharesAMachine(tablet);
 
     for (const NodeId member : tablet.members) {
       status.unheard = std::max(status.unheard, context.reports.Unheard(member.server));

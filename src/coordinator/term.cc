@@ -90,7 +90,8 @@ void Term::RepeatStopAnyway() {
 void Term::NoteSharedMachines() {
   const size_t count = CountSharingAMachine(context_);
   if (std::exchange(shares_machines_, count > 0) == (count > 0)) return;
-  if (count == 0) return context_.events.Add("repair", "every tablet has members on three hosts");
+  if (count == 0)
+    return context_.events.Add("repair", "no tablet has two copies on one host any more");
   context_.events.Add("repair", "{} tablets have two copies on one host", count);
 }
 

@@ -108,6 +108,11 @@ std::string_view Describe(Departure::Stage stage) {
   return "";
 }
 
+bool AnyTabletSharesAMachine(const ClusterMap& map) {
+  const auto shares = [&](const Tablet& tablet) { return map.SharesAMachine(tablet); };
+  return map.KnowsThreeMachines() && std::ranges::any_of(map.tablets(), shares);
+}
+
 bool IsFullyReplicated(const ClusterMap& map) {
   const auto is_live = [&](NodeId member) { return map.IsLive(member.server); };
   const bool knows_three_machines = map.KnowsThreeMachines();

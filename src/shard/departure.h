@@ -77,5 +77,7 @@ std::string_view Describe(Departure::Stage stage);
 // Whether one more server may be stopped or killed: every tablet's members are live, none is
 // being repaired, and each is on three machines if the cluster knows of three.
 bool IsFullyReplicated(const ClusterMap& map);
+// The cluster knows of three machines, and some tablet has two copies on one.
+bool AnyTabletSharesAMachine(const ClusterMap& map);
 
 }  // namespace gimbal

@@ -239,11 +239,18 @@ Instant Shard::NextDeadline() const {
                    disk_ == nullptr ? Instant::max() : disk_->NextDeadline()});
 }
 
+bool Shard::IsReady() const {
+  if (std::exchange(machines_checked_in_, map().version()) != map().version()) {
+    shares_machines_ = AnyTabletSharesAMachine(map());
+  }
+  return has_seen_full_replication_ && !shares_machines_;
+}
+
 Vitals Shard::TakeVitals() const {
   return {.meters = meters_,
           .map_version = map().version(),
           .admitted = !stopped_ && map().IsLive(context_.self.server),
-          .ready = has_seen_full_replication_,
+          .ready = IsReady(),
           .leaving = departure_.has_value(),
           .clients = services_.sessions,
           .client_memory = client_memory_.usage(),

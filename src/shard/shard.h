@@ -109,6 +109,7 @@ class Shard : private TabletEvents, private NodeView {
   const Tablets& tablets() const { return tablets_; }
 
  private:
+  bool IsReady() const;
   bool TakesPart() const { return !stopped_ && (disk_ == nullptr || !disk_->AwaitsMap()); }
   bool FollowsTheMap() const;
   [[nodiscard]] std::lock_guard<ShardLock> Lock() const {
@@ -161,6 +162,9 @@ class Shard : private TabletEvents, private NodeView {
   std::optional<Departure> departure_;
   // See Vitals::ready.
   bool has_seen_full_replication_ = false;
+  // Finding out looks at every tablet, so it is done only when asked, and once for each map.
+  mutable bool shares_machines_ = false;
+  mutable MapVersion machines_checked_in_ = 0;
   // In this turn a peer has sent something that a client is waiting for.
   bool served_a_peer_ = false;
   // When this turn began, if it had queued requests.

@@ -17,7 +17,8 @@ struct Vitals {
   // The map has this incarnation as live.
   bool admitted = false;
   // Since it was admitted, it has seen a map in which no tablet lacks a copy. This stays true
-  // through later repairs, or one crash would make every server unready at once.
+  // through later repairs, or one crash would make every server unready at once. But it is false
+  // whenever copies share a machine in a cluster that knows of three.
   bool ready = false;
   bool leaving = false;
   size_t clients = 0;

@@ -41,6 +41,14 @@ bool CoverEverySlotOnce(const std::vector<const Tablet*>& tablets) {
   return next == kSlotCount;
 }
 
+Nodes NotFilling(const Tablet& tablet) {
+  Nodes complete;
+  for (const NodeId member : tablet.members) {
+    if (!Includes(tablet.filling, member)) complete.push_back(member);
+  }
+  return complete;
+}
+
 }  // namespace
 
 const ServerInfo* ClusterMap::FindServer(ServerId id) const {
@@ -106,15 +114,24 @@ bool ClusterMap::KnowsThreeMachines(const Nodes& expected_back) const {
 }
 
 bool ClusterMap::IsOnThreeMachines(const Tablet& tablet) const {
-  Nodes complete;
-  for (const NodeId member : tablet.members) {
-    if (!Includes(tablet.filling, member)) complete.push_back(member);
-  }
+  Nodes complete = NotFilling(tablet);
   // If there are more donors than it takes, some of them may have left before they were complete.
   if (complete.size() + tablet.donors.size() <= kCopies) {
     complete.insert(complete.end(), tablet.donors.begin(), tablet.donors.end());
   }
   return CountMachines(tablet.members) >= kCopies && CountMachines(complete) >= kCopies;
+}
+
+bool ClusterMap::SharesAMachine(const Tablet& tablet) const {
+  if (CountMachines(tablet.members) < kCopies) return true;
+  if (tablet.filling.empty()) return false;
+  Nodes holders = NotFilling(tablet);
+  if (holders.size() < kCopies && tablet.move != MoveId{}) {
+    for (const NodeId donor : tablet.donors) {
+      if (!Includes(holders, donor)) holders.push_back(donor);
+    }
+  }
+  return holders.size() >= kCopies && CountMachines(holders) < kCopies;
 }
 
 bool ClusterMap::Apply(const MapUpdate& update) {

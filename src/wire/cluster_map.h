@@ -182,6 +182,8 @@ class ClusterMap {
   bool KnowsThreeMachines(const Nodes& expected_back = {}) const;
   // Its members are on kCopies machines, and so are the copies that are sure to be complete.
   bool IsOnThreeMachines(const Tablet& tablet) const;
+  // It is known not to be, for another reason than that a lost copy is being made again.
+  bool SharesAMachine(const Tablet& tablet) const;
 
   // Returns false, and changes nothing, if the update does not follow from this map.
   bool Apply(const MapUpdate& update);

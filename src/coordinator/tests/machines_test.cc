@@ -75,9 +75,14 @@ TEST_F(Machines, CopiesAreNotApartUntilTheNewOneIsComplete) {
 }
 
 TEST_F(Machines, ARepairPutsAnotherMachineBeforeRoomToServe) {
-  memory_budget_ = kCopies * kSlotCount * bytes_per_slot_ / 12 / 0.83;
-  FormOn("aabbccddeeff");
-  Kill("s12");
+  shards_ = 8;
+  FillTo(0.89);
+  FormOn("aabbcc");
+  hosts_["s7"] = "c";
+  FillTo(0.92);
+  AddServer("s7");
+  Run(1s);
+  Kill("s6");
   EXPECT_FALSE(RunUntil([&] { return SlotsSharing() > 0; }, 3s));
   EXPECT_TRUE(Healthy());
 }
