@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <set>
 #include <utility>
 
@@ -23,6 +24,26 @@ bool IsOverLimit(const MemoryPool& pool) {
   constexpr size_t kSlackBytesMin = 16 * kMiB;
   const size_t slack = std::max(pool.Budget() / kSlackShare, kSlackBytesMin);
   return pool.Used() + pool.Overhead() > pool.Budget() + slack;
+}
+
+// A member holds a ONCE record for at least this long.
+constexpr WallMs kOutcomesHeldMs = 72'000;
+
+// The time of the last sound block, which the last file may lack; or else the end of time.
+WallMs EndOfStream(Folder& folder, std::span<const std::string> files) {
+  WallMs end = std::numeric_limits<WallMs>::max();
+  const auto last_two = files.last(std::min<size_t>(files.size(), 2));
+  folder.ReadEach(last_two, [&](const std::string& /*name*/, const auto& bytes) {
+    for (std::string_view rest = bytes.value_or(""); !rest.empty();) {
+      const CheckedFrame frame = CheckFrame(FileKind::kLog, rest);
+      std::string_view payload = frame.payload;
+      BlockHead head;
+      if (frame.verdict != CheckedFrame::Verdict::kSound || !Decode(payload, head)) return;
+      end = std::max<WallMs>(head.written_at, 0);
+      rest.remove_prefix(frame.size);
+    }
+  });
+  return end;
 }
 
 class Loader {
@@ -52,6 +73,8 @@ class Loader {
   Replay replay_;
   Loaded loaded_;
   uint64_t stream_ = 0;
+  // Blocks that were written since then are near the end of the stream.
+  WallMs near_the_end_from_ = 0;
   // Of the latest file, from its first damaged frame to its end.
   size_t unread_bytes_ = 0;
 };
@@ -88,6 +111,7 @@ Loaded Loader::Run() {
   const std::vector<std::string> ours = ChooseFiles(*names);
   if (!GoesOn()) return {.refusal = loaded_.refusal};
 
+  near_the_end_from_ = EndOfStream(folder_, ours) - kOutcomesHeldMs;
   folder_.ReadEach(ours, [&](const std::string& name, const auto& bytes) {
     if (!GoesOn()) return;
     if (!bytes.ok()) {
@@ -152,6 +176,7 @@ std::string Loader::LoadBlock(std::string_view payload) {
     replay_.Gap();
   }
   const StreamPosition items_at = head.position + (payload.size() - items.size());
+  replay_.SetNearTheEnd(head.written_at >= near_the_end_from_);
   store_.SetCluster(head.cluster);
   replay_.SetTime(head.written_at);
   loaded_.end = std::move(head);

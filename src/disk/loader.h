@@ -32,8 +32,8 @@ struct Loaded {
   std::string refusal;
 };
 
-// Reads the owner's stream, in one pass. It changes no file, and is safe on any bytes. ONCE records
-// that have expired by `now` are left out.
+// Reads the owner's stream. It changes no file, and is safe on any bytes. ONCE records that have
+// expired by `now` are left out, unless the shard still held them when the stream ended.
 Loaded LoadFolder(Folder& folder, const StreamOwner& owner, Store& store, WallMs now = 0);
 
 }  // namespace gimbal

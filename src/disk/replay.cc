@@ -15,6 +15,10 @@ namespace {
 // A count is only a hint, and must not be able to claim much memory.
 constexpr uint32_t kRecordsExpectedMax = 1 << 20;
 
+// A stream that ended long before the other shards' may have ONCE records whose memory those have
+// taken since. They must not keep the server from starting.
+constexpr size_t kExpiredOutcomesShare = 32;
+
 // Items are decoded in groups, so that their cache misses overlap.
 constexpr size_t kItemsAhead = 32;
 
@@ -108,10 +112,17 @@ void Replay::Finish(std::unique_ptr<Copy> copy) {
   slots_[copy->slot].push_back(std::move(copy));
 }
 
-void Replay::Restore(std::string_view run, Copy& copy) const {
+bool Replay::LeavesOut(const Record& record) {
+  if (record.key.space != KeySpace::kOnce || !record.ExpiredAt(now_)) return false;
+  if (!near_the_end_) return true;
+  expired_bytes_loaded_ += EncodedSize(record);
+  return expired_bytes_loaded_ > store_.pool().Budget() / kExpiredOutcomesShare;
+}
+
+void Replay::Restore(std::string_view run, Copy& copy) {
   std::string_view rest = run;
   while (const std::optional<Record> record = TakeRecord(rest)) {
-    if (record->key.space != KeySpace::kOnce || !record->ExpiredAt(now_)) continue;
+    if (!LeavesOut(*record)) continue;
     copy.records->Restore(run.substr(0, run.size() - rest.size() - EncodedSize(*record)));
     run = rest;
   }

@@ -20,6 +20,10 @@ class Replay {
   // ONCE records that have expired by `now` are left out, since their erasure is not logged.
   Replay(Store& store, WallMs now) : store_(store), now_(now), slots_(kSlotCount) {}
 
+  // Whether the coming items are so near the end of the stream that their ONCE records were still
+  // held then. Those are loaded whatever `now` is, since the wall clock may be wrong.
+  void SetNearTheEnd(bool near) { near_the_end_ = near; }
+
   // False if they are malformed, which is a gap.
   bool Take(std::string_view items, StreamPosition position);
 
@@ -51,13 +55,16 @@ class Replay {
   // The copy's finished image, if that has missed nothing.
   Copy* Following(const CopyName& name) const;
   Copy* BeingSwept(const CopyName& name) const;
-  void Restore(std::string_view run, Copy& copy) const;
+  bool LeavesOut(const Record& record);
+  void Restore(std::string_view run, Copy& copy);
   void Remove(const CopyName& name);
   void RestoreTails();
   void Finish(std::unique_ptr<Copy> copy);
 
   Store& store_;
   WallMs now_;
+  bool near_the_end_ = false;
+  size_t expired_bytes_loaded_ = 0;
   std::vector<Copies> slots_;
   std::vector<std::pair<StreamPosition, Item>> ahead_;
   // The image that is being read is one of these two. A complete copy that has missed nothing

@@ -18,7 +18,7 @@ using State = std::map<std::string, std::string>;
 
 struct Surroundings final : Clock, Outbox, TabletEvents {
   Instant Now() const override { return now; }
-  WallMs WallNow() const override { return 1 + now.time_since_epoch() / 1ms; }
+  WallMs WallNow() const override { return wall + now.time_since_epoch() / 1ms; }
   void Send(NodeId, const Message&) override {}
   void OnCommitted(Slot, Version) override {}
   void OnKeyPulled(Slot, uint64_t) override {}
@@ -26,6 +26,7 @@ struct Surroundings final : Clock, Outbox, TabletEvents {
   void OnNews() override {}
 
   Instant now;
+  WallMs wall = 1;
 };
 
 State StateOf(const Copy& copy) {
@@ -205,6 +206,14 @@ TEST_F(StreamTest, OnceRecordsThatHaveExpiredAreNotLoaded) {
     AppendRecord({{name}, "", entry.version, ValueType::kString, expires_at}, entry.records);
   }
   slots_[0].copy->Apply(entry, around_);
+  stream_.Flush();
+  scribe_.WriteQueued();
+  // The shard still held them when its stream ended, and the clock may be wrong.
+  EXPECT_EQ(LoadFolder(folder_, {"s1"}, store_, /*now=*/20).copies.front()->records->IndexSize(),
+            6);
+
+  around_.wall += 75'000;
+  slots_[0].copy->NoteAdvance();
   stream_.Flush();
   scribe_.WriteQueued();
   const Loaded loaded = LoadFolder(folder_, {"s1"}, store_, /*now=*/20);
