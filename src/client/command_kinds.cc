@@ -61,6 +61,26 @@ CommandKind KindOfTransaction(Words words) {
   return std::min(kind, CommandKind::kWrite);
 }
 
+// Whether `test` holds for the command or, if that is a TRANSACT, for one that is in it.
+bool IsOrCarries(Words command, bool (*test)(Words)) {
+  if (command.size() < 3 || !Is(command[0], "transact")) return test(command);
+  const size_t watches = std::min(CountIn(command[2]), command.size());
+  for (size_t at = 3 + 2 * watches; at < command.size();) {
+    const size_t length = std::min(CountIn(command[at]), command.size() - at - 1);
+    if (test(command.subspan(at + 1, length))) return true;
+    at += 1 + length;
+  }
+  return false;
+}
+
+// Some of these delete only with a time that has passed, or with a hash's last field.
+bool IsDeletion(Words command) {
+  constexpr std::array kNames{"del",    "unlink",  "getdel",   "delv",     "hdel",
+                              "expire", "pexpire", "expireat", "pexpireat"};
+  return !command.empty() &&
+         std::ranges::any_of(kNames, [&](std::string_view name) { return Is(command[0], name); });
+}
+
 }  // namespace
 
 CommandKind KindOf(std::string_view name) {
@@ -85,15 +105,10 @@ bool HasItsOwnName(Words command) {
                              [](std::string_view word) { return Is(word, "once"); });
 }
 
-bool CarriesAName(Words command) {
-  if (command.size() < 3 || !Is(command[0], "transact")) return HasItsOwnName(command);
-  const size_t watches = std::min(CountIn(command[2]), command.size());
-  for (size_t at = 3 + 2 * watches; at < command.size();) {
-    const size_t length = std::min(CountIn(command[at]), command.size() - at - 1);
-    if (HasItsOwnName(command.subspan(at + 1, length))) return true;
-    at += 1 + length;
-  }
-  return false;
+bool CarriesAName(Words command) { return IsOrCarries(command, HasItsOwnName); }
+
+bool MayNeedNoMemory(Words command) {
+  return IsOrCarries(command, IsDeletion) || CarriesAName(command);
 }
 
 std::string_view FirstKeyOf(Words command) {

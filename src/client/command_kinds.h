@@ -41,6 +41,9 @@ bool HasItsOwnName(Words command);
 // The same, or it is a TRANSACT with such a command in it.
 bool CarriesAName(Words command);
 
+// Whether a full server may take it, if it need not keep the reply: it deletes, or may be a repeat.
+bool MayNeedNoMemory(Words command);
+
 // A caller who names a write may have sent it first 60 s ago, and servers remember it for 72 s.
 inline constexpr Duration kTimeoutOfARepeatMax = 8s;
 

@@ -71,6 +71,53 @@ TEST_F(ClientTest, ACallersOwnNameGetsNoSecondOneAndLittleTime) {
                           MatchesRegex("ONCE .* TRANSACT .*"), MatchesRegex("ONCE .* once once")));
 }
 
+TEST_F(ClientTest, ADeletionWhoseNameFindsNoRoomGoesWithoutIt) {
+  SetMembers({0});
+  Connect();
+  const std::string oom = "-OOM x\r\n";
+  shards_[0].script = {oom, "-TRYAGAIN 1 x\r\n", ":1\r\n", oom, ":9\r\n", oom, oom};
+  EXPECT_EQ(Await(client_->Call({"DEL", "k"}, Keep())).outcome, Outcome::kOk);
+  EXPECT_EQ(Await(client_->Delete("k", Keep(), {.if_version = 3})).version, 9);
+  EXPECT_EQ(Await(client_->Call({"INCR", "k"}, Keep())).outcome, Outcome::kRefused);
+  EXPECT_EQ(Await(client_->Call({"ONCE", "7", "1", "0", "DEL", "k"}, Keep())).outcome,
+            Outcome::kRefused);
+  EXPECT_THAT(shards_[0].received,
+              ElementsAre(MatchesRegex("ONCE .* DEL k"), "DEL k", "DEL k",
+                          MatchesRegex("DELV k IFVERSION 3 ONCE .*"), "DELV k IFVERSION 3",
+                          MatchesRegex("ONCE .* INCR k"), "ONCE 7 1 0 DEL k"));
+}
+
+TEST_F(ClientTest, AWriteWithoutItsNameFollowsNoAttemptThatMayHaveBeenApplied) {
+  SetMembers({0, 1, 2});
+  Connect();
+  const std::string oom = "-OOM x\r\n";
+  const std::string hang_up(FakeShard::kHangUp);
+  shards_[0].script = {hang_up, oom, oom, hang_up, oom, "-UNCERTAIN x\r\n"};
+  for (int i = 0; i < 3; ++i) {
+    EXPECT_EQ(Await(client_->Delete("k", Keep())).outcome, Outcome::kUncertain);
+  }
+  EXPECT_THAT(shards_[0].received, testing::SizeIs(6));
+
+  // Nor does it go to a new owner while the old one has not answered.
+  shards_[0].script = {oom, std::string(FakeShard::kHold)};
+  const bool accepted = client_->Delete("k", Keep());
+  RunUntil([&] { return shards_[0].received.size() == 8; });
+  SetMembers({1, 2, 3});
+  const uint64_t loads = client_->counters().map_loads;
+  RunUntil([&] { return client_->counters().map_loads > loads + 3; });
+  shards_[0].Kill();
+  EXPECT_EQ(Await(accepted).outcome, Outcome::kUncertain);
+  EXPECT_THAT(shards_[1].received, testing::IsEmpty());
+}
+
+TEST_F(ClientTest, AServerThatLacksOnceGetsTheWriteWithoutIt) {
+  SetMembers({0});
+  Connect();
+  shards_[0].script = {"-ERR unknown command 'ONCE', with args beginning with: \r\n", ":1\r\n"};
+  EXPECT_EQ(Await(client_->Increment("n", 2, Keep())).outcome, Outcome::kOk);
+  EXPECT_THAT(shards_[0].received, ElementsAre(MatchesRegex("ONCE .*"), "INCRBY n 2"));
+}
+
 TEST_F(ClientTest, AForkedChildHasItsOwnNamesAndConnections) {
   SetMembers({0});
   Connect();

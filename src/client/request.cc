@@ -69,17 +69,20 @@ Result InterpretError(const RespValue& reply) {
 
 }  // namespace
 
-void EncodeOperation(const Operation& operation, std::optional<WriteName> name, std::string& out) {
+bool EncodeOperation(const Operation& operation, std::optional<WriteName> name, std::string& out) {
   if (operation.verb == Verb::kGet) {
     AppendCommand({"GET", operation.key}, out);
   } else if (operation.verb == Verb::kGetVersioned) {
     AppendCommand({"GETV", operation.key}, out);
   } else if (operation.verb == Verb::kSet || operation.verb == Verb::kDelete) {
     EncodeWrite(operation, name, out);
+    return name.has_value();
   } else {
     const bool needs_name = operation.verb == Verb::kWrite && !HasItsOwnName(operation.words);
     EncodeWords(operation.words, needs_name ? name : std::nullopt, out);
+    return needs_name && name;
   }
+  return false;
 }
 
 bool IsTooLarge(std::string_view encoded) {
@@ -94,6 +97,30 @@ Duration RetryHintIn(std::string_view error) {
   const std::string_view rest = error.substr(error.find(' ') + 1);
   std::from_chars(rest.begin(), rest.end(), milliseconds);
   return milliseconds * 1ms;
+}
+
+bool Request::DropNameAfter(std::string_view error) {
+  if (!progress.is_named || progress.maybe_applied || !awaited.empty() || verb == Verb::kSet) {
+    return false;
+  }
+  // Servers of format 2 may lack the command.
+  const bool is_unknown = error.starts_with("ERR unknown command 'ONCE'");
+  if (!is_unknown && !error.starts_with("OOM")) return false;
+  RespValue request;
+  ReadResp(encoded, request);
+  std::vector<std::string_view> all;
+  all.reserve(request.elements.size());
+  for (const RespValue& word : request.elements) all.push_back(word.text);
+  if (all.size() <= kWordsOfOnce) return false;
+  const Words words = verb == Verb::kDelete ? Words(all).first(all[2] == "IFVERSION" ? 4 : 2)
+                                            : Words(all).subspan(kWordsOfOnce);
+  if (!is_unknown && !MayNeedNoMemory(words)) return false;
+  std::string unnamed;
+  EncodeWords(words, std::nullopt, unnamed);
+  encoded = std::move(unnamed);
+  progress.is_named = false;
+  progress.is_unrepeatable = true;
+  return true;
 }
 
 Result Request::Interpret(const RespValue& reply) const {

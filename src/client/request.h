@@ -48,7 +48,8 @@ struct WriteName {
   uint64_t since;
 };
 
-void EncodeOperation(const Operation& operation, std::optional<WriteName> name, std::string& out);
+// Returns whether it has used the name.
+bool EncodeOperation(const Operation& operation, std::optional<WriteName> name, std::string& out);
 
 // A server would close the connection over it, and so disturb other requests.
 bool IsTooLarge(std::string_view encoded);
@@ -88,6 +89,10 @@ struct Request {
   // What the reply means, given that it is neither a redirect nor a reason to retry.
   Result Interpret(const RespValue& reply) const;
 
+  // If the error shows that the library's name for a write is all that the server cannot take, and
+  // no attempt may have been applied, this takes the name out of `encoded`.
+  bool DropNameAfter(std::string_view error);
+
   Owner& owner;
   Reactor::Alarm alarm;
   std::string encoded;
@@ -106,6 +111,11 @@ struct Request {
   struct Progress {
     bool finished = false;
     bool maybe_applied = false;
+    bool is_named = false;
+    // It has lost its name, so no attempt may follow one that may have been applied.
+    bool is_unrepeatable = false;
+    // Reactor::Forks() at its start.
+    uint64_t forks = Reactor::Forks();
     int redirects = 0;
     int retries = 0;
     int times_late = 0;

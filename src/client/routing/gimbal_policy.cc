@@ -59,7 +59,7 @@ class GimbalPolicy final : public RoutingPolicy {
     }
     last_write_.sequence += request.IsWrite();
     last_write_.since = routes.filling() ? routes.ReachedBy(request.slot) : 0;
-    EncodeOperation(operation, last_write_, request.encoded);
+    request.progress.is_named = EncodeOperation(operation, last_write_, request.encoded);
   }
 
   // A large cluster's map takes milliseconds to read, and in an outage it is asked for often. Only

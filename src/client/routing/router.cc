@@ -128,6 +128,13 @@ void Router::Dispatch(Request& request, Instant now) {
 
 // Whatever happens, it leaves the request's alarm set.
 void Router::SendTo(Request& request, Remote* remote, bool asking, Instant now) {
+  // In the child of a fork(), the parent may have gone on with it.
+  request.progress.maybe_applied |= request.progress.forks != Reactor::Forks();
+  if (request.progress.is_unrepeatable && request.progress.maybe_applied) {
+    request.deadline = now;
+    return request.alarm.Set(now);
+  }
+  if (request.progress.is_unrepeatable && !request.awaited.empty()) remote = nullptr;
   if (remote != nullptr && !request.Awaits(remote) && remote->Send(request, asking, now)) {
     counters_.hedges += !request.awaited.empty();
     request.awaited.push_back(remote);
@@ -178,6 +185,10 @@ bool Router::HandleError(Request& request, Remote& from, std::string_view error)
   const std::string_view code = error.substr(0, error.find(' '));
   if (code == "MOVED" || code == "ASK") {
     Redirect(request, from, error);
+    return true;
+  }
+  if (request.DropNameAfter(error)) {
+    request.alarm.Set(Reactor::Now());
     return true;
   }
   // Redis says CLUSTERDOWN during a failover, and LOADING while a replica starts.
