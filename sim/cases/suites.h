@@ -26,6 +26,9 @@ Tally RunSwarm(World& world, SwarmOptions options);
 // The same for shutdowns, losses of power and recoveries of the whole cluster.
 Tally RunRestartSwarm(World& world);
 
+// The same for the time during and after a recovery from the loss of every copy of a tablet.
+Tally RunLossSwarm(World& world);
+
 // Every single and every pair of crashes, at every step of every kind of move and of a recovery.
 std::vector<Case> AimedCrashes();
 

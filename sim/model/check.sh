@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Checks membership.pml exhaustively, or that a planted bug in it is found.
-#   check.sh holds|fails [-DBUG=NAME] [-DEPOCHS=4 -DNO_READS] [-DWIDE] [-DFIRST=WAY -DTHEN=WAY]
+#   check.sh holds|fails [-DBUG=NAME] [-DEPOCHS=4 -DNO_READS] [-DWIDE] [-DLOSS] [-DFIRST=WAY -DTHEN=WAY]
 set -euo pipefail
 expected=$1
 shift

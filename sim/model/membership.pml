@@ -13,6 +13,9 @@
  * -DFIRST=WAY -DTHEN=WAY checks a move that takes one way and then another, or is cancelled. A move's
  * last step has the members of OWNERSHIP_FIRST.
  *
+ * -DLOSS checks an accepted loss: epoch 2 goes on without epoch 1, whose members may come back at
+ * any time, and epoch 3 is a move or a failover. Nothing is promised of what epoch 1 does.
+ *
  * -DBUG=... switches one rule off; check.sh demands that each is caught.
  */
 
@@ -32,8 +35,16 @@
 #define NO_WAIT 9
 #define WAIT_NOT_PASSED_ON 10
 #define COMMIT_WITHOUT_ALL 11
+#define LOSS_COVERS_LATER_EPOCHS 12
+#define LOST_COPY_CARRIES_ON 13
 #ifndef BUG
 #define BUG 0
+#endif
+
+#ifdef LOSS
+#define IS_LOST(e) (e == 1)
+#else
+#define IS_LOST(e) false
 #endif
 
 #define BIT(i) (1 << (i))
@@ -71,6 +82,7 @@ hidden byte k, found;
   applied[n] = applied[n] | (writes); pending[n] = pending[n] & ~applied[n]
 
 inline Install(n, e) {
+  applied[n] = (IS_LOST(installed[n]) && BUG != LOST_COPY_CARRIES_ON -> 0 : applied[n]);
   /* Nothing that it has applied is missing from the chosen log. */
   assert((applied[n] & ~(tail[e].commit | tail[e].entries)) == 0);
   installed[n] = e;
@@ -128,12 +140,24 @@ inline Choose(e) {
   fi
 }
 
+/* Starts from an empty log, if no epoch since the loss can have served. */
+#define MAY_GIVE_UP(e) \
+  (IS_LOST(1) && (e == 2 || HAS(never_served[e], 2) || BUG == LOSS_COVERS_LATER_EPOCHS))
+inline GiveUp(e) {
+  Forget(e);
+  chosen = chosen | BIT(e);
+  never_served[e] = 0;
+  reader_sealed = reader_sealed & ~BIT(e);
+  Install(owner[e], e)
+}
+
 /* No committed write is lost. An owner that was overtaken unawares may still commit, but only what
  * its successor has. */
 inline Commit(n) {
   Apply(n, pending[n]);
-  assert((started >> (e + 1) -> applied[n] & ~committed : committed & ~applied[n]) == 0);
-  committed = committed | applied[n]
+  assert(IS_LOST(e) ||
+         (started >> (e + 1) -> applied[n] & ~committed : committed & ~applied[n]) == 0);
+  committed = committed | (IS_LOST(e) -> 0 : applied[n])
 }
 
 #define EARLIER(e) (members[1] | (e > 2 -> members[2] : 0) | (e > 3 -> members[3] : 0))
@@ -148,7 +172,8 @@ end:
   :: d_step { CHOOSING(e) && HAS(EARLIER(e), n) && fence[n] <= e && installed[n] < e ->
        Seal(n, e) }
   :: d_step { CHOOSING(e) && HAS(EARLIER(e), n) && fence[n] <= e && installed[n] < e &&
-              installed[n] > 0 && (tail[e].epoch == 0 || BUG == CHOOSE_TWICE) ->
+              installed[n] > 0 && !IS_LOST(installed[n]) &&
+              (tail[e].epoch == 0 || BUG == CHOOSE_TWICE) ->
        Seal(n, e); KeepReply(n, e);
        /* After the last proposal no reply can go out of date, so none needs keeping. */
        if :: e == EPOCHS -> Choose(e); if :: !found -> Forget(e) :: else fi :: else fi; skip }
@@ -177,6 +202,7 @@ proctype Owner(byte e) {
 end:
   do
   :: d_step { CHOOSING(e) && tail[e].epoch != 0 && fence[owner[e]] <= e -> Choose(e) }
+  :: d_step { CHOOSING(e) && MAY_GIVE_UP(e) && fence[owner[e]] <= e -> GiveUp(e) }
   :: d_step { SERVES(owner[e], e) && !HAS(started, e) && ALL_ACKED(e) &&
               ((waits[owner[e]] & promises) == 0 || BUG == NO_WAIT) ->
        Commit(owner[e]); started = started | BIT(e); Forget(e) }
@@ -209,6 +235,12 @@ init {
 #if defined(FIRST) && defined(THEN)
     FIRST(2);
     THEN(3);
+#elif defined(LOSS)
+    Propose(2, 3, 4, 5);
+    if
+    :: Propose(3, 0, 1, 2) /* A move with new backups, to the servers that have returned. */
+    :: Propose(3, 4, 5, 0) /* The owner failed. */
+    fi;
 #elif EPOCHS > 3
     Propose(2, 3, 1, 2);
     Propose(3, 3, 1, 0);
@@ -232,6 +264,9 @@ init {
 #endif
 #ifdef NO_READS
     reader = SERVERS;
+#elif defined(LOSS)
+    reader_epoch = 2;
+    reader = 3;
 #else
     select(reader_epoch : 1 .. 2);
     if

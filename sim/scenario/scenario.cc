@@ -138,6 +138,13 @@ void Scenario::Recover() {
   Expect(status.ok(), "the recovery was refused: {}", status.ToString());
 }
 
+void Scenario::AcceptLoss() {
+  const absl::Status status = Insist([](Admin& admin, Admin::Done done) {
+    admin.AcceptLoss(kAllSlots, [done](const auto& ranges) { done(ranges.status()); });
+  });
+  Expect(status.ok(), "the loss was not accepted: {}", status.ToString());
+}
+
 void Scenario::StopEveryServer() {
   for (ServerProcess& server : cluster.servers()) faults.Stop(server);
   Await("the servers to exit",

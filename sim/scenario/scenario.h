@@ -51,6 +51,8 @@ class Scenario {
 
   // As `gimbal recover`, which must be accepted.
   void Recover();
+  // As `gimbal accept-loss` for all slots, which must be accepted.
+  void AcceptLoss();
   // Returns when they have all exited.
   void StopEveryServer();
 

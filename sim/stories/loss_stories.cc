@@ -34,10 +34,7 @@ void SeeClusterDownOnlyThere(Story& s) {
 }
 
 void AcceptLoss(Story& s) {
-  const absl::Status status = s.Insist([](Admin& admin, Admin::Done done) {
-    admin.AcceptLoss(kAllSlots, [done](const auto& ranges) { done(ranges.status()); });
-  });
-  Expect(status.ok(), "the loss was not accepted: {}", status.ToString());
+  s.AcceptLoss();
   s.AwaitSettled();
 }
 
@@ -105,6 +102,101 @@ void ThreeDonorsAreGivenUp(Story& s) {
   s.Saw("fill.accepted_a_gap");
   s.See("GET k", Story::kNil);
   s.See("GET later", "kept");
+}
+
+void AcceptLossAndAwaitItsEpoch(Story& s) {
+  const Epoch before = s.tablet().epoch;
+  s.AcceptLoss();
+  s.AwaitEpochAfter(before);
+}
+
+void SeeAtEveryMember(Story& s, std::string_view line, std::string_view expected) {
+  for (const NodeId member : Nodes(s.tablet().members)) s.See(s.BeginAt(member, line), expected);
+}
+
+// The recovery has not settled when its members are cut off from the target of a move.
+void AnAcceptedLossCoversNoLaterEpoch(Story& s) {
+  for (const NodeId member : SetSlotApart(s)) s.Crash(member);
+  s.faults.EndAll();
+  SeeClusterDownOnlyThere(s);
+  const auto slow =
+      s.Lose<SlotPull>([&](const Envelope& e) { return e.from != s.tablet().Owner(); });
+  AcceptLossAndAwaitItsEpoch(s);
+  s.RunFor(300ms);
+  s.See("SET k first", "+OK");
+  const Tablet before = s.tablet();
+  const auto is_old = [&](const Envelope& e) { return Includes(before.members, e.to); };
+  const auto seals = s.Lose<Seal>(is_old);
+  const auto maps = s.Lose<MapUpdate>(is_old);
+  BeginToMoveSlotAlone(s);
+  for (const NodeId member : before.members) {
+    for (const NodeId next : s.tablet().members) s.faults.Cut(NumberOf(member), NumberOf(next));
+  }
+  s.RunFor(1s);
+  const std::string at_target = s.Await(s.BeginAt(s.tablet().Owner(), "SET k second"));
+  const std::string at_old_owner = s.Await(s.BeginAt(before.Owner(), "GET k"));
+  Expect(!at_target.starts_with("+OK") || at_old_owner.find("first") == std::string::npos,
+         "the slot has two owners");
+}
+
+// Only a backup had pulled the key when its donors were lost.
+void BackupsKeepNothingThatTheDeciderLacks(Story& s) {
+  const Nodes donors = SetSlotApart(s);
+  s.See("SET k lost", "+OK");
+  auto bulk = s.Lose<SlotPull>();
+  MoveSlotAlone(s);
+  // A key that is missed again is stored.
+  for (int i = 0; i < 3; ++i) s.See(s.BeginAt(s.tablet().members[1], "GET k"), "lost");
+  for (const NodeId donor : donors) s.Crash(donor);
+  bulk.Lift();
+  SeeClusterDownOnlyThere(s);
+  AcceptLoss(s);
+  SeeAtEveryMember(s, "GET k", Story::kNil);
+}
+
+// The decider has given the key up, and the backups have copied nothing yet.
+void ADonorThatReturnsAfterALossFillsNoBackup(Story& s) {
+  const Nodes donors = PauseThreeDonors(s);
+  auto slow = s.Lose<SlotPull>([&](const Envelope& e) { return e.from != s.tablet().Owner(); });
+  AcceptLossAndAwaitItsEpoch(s);
+  s.RunFor(300ms);
+  s.See("GET k", Story::kNil);
+  const auto owners = s.Lose<SlotPull>(To(s.tablet().Owner()));
+  s.ServerOf(donors.back()).Resume();
+  s.RunFor(300ms);
+  slow.Lift();
+  s.RunFor(3s);
+  SeeAtEveryMember(s, "GET k", Story::kNil);
+}
+
+// Otherwise what the decider shows of a slot could depend on whom it happens to ask.
+void ADonorThatReturnsAfterALossStaysGivenUp(Story& s) {
+  const Nodes donors = PauseThreeDonors(s);
+  auto bulk = s.Lose<SlotPull>();
+  AcceptLossAndAwaitItsEpoch(s);
+  s.ServerOf(donors.back()).Resume();
+  s.RunFor(kRecoveryBound);
+  s.See("GET k", "-TRYAGAIN");
+  bulk.Lift();
+  s.AwaitSettled();
+  SeeAtEveryMember(s, "GET k", Story::kNil);
+}
+
+// No other member takes over what the decider may have shown to clients.
+void ARecoveryThatLosesItsDeciderIsRunAgain(Story& s) {
+  const Nodes donors = PauseThreeDonors(s);
+  auto bulk = s.Lose<SlotPull>();
+  AcceptLossAndAwaitItsEpoch(s);
+  s.See("SET later kept", "+OK");
+  Expect(!s.TryMove({.slots = Story::kSlots, .to = NameOf(s.Outsider())}).ok(),
+         "a move took the decider's place");
+  s.Crash(s.tablet().Owner());
+  bulk.Lift();
+  s.ServerOf(donors.back()).Resume();
+  SeeClusterDownOnlyThere(s);
+  AcceptLoss(s);
+  SeeAtEveryMember(s, "GET k", "kept");
+  SeeAtEveryMember(s, "GET later", "kept");
 }
 
 // It served, though the coordinator never heard so. The epoch before it has an older value.
@@ -223,17 +315,24 @@ void ADeepPipelineIsAnsweredInTime(Story& s) {
 }  // namespace
 
 std::vector<Script> LossStories() {
-  return {{"an-epoch-that-may-have-served-is-not-skipped", AnEpochThatMayHaveServedIsNotSkipped},
-          {"a-replaced-filler-claims-no-loss", AReplacedFillerClaimsNoLoss},
-          {"an-old-map-shows-no-loss", AnOldMapShowsNoLoss},
-          {"sweeps-do-not-pass-over-a-lost-slot", SweepsDoNotPassOverALostSlot},
-          {"a-replaced-owner-counts-no-keys", AReplacedOwnerCountsNoKeys},
-          {"a-deep-pipeline-is-answered-in-time", ADeepPipelineIsAnsweredInTime},
-          {"three-members-return", ThreeMembersReturn},
-          {"three-members-are-given-up", ThreeMembersAreGivenUp},
-          {"three-donors-return", ThreeDonorsReturn},
-          {"a-loss-ends-before-the-sweep-comes", ALossEndsBeforeTheSweepComes},
-          {"three-donors-are-given-up", ThreeDonorsAreGivenUp}};
+  return {
+      {"an-epoch-that-may-have-served-is-not-skipped", AnEpochThatMayHaveServedIsNotSkipped},
+      {"a-replaced-filler-claims-no-loss", AReplacedFillerClaimsNoLoss},
+      {"an-old-map-shows-no-loss", AnOldMapShowsNoLoss},
+      {"sweeps-do-not-pass-over-a-lost-slot", SweepsDoNotPassOverALostSlot},
+      {"a-replaced-owner-counts-no-keys", AReplacedOwnerCountsNoKeys},
+      {"a-deep-pipeline-is-answered-in-time", ADeepPipelineIsAnsweredInTime},
+      {"three-members-return", ThreeMembersReturn},
+      {"three-members-are-given-up", ThreeMembersAreGivenUp},
+      {"three-donors-return", ThreeDonorsReturn},
+      {"a-loss-ends-before-the-sweep-comes", ALossEndsBeforeTheSweepComes},
+      {"three-donors-are-given-up", ThreeDonorsAreGivenUp},
+      {"an-accepted-loss-covers-no-later-epoch", AnAcceptedLossCoversNoLaterEpoch},
+      {"backups-keep-nothing-that-the-decider-lacks", BackupsKeepNothingThatTheDeciderLacks},
+      {"a-donor-that-returns-after-a-loss-fills-no-backup",
+       ADonorThatReturnsAfterALossFillsNoBackup},
+      {"a-donor-that-returns-after-a-loss-stays-given-up", ADonorThatReturnsAfterALossStaysGivenUp},
+      {"a-recovery-that-loses-its-decider-is-run-again", ARecoveryThatLosesItsDeciderIsRunAgain}};
 }
 
 }  // namespace gimbal::sim

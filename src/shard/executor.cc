@@ -45,9 +45,8 @@ bool HasLostItsLog(const ClusterMap& map, const Tablet& tablet, Slot slot) {
   const auto all_down = [&](const Nodes& nodes) {
     return std::ranges::none_of(nodes, [&](NodeId node) { return map.IsLive(node.server); });
   };
-  if (tablet.accept_loss && !tablet.started) return false;
   return all_down(tablet.members) || std::ranges::any_of(tablet.history, [&](const Membership& m) {
-           return m.slots.Contains(slot) && all_down(m.members);
+           return m.slots.Contains(slot) && all_down(m.members) && !tablet.HasGivenUp(m);
          });
 }
 

@@ -39,7 +39,8 @@ void Tablets::OnMapChanged(std::span<const Tablet> changed) {
     SealBefore({tablet.slots, tablet.started ? tablet.epoch : tablet.settled});
     slots_.ScheduleFreeing(tablet.slots);
     if (tablet.Owner() == context_.self && !tablet.started && replicas_.MayInstall(ref)) {
-      handovers_.try_emplace(ref, context_, peers_, tablet);
+      // Only the map's own has its recovery.
+      handovers_.try_emplace(ref, context_, peers_, *context_.map.FindTablet(tablet.slots.first));
     }
   }
   if (slots_.loaded_count() > 0) slots_.ScheduleFreeing(kAllSlots);

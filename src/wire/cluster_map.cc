@@ -51,6 +51,17 @@ Nodes NotFilling(const Tablet& tablet) {
 
 }  // namespace
 
+bool Tablet::HasGivenUp(const Membership& earlier) const {
+  if (!recovery) return false;
+  const auto is_given_up = [&](NodeId member) { return Includes(recovery->given_up, member); };
+  return earlier.epoch < recovery->epoch && std::ranges::all_of(earlier.members, is_given_up);
+}
+
+void MapUpdate::Add(const Tablet& tablet) {
+  tablets.push_back(tablet);
+  if (tablet.recovery) recoveries.push_back({tablet.slots, *tablet.recovery});
+}
+
 const ServerInfo* ClusterMap::FindServer(ServerId id) const {
   const auto found = servers_.find(id);
   return found == servers_.end() ? nullptr : &found->second;
@@ -134,6 +145,31 @@ bool ClusterMap::SharesAMachine(const Tablet& tablet) const {
   return holders.size() >= kCopies && CountMachines(holders) < kCopies;
 }
 
+Recovery ClusterMap::RecoveryFor(const Tablet& proposal) const {
+  Recovery recovery{
+      .epoch = proposal.epoch, .decider = proposal.Owner(), .sources = proposal.members};
+  for (const NodeId donor : proposal.donors) {
+    if (Includes(proposal.members, donor)) continue;
+    (IsLive(donor.server) ? recovery.sources : recovery.given_up).push_back(donor);
+  }
+  return recovery;
+}
+
+void ClusterMap::AttachRecoveries(const MapUpdate& update) {
+  const auto in_map = [&](SlotRange slots) -> Tablet* {
+    const Tablet* found = FindTablet(slots.first);
+    return found != nullptr && found->slots == slots ? &tablets_[found - tablets_.data()] : nullptr;
+  };
+  for (const auto& [slots, recovery] : update.recoveries) {
+    if (Tablet* tablet = in_map(slots)) tablet->recovery = recovery;
+  }
+  // A coordinator of format 3 records none, so each of its epochs counts as a new acceptance.
+  for (const Tablet& changed : update.tablets) {
+    Tablet* tablet = changed.accept_loss ? in_map(changed.slots) : nullptr;
+    if (tablet != nullptr && !tablet->recovery) tablet->recovery = RecoveryFor(*tablet);
+  }
+}
+
 bool ClusterMap::Apply(const MapUpdate& update) {
   const bool snapshot = update.from == 0;
   if (update.to <= version_ || update.from > version_) return false;
@@ -171,6 +207,7 @@ bool ClusterMap::Apply(const MapUpdate& update) {
   }
   for (const ServerInfo& server : update.servers) servers_[server.id] = server;
   for (const ServerId id : update.servers_removed) servers_.erase(id);
+  AttachRecoveries(update);
   cluster_ = update.cluster;
   version_ = update.to;
   balancer_on_ = update.balancer_on;
@@ -178,7 +215,9 @@ bool ClusterMap::Apply(const MapUpdate& update) {
 }
 
 MapUpdate ClusterMap::Snapshot() const {
-  MapUpdate snapshot{.cluster = cluster_, .to = version_, .tablets = tablets_};
+  MapUpdate snapshot{.cluster = cluster_, .to = version_};
+  snapshot.tablets.reserve(tablets_.size());
+  for (const Tablet& tablet : tablets_) snapshot.Add(tablet);
   snapshot.balancer_on = balancer_on_;
   snapshot.skipped = skipped_;
   snapshot.former_cluster = former_cluster_;

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -63,6 +64,21 @@ struct Membership {
 
 enum class MoveId : uint64_t {};
 
+// A loss that an operator has accepted, by `gimbal accept-loss` or `gimbal recover`. It is carried
+// from epoch to epoch until one settles. See "After a loss" in docs/protocol.md.
+struct Recovery {
+  // The epoch that was proposed when it was accepted. It covers only earlier ones.
+  Epoch epoch{};
+  // That epoch's owner, which alone decides what the slots held before it. It is nobody once that
+  // shard has stopped being a member.
+  NodeId decider;
+  // The members and donors that were live then. The decider pulls from no others.
+  Nodes sources;
+  // The donors that were down then.
+  Nodes given_up;
+  GIMBAL_FIELDS(epoch, decider, sources, given_up)
+};
+
 struct Tablet {
   SlotRange slots;
   Epoch epoch{};
@@ -91,12 +107,14 @@ struct Tablet {
   // Bulk bytes a second for each filling member; 0 leaves it to flow control. See RateMaxOf()
   // and, for a repair, AwaitsAnAbsentee().
   uint64_t rate_max = 0;
-  // An operator has allowed the owner to go on without logs and intervals that it cannot reach.
-  // Carried from epoch to epoch until one settles, or one more member or donor is down.
+  // The recovery's decider may skip what none of its sources has. This ends when a source is down.
   bool accept_loss = false;
 
   GIMBAL_FIELDS(slots, epoch, members, started, history, settled, filling, donors, absentees, move,
                 next_members, rate_max, accept_loss)
+
+  // It travels beside the tablet, in MapUpdate::recoveries, since format 3 has no place for it.
+  std::optional<Recovery> recovery;
 
   bool Valid() const { return members.size() >= kCopies; }
   NodeId Owner() const { return members.front(); }
@@ -108,6 +126,22 @@ struct Tablet {
   bool IsUnderRepair() const { return move == MoveId{} && !donors.empty(); }
   // A repair that copies nothing for kAbsenteeWait, because the member that it replaces may return.
   bool AwaitsAnAbsentee() const { return move == MoveId{} && rate_max != 0 && !absentees.empty(); }
+
+  // Whether an operator has agreed to go on without the log of that epoch.
+  bool HasGivenUp(const Membership& earlier) const;
+  bool IsDecider(NodeId node) const { return recovery && recovery->decider == node; }
+  // The recovery would have to be run again if the decider stopped being a member now.
+  bool NeedsItsDecider() const { return recovery && Includes(filling, recovery->decider); }
+  // A filler may use only copies that were installed in this epoch or a later one.
+  Epoch FirstEpochToPull(NodeId filler) const {
+    return recovery && !IsDecider(filler) ? recovery->epoch : Epoch{};
+  }
+};
+
+struct TabletRecovery {
+  SlotRange slots;
+  Recovery recovery;
+  GIMBAL_FIELDS(slots, recovery)
 };
 
 // Rises with each change to the map, from 0 for an empty one, across coordinators.
@@ -142,9 +176,13 @@ struct MapUpdate {
   // A map that is rebuilt from the disks takes their cluster's number. This is the one that it had
   // until then, while it had no tablets.
   uint64_t former_cluster = 0;
+  // Tablet::recovery, for those of the tablets that have one.
+  std::vector<TabletRecovery> recoveries;
   GIMBAL_FIELDS(cluster, from, to, servers, servers_removed, tablets, balancer_on, skipped,
-                former_cluster)
-  static constexpr size_t kFieldsAdded = 2;
+                former_cluster, recoveries)
+  static constexpr size_t kFieldsAdded = 3;
+
+  void Add(const Tablet& tablet);
 };
 
 class ClusterMap {
@@ -185,11 +223,16 @@ class ClusterMap {
   // It is known not to be, for another reason than that a lost copy is being made again.
   bool SharesAMachine(const Tablet& tablet) const;
 
+  // The recovery that begins if a loss is accepted by this proposal.
+  Recovery RecoveryFor(const Tablet& proposal) const;
+
   // Returns false, and changes nothing, if the update does not follow from this map.
   bool Apply(const MapUpdate& update);
   MapUpdate Snapshot() const;
 
  private:
+  void AttachRecoveries(const MapUpdate& update);
+
   uint64_t cluster_ = 0;
   uint64_t former_cluster_ = 0;
   MapVersion version_ = 0;

@@ -167,7 +167,11 @@ struct Install {
   TabletRef tablet;
   Nodes members;
   std::vector<LogTail> tails;
-  GIMBAL_FIELDS(tablet, members, tails)
+  // In a recovery: its first epoch and its decider. No other member carries on an earlier copy.
+  Epoch recovery{};
+  NodeId decider;
+  GIMBAL_FIELDS(tablet, members, tails, recovery, decider)
+  static constexpr size_t kFieldsAdded = 2;
 
   bool Valid() const { return members.size() >= kCopies && Cover(tails, tablet.slots); }
 };

@@ -31,7 +31,10 @@ struct KeyAsk {
 struct KeyPull {
   uint64_t id = 0;
   std::vector<KeyAsk> asks;
-  GIMBAL_FIELDS(id, asks)
+  // Copies that were last installed before this epoch do not count. See Tablet::FirstEpochToPull().
+  Epoch first_epoch{};
+  GIMBAL_FIELDS(id, asks, first_epoch)
+  static constexpr size_t kFieldsAdded = 1;
 };
 
 struct KeyAnswer {
@@ -79,7 +82,10 @@ struct SlotPull {
   std::vector<SlotAsk> asks;
   // The filler has given up on its pulls with lower ids.
   uint64_t oldest_awaited = 0;
-  GIMBAL_FIELDS(id, bytes, asks, oldest_awaited)
+  // As in a KeyPull.
+  Epoch first_epoch{};
+  GIMBAL_FIELDS(id, bytes, asks, oldest_awaited, first_epoch)
+  static constexpr size_t kFieldsAdded = 1;
 
   bool Valid() const { return bytes > 0 && !asks.empty(); }
 };

@@ -64,8 +64,8 @@ std::vector<const ServerInfo*> Context::Willing() const {
 
 bool Context::IsStranded(const Tablet& tablet) const {
   if (Live(tablet.members).empty()) return true;
-  return !tablet.accept_loss && std::ranges::any_of(tablet.history, [&](const Membership& earlier) {
-    return Live(earlier.members).empty();
+  return std::ranges::any_of(tablet.history, [&](const Membership& earlier) {
+    return Live(earlier.members).empty() && !tablet.HasGivenUp(earlier);
   });
 }
 

@@ -35,6 +35,9 @@ absl::Status CheckTablet(const Context& context, const Tablet& tablet) {
   if (context.IsUnavailable(tablet)) return Refusal("{} are unavailable", slots);
   if (!HasEpochsLeft(tablet)) return Refusal("{} have used all their epochs", slots);
   if (!context.IsSound(tablet)) return absl::UnavailableError(slots + " are not serving");
+  if (tablet.NeedsItsDecider()) {
+    return absl::UnavailableError(slots + " have no complete copy yet after their loss");
+  }
   return absl::OkStatus();
 }
 

@@ -52,6 +52,9 @@ Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members) {
   Tablet next{.slots = slots, .epoch = Next(old.epoch), .members = members};
   next.settled = old.settled;
   next.accept_loss = old.accept_loss;
+  next.recovery = old.recovery;
+  // If it came back it would start an empty copy, and might decide otherwise.
+  if (next.recovery && !Includes(members, next.recovery->decider)) next.recovery->decider = {};
 
   next.history.push_back({old.slots, old.epoch, old.members});
   for (const Membership& earlier : old.history) {
@@ -75,6 +78,12 @@ Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members) {
     if (!Includes(members, absentee)) next.absentees.push_back(absentee);
   }
   return next;
+}
+
+void BeginRecovery(const ClusterMap& map, Tablet& proposal) {
+  proposal.accept_loss = true;
+  proposal.recovery = map.RecoveryFor(proposal);
+  proposal.filling = proposal.members;
 }
 
 std::vector<Tablet> WithRemainders(const Tablet& old, const std::vector<Tablet>& pieces) {

@@ -38,6 +38,9 @@ inline bool HasEpochsLeft(const Tablet& tablet) { return tablet.epoch < kEpochMa
 // The next epoch of some or all of `old`'s slots. It belongs to no move.
 Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members);
 
+// Makes a proposal, whose members and donors are final, accept the loss of whatever they lack.
+void BeginRecovery(const ClusterMap& map, Tablet& proposal);
+
 // `pieces`, which succeed `old` and are in order, together with proposals that carry the slots
 // between them on as they were.
 std::vector<Tablet> WithRemainders(const Tablet& old, const std::vector<Tablet>& pieces);

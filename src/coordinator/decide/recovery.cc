@@ -80,14 +80,14 @@ absl::StatusOr<std::vector<Tablet>> RebuildTablets(const Context& context,
     Tablet tablet{.slots = slots,
                   .epoch = Next(lost),
                   .history = {{slots, lost, {ghost}}},
-                  .donors = {ghost},
-                  .accept_loss = true};
+                  .donors = {ghost}};
     const std::vector<Holder> holders = HoldersOf(context, slots);
     AddAsDonors(holders, tablet);
     const auto members = placement.Complete(tablet, slots, WithHolders(context, {}, holders),
                                             Placement::Need::kVital);
     if (!members) return absl::UnavailableError("the servers do not all reach each other yet");
-    tablet.members = tablet.filling = OwnedBy((*members)[tablets.size() % kCopies], *members);
+    tablet.members = OwnedBy((*members)[tablets.size() % kCopies], *members);
+    BeginRecovery(context.map(), tablet);
     tablets.push_back(std::move(tablet));
   }
   return tablets;

@@ -115,6 +115,7 @@ void Repair::ReplaceStragglers() {
   Placement placement(context_);
   for (const auto& [tablet, member, cause] : stragglers) {
     if (!HasEpochsLeft(tablet) || context_.IsUnavailable(tablet)) continue;
+    if (tablet.NeedsItsDecider() && tablet.IsDecider(member)) continue;
     const std::string& name = context_.Server(member.server).name;
     if (cause == Straggler::Cause::kOutOfMemory) {
       const std::vector<Tablet> parts = RelieveOfMemory(context_, placement, tablet, member);
@@ -138,7 +139,8 @@ void Repair::ReplaceLeavers() {
   std::vector<std::pair<Tablet, NodeId>> cases;
   for (const Tablet& tablet : context_.map().tablets()) {
     const auto leaver = std::ranges::find_if(tablet.members, is_leaving, &NodeId::server);
-    if (leaver != tablet.members.end() && HasEpochsLeft(tablet) && context_.IsSound(tablet)) {
+    if (leaver != tablet.members.end() && HasEpochsLeft(tablet) && context_.IsSound(tablet) &&
+        !tablet.NeedsItsDecider()) {
       cases.emplace_back(tablet, *leaver);
     }
   }
@@ -160,7 +162,7 @@ void Repair::ReplaceLimpers() {
   std::vector<Tablet> cases;
   for (const Tablet& tablet : context_.map().tablets()) {
     if (std::ranges::any_of(tablet.members, limps) && HasEpochsLeft(tablet) &&
-        context_.IsSound(tablet) && !context_.IsUnavailable(tablet)) {
+        context_.IsSound(tablet) && !context_.IsUnavailable(tablet) && !tablet.NeedsItsDecider()) {
       cases.push_back(tablet);
     }
   }
@@ -213,8 +215,8 @@ absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLoss(SlotRange slots) {
     const std::optional<Nodes> members = ChooseMembersAfterLoss(context_, placement, tablet);
     if (!members) continue;
     Tablet next = Propose(tablet, tablet.slots, *members);
-    next.accept_loss = true;
     AddAsDonors(HoldersOf(context_, tablet.slots), next);
+    BeginRecovery(context_.map(), next);
     context_.events.Add("loss", "{} go on with what has survived", Describe(tablet.slots));
     Replace(placement, tablet, {next}, "an operator accepted a loss");
     accepted.push_back(tablet.slots);

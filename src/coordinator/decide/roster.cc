@@ -114,7 +114,7 @@ void Roster::Eject(ServerId id, std::string_view why) {
   // The operator weighed one loss. What this server takes with it is another.
   std::vector<Tablet> lapsed;
   for (const Tablet& tablet : context_.map().tablets()) {
-    if (!tablet.accept_loss || !(NodeOn(tablet.members, id) || NodeOn(tablet.donors, id))) continue;
+    if (!tablet.accept_loss || !NodeOn(tablet.recovery->sources, id)) continue;
     lapsed.push_back(tablet);
     lapsed.back().accept_loss = false;
   }

@@ -37,7 +37,9 @@ std::vector<Nodes> SurvivorsByPreference(const Context& context, const Tablet& t
   std::ranges::stable_sort(sets, {}, [&](const Nodes& set) {
     size_t broken = 0;
     for (const NodeId node : set) broken += context.detector.CountBroken(node.server);
-    return std::tuple(kCopies - set.size(), broken, kCopies - CountComplete(tablet, set));
+    const bool ends_recovery = tablet.NeedsItsDecider() && !Includes(set, tablet.recovery->decider);
+    return std::tuple(ends_recovery, kCopies - set.size(), broken,
+                      kCopies - CountComplete(tablet, set));
   });
   return sets;
 }

@@ -25,7 +25,7 @@ MapUpdate Changes::ToUpdate(const ClusterMap& map, MapVersion from, MapVersion t
   for (const SlotRange range : ranges_) {
     for (const Tablet& tablet : map.Overlapping(range)) {
       if (update.tablets.empty() || update.tablets.back().slots.last < tablet.slots.first) {
-        update.tablets.push_back(tablet);
+        update.Add(tablet);
       }
     }
   }

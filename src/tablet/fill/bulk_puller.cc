@@ -163,13 +163,16 @@ void BulkPuller::ChooseNextFills(Instant now) {
 }
 
 void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) {
-  const uint64_t rate_max = context_.map.RateMaxOf(*fills_.Lineage(fill));
+  const Tablet& lineage = *fills_.Lineage(fill);
+  const uint64_t rate_max = context_.map.RateMaxOf(lineage);
   if (rate_max != 0) bytes = std::clamp<size_t>(rate_max / (1s / kRateStep), 1, bytes);
   Pull pull{.tablet = fill.tablet,
             .donor = donor,
             .bytes_due = static_cast<int64_t>(bytes),
             .heard_at = now};
-  SlotPull message{.id = ++pulls_started_, .bytes = static_cast<uint32_t>(bytes)};
+  SlotPull message{.id = ++pulls_started_,
+                   .bytes = static_cast<uint32_t>(bytes),
+                   .first_epoch = lineage.FirstEpochToPull(context_.self)};
   while (!fill.ready.empty() && pull.tasks.size() < slots_per_pull_) {
     SlotTask& task = fill.ready.front();
     if (task.donor.value_or(donor) != donor || Includes(task.refused, donor)) break;
@@ -195,8 +198,9 @@ void BulkPuller::Spend(Fill& fill, const Pull& pull, int64_t bytes) {
 }
 
 void BulkPuller::GiveUp(Fill& fill, const Tablet& lineage, SlotTask task) {
-  // Only the owner may skip a gap; the backups then take its word, and so end up the same.
-  if (lineage.accept_loss && lineage.Owner() == context_.self) {
+  // Only the decider may skip a gap. The others copy what it has, and so end up the same.
+  const bool decides = lineage.IsDecider(context_.self);
+  if (decides && lineage.accept_loss) {
     Mark("fill.accepted_a_gap");
     fills_.Extend(fill, task.slot, WhereToGoOnFrom(lineage, task));
     // A slot serves, by priority pulls, as soon as its gap is skipped; so do that for all first.
@@ -208,7 +212,9 @@ void BulkPuller::GiveUp(Fill& fill, const Tablet& lineage, SlotTask task) {
   }
   Mark("fill.found_no_donor");
   if (Planted("fill.guesses_when_lost")) return fills_.Extend(fill, task.slot, Version{});
-  if (!lineage.accept_loss) fills_.SetLost(fill, task.slot, true);
+  const bool awaits_decider =
+      !decides && lineage.recovery && context_.map.IsLive(lineage.recovery->decider.server);
+  if (!awaits_decider) fills_.SetLost(fill, task.slot, true);
   fill.stuck.push_back({task.slot});
 }
 
@@ -237,17 +243,18 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
 bool BulkPuller::MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPart& part) {
   if (slots_.FitsBesideLoadedCopies(part.slot)) return true;
   const Tablet* lineage = fills_.Lineage(fill);
-  const bool recovers = lineage != nullptr && lineage->accept_loss;
+  const bool recovers = lineage != nullptr && lineage->recovery;
+  const bool decides = recovers && lineage->IsDecider(context_.self);
   // In a recovery the members give up their copies in turn, so that two servers always have one.
-  const bool has_its_turn =
-      !recovers || Planted("disk.all_make_way_at_once") || IsFirstToFill(*lineage, context_.self);
+  const bool has_its_turn = !recovers || decides || Planted("disk.all_make_way_at_once") ||
+                            IsFirstToFill(*lineage, context_.self);
   const bool donor_has_it_all = part.version == Version{} && pull.donor != context_.self;
   if ((donor_has_it_all && has_its_turn) || Planted("disk.makes_way_for_an_incomplete_copy")) {
     slots_.FreeLoadedCopiesThatAreBehind(part.slot);
     return true;
   }
-  // The owner may also still need this shard's copy, so the backups wait for it to finish.
-  if (!recovers || lineage->Owner() == context_.self || part.status == SlotPart::Status::kEnd) {
+  // The decider may also still need this shard's copy, so the others wait for it to finish.
+  if (!recovers || decides || part.status == SlotPart::Status::kEnd) {
     return true;
   }
   fill.stuck.push_back({part.slot});

@@ -41,10 +41,11 @@ bool Donor::Reaches(SlotState& state, Copy& copy, Version since) {
   return state.CommitOf(copy) >= since;
 }
 
-Copy* Donor::BestCopy(Slot slot, Version since) {
+Copy* Donor::BestCopy(Slot slot, Version since, Epoch first_epoch) {
   SlotState& state = slots_[slot];
   Copy* best = nullptr;
   for (Copy* copy = state.copy.get(); copy != nullptr; copy = copy->older.get()) {
+    if (copy->installed < first_epoch && !Planted("loss.backups_pull_from_before_it")) continue;
     if (copy->since < (best == nullptr ? since : best->since) && Reaches(state, *copy, since)) {
       best = copy;
     }
@@ -83,7 +84,7 @@ void Donor::OnKeyPull(NodeId from, const KeyPull& pull) {
   scratch_.clear();
   for (const KeyAsk& ask : pull.asks) {
     if (scratch_.size() > kKeyReplyBytesMax) break;
-    const Copy* copy = BestCopy(ask.slot, ask.since);
+    const Copy* copy = BestCopy(ask.slot, ask.since, pull.first_epoch);
     answers.push_back({.since = copy == nullptr ? ask.since : copy->since});
     if (copy != nullptr) {
       if (const auto record = copy->records->Find({ask.key, ask.space})) {
@@ -106,9 +107,9 @@ void Donor::OnSlotPull(NodeId from, const SlotPull& pull) {
   if (sweeps_.size() < kSweepsMax) sweeps_.push_back({from, pull});
 }
 
-SlotPart Donor::NextPart(SlotAsk& ask, size_t bytes, GatherList& records) {
+SlotPart Donor::NextPart(SlotAsk& ask, Epoch first_epoch, size_t bytes, GatherList& records) {
   const PullCursor from = ask.cursor;
-  const Copy* copy = BestCopy(ask.slot, ask.since);
+  const Copy* copy = BestCopy(ask.slot, ask.since, first_epoch);
   if (copy == nullptr) {
     Mark("donor.refused");
     return {.status = SlotPart::Status::kRefused,
@@ -158,7 +159,7 @@ void Donor::Work() {
 
   // Looking for a copy can apply entries to any slot, which would spoil the lists made before it.
   for (const SlotAsk& ask : std::span(pull.asks).subspan(sweep.next_ask)) {
-    BestCopy(ask.slot, ask.since);
+    BestCopy(ask.slot, ask.since, pull.first_epoch);
   }
   ListedChunk listed{{.id = pull.id, .index = sweep.chunks_sent++}};
   SlotChunk& chunk = listed.chunk;
@@ -167,7 +168,8 @@ void Donor::Work() {
   size_t change_sweeps = 0;
   while (sweep.next_ask < pull.asks.size() && bytes_listed < bytes && cost < kRecordsPerChunkMax) {
     GatherList& records = listed.records.emplace_back();
-    chunk.parts.push_back(NextPart(pull.asks[sweep.next_ask], bytes - bytes_listed, records));
+    chunk.parts.push_back(
+        NextPart(pull.asks[sweep.next_ask], pull.first_epoch, bytes - bytes_listed, records));
     bytes_listed += records.Bytes();
     cost += records.RecordCount() *
             (records.Bytes() < SlotLog::kTinySegmentBytes ? kCostOfCopyingARecord : 1);

@@ -38,11 +38,11 @@ class Donor {
 
   bool MaySend(const Sweep& sweep);
   // The copy that takes a filler furthest back from `since`, if any does.
-  Copy* BestCopy(Slot slot, Version since);
+  Copy* BestCopy(Slot slot, Version since, Epoch first_epoch);
   bool Reaches(SlotState& state, Copy& copy, Version since);
   Version FurthestBefore(Slot slot, Version since) const;
   Version LoadedLogEnd(Slot slot, Version since) const;
-  SlotPart NextPart(SlotAsk& ask, size_t bytes, GatherList& records);
+  SlotPart NextPart(SlotAsk& ask, Epoch first_epoch, size_t bytes, GatherList& records);
 
   Context& context_;
   SlotTable& slots_;

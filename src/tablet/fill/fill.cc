@@ -101,7 +101,11 @@ FillCounts Fills::Totals() const {
 
 const Tablet* Fills::Lineage(const Fill& fill) const {
   const Tablet* tablet = context_.map.FindTablet(fill.tablet.slots.first);
-  return tablet != nullptr && tablet->epoch >= fill.tablet.epoch ? tablet : nullptr;
+  if (tablet == nullptr || tablet->epoch < fill.tablet.epoch) return nullptr;
+  if (!tablet->recovery) return tablet;
+  const Epoch first = tablet->recovery->epoch;
+  const bool has_started = tablet->history.empty() || tablet->history.back().epoch >= first;
+  return has_started && fill.tablet.epoch >= first ? tablet : nullptr;
 }
 
 Version Fills::KeptThrough(const Fill& fill, Slot slot) const {
@@ -109,9 +113,9 @@ Version Fills::KeptThrough(const Fill& fill, Slot slot) const {
   if (older == nullptr || !older->IsComplete()) return {};
   // Any other may hold writes that the cluster has since given up for lost.
   const Tablet* lineage = Lineage(fill);
-  const bool in_lineage = lineage != nullptr && !lineage->accept_loss &&
-                          Includes(lineage->donors, context_.self) &&
-                          older->installed >= lineage->settled;
+  const bool in_lineage = lineage != nullptr && Includes(lineage->donors, context_.self) &&
+                          older->installed >= lineage->settled &&
+                          (!lineage->recovery || older->installed >= lineage->recovery->epoch);
   return in_lineage ? older->Reach() : Version{};
 }
 
@@ -119,12 +123,12 @@ bool Fills::CompleteFromOwnCopy(const Fill& fill, Slot slot) {
   const Copy& copy = *slots_[slot].copy;
   if (copy.since <= KeptThrough(fill, slot))
     return slots_.FoldIntoOlder(slot, /*after_loss=*/false);
-  // After a loss the older copy will do only if it ends where the owner has chosen to go on from.
+  // After a loss the older copy will do only if it ends where the decider has chosen to go on from.
   // Pulling from this shard would then give the same records, and need the memory twice.
   const Tablet* lineage = Lineage(fill);
   const Copy* older = copy.older.get();
-  return lineage != nullptr && lineage->accept_loss && Includes(lineage->donors, context_.self) &&
-         older != nullptr && older->IsComplete() && older->through <= copy.since &&
+  return lineage != nullptr && lineage->IsDecider(context_.self) && older != nullptr &&
+         older->IsComplete() && older->through <= copy.since &&
          slots_.FoldIntoOlder(slot, /*after_loss=*/true);
 }
 

@@ -105,7 +105,8 @@ class Fills {
   Instant lacked_room_at() const { return lacked_room_at_; }
   void NoteLackOfRoom(Instant now) { lacked_room_at_ = now; }
 
-  // Where the map's donors for this fill are; null while the map is behind.
+  // Where the map's donors for this fill are; null while the map is behind, or while a recovery
+  // has yet to start, since its sources may change until their logs are sealed.
   const Tablet* Lineage(const Fill& fill) const;
 
   // How far this shard can take a complete copy that it kept from before it was away; 0 if none.

@@ -122,6 +122,7 @@ void KeyPuller::SendBatch(Instant now) {
 
   auto& pull = std::get<KeyPull>(pull_);
   pull.id = batch.id = ++batches_sent_;
+  pull.first_epoch = batch.first_epoch;
   pull.asks.clear();
   for (const Wanted& wanted : batch.keys) {
     const Key key = wanted.missed.key();
@@ -151,6 +152,7 @@ void KeyPuller::ChooseDonorAndKeys(Batch& batch) {
         continue;
       }
       batch.donor = *donor;
+      batch.first_epoch = lineage->FirstEpochToPull(context_.self);
       ++fill->counts.priority_pulls;
     } else if (!Suits(batch, wanted, *fill)) {
       queued_.push_back(std::move(wanted));
@@ -168,7 +170,8 @@ bool KeyPuller::Suits(const Batch& batch, const Wanted& wanted, const Fill& fill
   if (Includes(wanted.refused, batch.donor)) return false;
   if (wanted.tablet == batch.keys.front().tablet) return true;
   const Tablet* lineage = fills_.Lineage(fill);
-  return lineage != nullptr && donors_.IsGood(*lineage, batch.donor);
+  return lineage != nullptr && lineage->FirstEpochToPull(context_.self) == batch.first_epoch &&
+         donors_.IsGood(*lineage, batch.donor);
 }
 
 void KeyPuller::OnReply(NodeId from, const KeyReply& reply) {
@@ -208,7 +211,12 @@ void KeyPuller::Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer) {
   const Copy& copy = *slots_[wanted.slot].copy;
   const Key key = wanted.missed.key();
   std::string_view bytes = answer.record;
-  if (const auto record = TakeRecord(bytes); record && record->key == key) {
+  std::optional<Record> record = TakeRecord(bytes);
+  // A record that a source had itself pulled from a lost copy may never come by a sweep.
+  const Tablet* lineage = fills_.Lineage(*fill);
+  const bool decides = lineage != nullptr && lineage->IsDecider(context_.self);
+  if (record && decides && record->version <= answer.since) record.reset();
+  if (record && record->key == key) {
     if (fill->waits_for_memory || answer.record.size() > context_.pool.RoomForCopies()) {
       Mark("key_pull.lacked_room");
       if (Planted("key_pull.needs_room")) return unanswerable_.push_back(std::move(wanted));

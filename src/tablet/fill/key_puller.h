@@ -60,6 +60,7 @@ class KeyPuller {
   struct Batch {
     uint64_t id = 0;
     NodeId donor;
+    Epoch first_epoch{};
     Instant sent_at;
     std::vector<Wanted> keys;
   };

@@ -60,8 +60,13 @@ bool Handover::NeedsWarming(Instant now) const {
 // Seals stop the old epoch, so they wait until there is a prospect of starting the new one.
 bool Handover::MaySeal() const {
   const auto answered = [&](NodeId member) { return peers_.HasAnswered(member, began_); };
+  const auto given_up = [&](const Membership& earlier) {
+    return proposal_.HasGivenUp(earlier) ||
+           (proposal_.recovery && Planted("loss.covers_later_epochs"));
+  };
   return std::ranges::all_of(proposal_.members, answered) &&
-         (earlier_.empty() || proposal_.accept_loss || std::ranges::any_of(earlier_, answered));
+         (std::ranges::all_of(proposal_.history, given_up) ||
+          std::ranges::any_of(earlier_, answered));
 }
 
 // An answer can be megabytes. It is lost, and not just slow, if a later ping's has got through.
@@ -100,7 +105,8 @@ std::optional<Install> Handover::Advance(Instant now) {
   auto tails = ChooseLog(proposal_, answers_);
   if (!tails) return std::nullopt;
   Mark("handover.chose_a_log");
-  return Install{ref(), proposal_.members, std::move(*tails)};
+  const Recovery recovery = proposal_.recovery.value_or(Recovery{});
+  return Install{ref(), proposal_.members, std::move(*tails), recovery.epoch, recovery.decider};
 }
 
 }  // namespace gimbal

@@ -71,6 +71,8 @@ std::optional<LogTail> ChooseForPiece(const Tablet& proposal, SlotRange piece,
                                       const SealAnswers& answers) {
   for (const Membership& earlier : proposal.history) {
     if (!earlier.slots.Contains(piece)) continue;
+    // Even if one of its members is back, so that every attempt makes the same choice.
+    if (proposal.HasGivenUp(earlier)) return TailAfterLoss(proposal, piece, earlier);
     const LogTail* best = nullptr;
     for (const NodeId member : earlier.members) {
       const auto answer = answers.find(member);
@@ -80,7 +82,8 @@ std::optional<LogTail> ChooseForPiece(const Tablet& proposal, SlotRange piece,
     }
     if (best == nullptr) {
       if (Planted("handover.skips_an_unsealed_epoch")) continue;
-      if (proposal.accept_loss) return TailAfterLoss(proposal, piece, earlier);
+      if (proposal.recovery && Planted("loss.covers_later_epochs"))
+        return TailAfterLoss(proposal, piece, earlier);
       return std::nullopt;
     }
     if (best->installed >= earlier.epoch) return Narrow(*best, piece, answers);

@@ -26,21 +26,29 @@ Replica::Replica(Context& context, SlotTable& slots, const Install& install)
       reservation_(context.pool),
       last_(StartOf(install.tablet.epoch)) {
   const Instant now = context.clock.Now();
+  const bool decides = install.decider == context.self;
+  if (decides) {
+    // A key that the lost copies had deleted may come back from an older one.
+    slots_.absent_keys().Clear();
+    slots_.glimpses().Clear();
+  }
   for (const LogTail& tail : install.tails) {
-    Adopt(tail);
+    Adopt(tail, decides || Planted("loss.backups_keep_their_copies") ? Epoch{} : install.recovery);
     promises_.Inherit(tail.promises, now);
   }
 }
 
-void Replica::Adopt(const LogTail& tail) {
+// A copy that was last installed before `first_epoch` is not carried on.
+void Replica::Adopt(const LogTail& tail, Epoch first_epoch) {
   std::vector<bool> inherits(tail.slots.Size());
   for (const Entry& entry : tail.pending) inherits[entry.slot - tail.slots.first] = true;
   for (const Slot slot : tail.slots.Each()) {
     SlotState& state = slots_[slot];
     CHECK(state.replica == nullptr);
     Copy* copy = state.copy.get();
-    const bool continues = copy != nullptr && (copy->CatchUp(tail.commit, context_.events) ||
-                                               Planted("rejoin.mixes_old_and_new_copy"));
+    const bool continues =
+        copy != nullptr && copy->installed >= first_epoch &&
+        (copy->CatchUp(tail.commit, context_.events) || Planted("rejoin.mixes_old_and_new_copy"));
     if (!continues) copy = &slots_.StartCopy(slot, tail.commit);
     if (Planted("install.keeps_own_pending_entries")) {
       for (const Entry& entry : copy->pending) log_.Push(entry);

@@ -32,6 +32,11 @@ bool AbsentKeys::Contains(uint64_t copy, const Key& key) const {
   return Has(newer_.get(), copy, key) || Has(older_.get(), copy, key);
 }
 
+void AbsentKeys::Clear() {
+  DropOlder();
+  DropOlder();
+}
+
 void AbsentKeys::Tick(Instant now) {
   ticked_at_ = now;
   if (now >= changed_at_ + kHoldMax) DropOlder();

@@ -24,6 +24,8 @@ class AbsentKeys {
   void Add(uint64_t copy, const Key& key, size_t generation_bytes);
   bool Contains(uint64_t copy, const Key& key) const;
 
+  void Clear();
+
   void Tick(Instant now);
 
  private:
