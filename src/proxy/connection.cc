@@ -88,6 +88,7 @@ bool Connection::FinishTurn(Instant now) {
   Recount();
   const bool busy = !answered || !stream_.Unconsumed().empty() || session_->HasOpenTransaction();
   account_.NoteTurn(busy || !account_.admitted(), stream_.BytesMoved(), now);
+  if (!session_->Idle() && !stream_.Blocked()) account_.NoteKeptWaiting(now);
   return true;
 }
 

@@ -22,10 +22,14 @@ constexpr size_t kBurstRoomShare = 8;
 
 constexpr size_t kStrangersShare = 16;
 
-// A connection that gets on makes progress in each turn. Beyond a second a longer stall is no
-// worse, so that among those who only keep their memory the largest go first.
-constexpr Duration kStallMin = 1ms;
+// A connection that gets on makes progress in each turn, and a turn with a costly request is long.
+// Beyond a second a longer stall is no worse, so that among those who only keep their memory the
+// largest go first.
+constexpr Duration kStallMin = 50ms;
 constexpr Duration kStallMax = 1s;
+
+// The newest busy connection counts this many times as much as the oldest.
+constexpr double kNewestFactor = 16;
 
 }  // namespace
 
@@ -102,37 +106,48 @@ void ClientMemory::EvictNewest(size_t fixed_bytes_max) {
 
 // Size alone would pick an ordinary large request over a crowd of smaller hoarders, so a connection
 // is ranked by its bytes times the square of how long it has made no progress. Those that hold far
-// less than the others come last, however slow they are.
+// less than the others come last, however slow they are. When a crowd arrives, the shard keeps all
+// its connections waiting alike, so those that were there before it count for less.
 void ClientMemory::EvictHoarders(size_t total_max, Instant now) {
   const auto is_busy = [](const Account* one) { return one->stalled_since_ != Instant::max(); };
   const auto busy = static_cast<size_t>(std::ranges::count_if(accounts_, is_busy));
   const size_t usual_bytes = buffered_bytes_ / std::max<size_t>(busy, 1);
-  const auto rank = [&](const Account* one) {
-    const Duration stall = is_busy(one) ? now - one->stalled_since_ : Duration{};
-    const auto weight = static_cast<size_t>(std::clamp(stall, kStallMin, kStallMax) / 1ms);
-    return std::pair(2 * one->buffered_bytes_ >= usual_bytes,
-                     one->buffered_bytes_ * weight * weight);
-  };
-  std::vector<Account*> ranked(accounts_.begin(), accounts_.end());
-  const auto evict_one_of = [&](std::vector<Account*>& heap) {
-    std::ranges::pop_heap(heap, {}, rank);
-    Evict(*heap.back());
+  using Ranked = std::vector<std::pair<std::pair<bool, double>, Account*>>;
+  Ranked ranked;
+  size_t older_busy = 0;
+  for (Account* one : accounts_) {
+    const Duration stall =
+        is_busy(one) ? std::min(now, one->kept_waiting_since_) - one->stalled_since_ : Duration{};
+    const double weight = Seconds(std::clamp(stall, kStallMin, kStallMax));
+    const double newness = static_cast<double>(older_busy) / static_cast<double>(busy + 1);
+    const double rank = static_cast<double>(one->buffered_bytes_) * weight * weight *
+                        (1 + (kNewestFactor - 1) * newness);
+    ranked.push_back({{2 * one->buffered_bytes_ >= usual_bytes, rank}, one});
+    older_busy += is_busy(one) ? 1 : 0;
+  }
+  const auto rank_of = [](const auto& entry) { return entry.first; };
+  const auto evict_one_of = [&](Ranked& heap) {
+    std::ranges::pop_heap(heap, {}, rank_of);
+    Evict(*heap.back().second);
     heap.pop_back();
   };
 
   // Those who have not logged in go first. They keep a small share, so that hoarders among the
   // users cannot shut out the clients and peers that are only just connecting.
-  std::erase_if(ranked, [](const Account* one) { return one->admitted(); });
+  const auto is_stranger = [](const auto& entry) { return !entry.second->admitted(); };
+  Ranked strangers;
+  std::ranges::copy_if(ranked, std::back_inserter(strangers), is_stranger);
+  std::erase_if(ranked, is_stranger);
   size_t strangers_bytes = 0;
-  for (const Account* stranger : ranked) strangers_bytes += stranger->buffered_bytes_;
-  std::ranges::make_heap(ranked, {}, rank);
+  for (const auto& [rank, stranger] : strangers) strangers_bytes += stranger->buffered_bytes_;
+  std::ranges::make_heap(strangers, {}, rank_of);
   while (Total() > total_max && strangers_bytes > total_max / kStrangersShare) {
-    strangers_bytes -= ranked.front()->buffered_bytes_;
-    evict_one_of(ranked);
+    strangers_bytes -= strangers.front().second->buffered_bytes_;
+    evict_one_of(strangers);
   }
 
-  ranked.assign(accounts_.begin(), accounts_.end());
-  std::ranges::make_heap(ranked, {}, rank);
+  ranked.insert(ranked.end(), strangers.begin(), strangers.end());
+  std::ranges::make_heap(ranked, {}, rank_of);
   while (Total() > total_max && !ranked.empty()) evict_one_of(ranked);
 }
 

@@ -57,10 +57,17 @@ class ClientMemory {
     // At the end of a turn in which it did anything. It is busy while it has a request, a reply or
     // a transaction that is unfinished. `bytes_moved` are all that it has ever sent and received.
     void NoteTurn(bool busy, uint64_t bytes_moved, Instant now) {
+      if (kept_waiting_since_ < now && stalled_since_ != Instant::max()) {
+        stalled_since_ += now - kept_waiting_since_;
+      }
+      kept_waiting_since_ = Instant::max();
       const bool progressed = bytes_moved - bytes_moved_ >= kProgressBytesMin;
       if (progressed) bytes_moved_ = bytes_moved;
       stalled_since_ = !busy ? Instant::max() : progressed ? now : std::min(stalled_since_, now);
     }
+    // After NoteTurn(), if the next step is the server's. The time until the connection's next turn
+    // then does not count as its stall.
+    void NoteKeptWaiting(Instant now) { kept_waiting_since_ = now; }
 
    private:
     friend class ClientMemory;
@@ -77,6 +84,7 @@ class ClientMemory {
     uint64_t bytes_moved_ = 0;
     // Instant::max() unless it is busy.
     Instant stalled_since_ = Instant::max();
+    Instant kept_waiting_since_ = Instant::max();
   };
 
   struct Usage {

@@ -59,6 +59,25 @@ TEST_F(ClientMemoryTest, ThoseWhoTrickleGoBeforeOneWhoGetsOn) {
   EXPECT_FALSE(innocent.evicted);
 }
 
+TEST_F(ClientMemoryTest, TheTimeThatTheServerKeepsAClientWaitingIsNotItsStall) {
+  Client queued(memory_, kMiB, kStart);
+  Client just_served(memory_, kMiB, kStart);
+  for (Client* client : {&queued, &just_served}) client->account.NoteKeptWaiting(kStart);
+  CrowdUntilExceeded(memory_, kMiB, kStart + 400ms);
+  just_served.account.NoteTurn(true, 0, kStart + 500ms);
+  EXPECT_GT(memory_.Reclaim(kStart + 500ms), 0);
+  EXPECT_FALSE(queued.evicted);
+  EXPECT_FALSE(just_served.evicted);
+}
+
+TEST_F(ClientMemoryTest, ACrowdOfNewcomersGoesBeforeALargerRequestThatHasWaitedAsLong) {
+  Client innocent(memory_, 4 * kMiB, kStart);
+  innocent.account.NoteTurn(true, kMiB, kStart + 5s);
+  CrowdUntilExceeded(memory_, kMiB, kStart + 5s);
+  EXPECT_GT(memory_.Reclaim(kStart + 5s + 50ms), 0);
+  EXPECT_FALSE(innocent.evicted);
+}
+
 TEST_F(ClientMemoryTest, FreshHoardersGoBeforeASlowClientThatHoldsLittle) {
   const Client innocent(memory_, 8 * kKiB, kStart);
   CrowdUntilExceeded(memory_, 100 * kKiB, kStart + 1h);

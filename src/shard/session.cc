@@ -132,7 +132,7 @@ void Session::Yield(Lane lane) {
 
 void Session::Settle() {
   // A client that does not read its replies is not kept waiting by the shard.
-  deadlines_.SetBlocked(input_waits_ && !Ready() && (yielded_ || !Idle()), services_.clock);
+  deadlines_.SetBlocked(input_waits_ && !Ready() && AwaitsTheShard(), services_.clock);
   const size_t before = std::exchange(counted_bytes_, replies_.bytes());
   services_.waitlist.AddBytes(static_cast<ptrdiff_t>(counted_bytes_ - before));
 }

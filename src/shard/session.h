@@ -96,6 +96,9 @@ class Session final : private Waiter, private RunQueue::Task, private Multiplexe
     return replies_.empty() && !client_.procedure && (!multiplexer_ || multiplexer_->IsIdle());
   }
 
+  // It is in the run queue, or has a request that waits.
+  bool AwaitsTheShard() const { return yielded_ || !Idle(); }
+
   // More replies are due within a round trip to the backups or to a donor.
   bool ExpectsRepliesSoon() const {
     return !replies_.empty() &&

@@ -239,6 +239,7 @@ class ClientPort::Connection final : private Watcher,
     const bool busy = !answered || !stream_.Unconsumed().empty() ||
                       session_->HasOpenTransaction() || !account_.admitted();
     account_.NoteTurn(busy, stream_.BytesMoved(), now);
+    if (session_->AwaitsTheShard() && !stream_.Blocked()) account_.NoteKeptWaiting(now);
   }
 
   void ReleaseSpareMemory() override {

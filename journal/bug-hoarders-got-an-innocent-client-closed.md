@@ -1,0 +1,16 @@
+# Hoarders of watched keys got an innocent client closed
+
+- Row: P8
+- State: fixed
+- Cost: none
+
+When connections hold too much memory, the server closes those that hold much and have made no progress for longest. A crowd that sent costly requests kept an ordinary large request waiting in the run queue,
+that wait counted as its stall, and its connection was closed. `test_a_full_server_stays_within_its_memory_and_serves_the_innocent` failed now and then for the same reason.
+
+The time for which a connection waits for the server no longer counts, unless its own replies are unread. Stalls under 50 ms count alike, since one turn with a costly request is nearly that long.
+That leaves a tie when everybody waits, in which the largest would go. So the newest busy connection now counts 16 times as much as the oldest: those who brought the shortage pay for it.
+
+We first favoured connections that were more than a second old. The review's client was then still closed 6 times in 15 s, since it connects together with the crowd.
+
+The tests are `TheTimeThatTheServerKeepsAClientWaitingIsNotItsStall` and `ACrowdOfNewcomersGoesBeforeALargerRequestThatHasWaitedAsLong` in `src/shard/client_memory_test.cc`.
+A client that connects in the middle of such an attack, and at once holds as much as an attacker, cannot be told from one.
