@@ -78,7 +78,7 @@ slower, because it stops its clock at a reply's first byte.
 ## A crowd can make an innocent client wait
 
 The hostile-client test runs the proxy with a timeout of 30 s, so it retries where a server would refuse, and does all the work that is asked of it: in one attack, 40,000 reads of a megabyte or more. On a busy machine single
-attacks took 12 to 47 s, and once over the test's 60 s. We counted that limit from the last answer instead, and took that back, since a proxy that only trickles would have passed. So the test can fail until the proxy is quicker under such a crowd. The same runs showed a real weakness, **which is not mended**: the innocent client got
+attacks took 12 to 47 s, and once over the test's 60 s. We counted that limit from the last answer instead, and took that back, since a proxy that only trickles would have passed. So the test can fail until the proxy is quicker under such a crowd. The same runs showed a real weakness, which [has since been mended](bug-a-crowd-shut-a-client-out-of-the-proxy.md): the innocent client got
 no error, but waited up to 14 and 20 s. All of a proxy's clients share one connection to each server and one budget of memory, and we have not found which of those it waited for.
 
 ## Whether the tests can fail

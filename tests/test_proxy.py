@@ -174,6 +174,15 @@ def test_every_command_at_its_largest_harms_nobody_else(new_cluster):
     assert process.peak_resident_bytes() <= 1.1 * 256 * MIB
 
 
+def test_a_crowd_that_reads_large_values_does_not_make_a_short_request_time_out(new_cluster):
+    cluster = new_cluster(servers=3, disks=False)
+    process, keys = cluster.add_proxy(), [key_in(hostile.SLOT, number) for number in range(50)]
+    assert {cluster.client().call("SET", key, "v" * MIB) for key in keys} == {"OK"}
+    with hostile.innocent_client(process.port) as answers:
+        hostile.exchange(process.port, [b"".join(encode("GET", key) for key in keys)] * 200)
+    assert answers and [answer for answer in answers if answer[3] is not None] == []
+
+
 def test_many_long_pipelines_wait_instead_of_being_refused(cluster):
     process = cluster.add_proxy("--memory", "128M", "--timeout-ms", 50_000)
     clients = [cluster.connect("p1") for _ in range(50)]

@@ -104,6 +104,8 @@ struct Request {
   Slot slot = 0;
   // It must go on an ordinary connection to the shard itself, as a transaction must.
   bool in_order = false;
+  // See Options::large_apart.
+  bool is_large = false;
   // Requests of one batch share a connection to each remote, and so its system calls.
   uint64_t batch = 0;
   Instant deadline;

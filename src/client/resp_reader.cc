@@ -86,6 +86,25 @@ RespRead ReadResp(std::string_view input, RespValue& value) {
   return ReadFirst(input, value, true);
 }
 
+bool RespScanner::HasWhole(size_t replies, std::string_view input) {
+  for (; values_begun_ < replies + elements_; ++values_begun_) {
+    const size_t end = input.find('\n', next_);
+    if (end == std::string_view::npos) return false;
+    const char tag = input[next_];
+    int64_t length = -1;
+    if (tag == '$' || tag == '*') {
+      std::from_chars(input.data() + next_ + 1, input.data() + end, length);
+    } else if (tag != '+' && tag != '-' && tag != ':') {
+      return true;
+    }
+    if (length > kLengthMax) return true;
+    next_ = end + 1;
+    if (length >= 0 && tag == '$') next_ += static_cast<size_t>(length) + 2;
+    if (length >= 0 && tag == '*') elements_ += static_cast<size_t>(length);
+  }
+  return next_ <= input.size();
+}
+
 RespRead MeasureResp(std::string_view input) {
   RespValue discarded;
   return ReadFirst(input, discarded, false);

@@ -21,7 +21,23 @@ struct RespRead {
 // more bytes. Reusing `value` saves its allocations.
 RespRead ReadResp(std::string_view input, RespValue& value);
 
-// The same, for one who needs only the size. It allocates nothing.
+// Like ReadResp(), but finds only the reply's size. It allocates nothing.
 RespRead MeasureResp(std::string_view input);
+
+// Finds out when replies that arrive in pieces are whole, and looks at each piece only once.
+// Reading a long array from its start after every piece would take quadratic time.
+class RespScanner {
+ public:
+  // Whether `input` begins with `replies` whole replies, or is malformed. Each call must have the
+  // same count, and input that begins with that of the last call.
+  bool HasWhole(size_t replies, std::string_view input);
+
+ private:
+  // Where the next value begins, which may be past the input so far.
+  size_t next_ = 0;
+  size_t values_begun_ = 0;
+  // Of the arrays that have begun.
+  size_t elements_ = 0;
+};
 
 }  // namespace gimbal

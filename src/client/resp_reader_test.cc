@@ -46,5 +46,15 @@ TEST(RespReader, RefusesWhatIsNotResp) {
   }
 }
 
+TEST(RespScanner, SaysThatRepliesAreWholeAtTheirLastByte) {
+  const std::string_view input = ":7\r\n*3\r\n$4\r\n*9\r\n\r\n*1\r\n$-1\r\n$0\r\n\r\n";
+  RespScanner scanner;
+  for (size_t size = 0; size < input.size(); ++size) {
+    EXPECT_FALSE(scanner.HasWhole(2, input.substr(0, size))) << size;
+  }
+  EXPECT_TRUE(scanner.HasWhole(2, input));
+  EXPECT_TRUE(RespScanner().HasWhole(2, "nonsense\r\n"));
+}
+
 }  // namespace
 }  // namespace gimbal

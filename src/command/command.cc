@@ -167,6 +167,10 @@ MeteredRun RunMetered(WorkMeter& meter, WorkBudget budget, const Reply& reply, R
       ReplyTryAgain(own, "too many replies are unread");
       return {meter.used()};
     }
+    if (budget.small_only) {
+      own.Error("LARGE the request needs more than this connection allows");
+      return {std::min(meter.used(), budget.time)};
+    }
     if (budget.time < kRequestWorkMax) return {std::min(meter.used(), budget.time), true};
     if (!exhausted.reply_too_large) {
       own.Error(kTooMuchWork);

@@ -36,6 +36,8 @@ struct ClientState {
   bool read_only = false;
   // It has said that it sends no reads to a member that is filling.
   bool skips_filling = false;
+  // It has sent CLIENT CAPA LARGE-APART.
+  bool keeps_large_apart = false;
   // It has sent GIMBAL MULTIPLEX.
   bool multiplexed = false;
   // From GIMBAL DEADLINE, for the writes that follow it.

@@ -259,7 +259,8 @@ constexpr Command kConnection[] = {
     Node("client|setname name", 3, h::ClientSetName, "Names the connection."),
     Node("client|setinfo LIB-NAME|LIB-VER text", 4, h::ClientSetInfo, "Names the client library."),
     Node("client|capa word [word ...]", -3, h::ClientCapa, "Says what the client can do.",
-         "The only word is SKIP-FILLING: the client reads from complete members during a move."),
+         "SKIP-FILLING: the client reads from complete members during a move. "
+         "LARGE-APART: it sends large requests on another multiplexed connection."),
     Node("client|info", 2, h::ClientInfo, "Describes the connection.", "Has fewer fields."),
 };
 

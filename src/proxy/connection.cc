@@ -92,6 +92,8 @@ bool Connection::FinishTurn(Instant now) {
   return true;
 }
 
+bool Connection::IsBulky() const { return account_.buffered_bytes() > 2 * kIdleBytesMax; }
+
 bool Connection::MayStay() {
   if (account_.admitted()) return true;
   if (!session_->Authenticated() || (stream_.tls() != nullptr && !stream_.tls()->Established())) {

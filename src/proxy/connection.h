@@ -33,6 +33,8 @@ class Connection final : private Watcher, private Session::Link, private ClientM
 
   // Sends its replies, and goes on with input that had to wait. Returns false when it is over.
   bool FinishTurn(Instant now);
+  // Whether its turn may have hundreds of kilobytes to copy.
+  bool IsBulky() const;
   // It ends at its next turn.
   void TurnAway();
   // It ends as soon as it has answered what it has read.

@@ -34,7 +34,8 @@ Worker::Setup SetupFor(const ProxyOptions& options) {
                .memory_budget = options.memory_bytes},
       .cluster = {.login = options.login,
                   .timeout = options.timeouts.request,
-                  .requests_max = options.memory_bytes / options.threads / kBytesPerRequest},
+                  .requests_max = options.memory_bytes / options.threads / kBytesPerRequest,
+                  .large_apart = true},
       .timeouts = options.timeouts,
       .users = identity.credentials.users.value_or(Users()),
       .workers = options.threads};

@@ -48,6 +48,8 @@ struct RelayedRequest {
   Instant deadline;
   // For a write: later, the cluster may have forgotten that an earlier attempt was applied.
   Instant too_old_at = Instant::max();
+  // The session's time lost to others when this arrived.
+  Duration lost_before{};
   HeldArgs args;
   std::string reply;
   // What the session has counted for it.

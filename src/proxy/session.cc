@@ -31,6 +31,12 @@ constexpr size_t kSmallBytesMax = 4 * kKiB;
 // turned away.
 constexpr size_t kOrphanedBytesMax = 16 * kMiB;
 
+// Once the library has this many requests, a connection may have only an equal share of them in
+// flight. So this bounds what a request can find ahead of it, unless there are more connections.
+constexpr size_t kSharedRequestsMax = 2048;
+// The replies that a connection has asked for may be expected to take this much.
+constexpr size_t kExpectedBytesMax = 4 * kMiB;
+
 // After this much work on one connection, the others have their turn.
 constexpr Duration kTurnWorkMax = 200us;
 constexpr Duration kWorkPerRequest = 300ns;
@@ -103,16 +109,7 @@ size_t Session::Receive(std::string_view input) {
   const size_t offered = input.size();
   ++round_;
   now_ = services_.clock.Now();
-  if (CanResendFirst()) {
-    // The time that the client took to read is not the cluster's.
-    for (RelayedRequest& request : requests_) {
-      const bool keeps_its_deadline = request.is_read && services_.timeouts.read;
-      if (&request == &requests_.front() || !keeps_its_deadline) {
-        request.deadline = DeadlineFor(request, now_);
-      }
-    }
-    unblocked_.push_back(&requests_.front());
-  }
+  if (CanResendFirst()) ResendFirst();
   Spread();
   auto status = RequestParser::Status::kRequest;
   for (Duration work{}; status == RequestParser::Status::kRequest && Ready() && work < kTurnWorkMax;
@@ -131,6 +128,19 @@ size_t Session::Receive(std::string_view input) {
   stalled_ = !input.empty() && status == RequestParser::Status::kRequest;
   Settle();
   return offered - input.size();
+}
+
+// The requests have waited for their connection's earlier replies, which is not held against them.
+// Their wait for other connections is, so a crowd that asks for too much is refused in time.
+void Session::ResendFirst() {
+  for (RelayedRequest& request : requests_) {
+    const bool keeps_its_deadline = request.is_read && services_.timeouts.read;
+    if (&request == &requests_.front() || !keeps_its_deadline) {
+      request.deadline = DeadlineFor(request, now_) - (lost_to_others_ - request.lost_before);
+    }
+  }
+  requests_.front().state = State::kBlocked;
+  unblocked_.push_front(&requests_.front());
 }
 
 Duration Session::Dispatch(Args args) {
@@ -240,6 +250,7 @@ RelayedRequest& Session::Enqueue(Form form, Args args, bool is_read) {
     request.too_old_at = std::min(
         request.too_old_at, services_.pauses.EarliestArrival(now_) + client::kTimeoutOfARepeatMax);
   }
+  request.lost_before = lost_to_others_;
   request.args.Assign(args);
   return request;
 }
@@ -256,6 +267,14 @@ Instant Session::DeadlineFor(const RelayedRequest& request, Instant now) const {
   return now + (request.is_read ? timeouts.read.value_or(timeouts.request) : timeouts.request);
 }
 
+// Every connection may have one request in flight, so the end of one always lets it go on.
+bool Session::MaySend() const {
+  if (in_flight_ == 0) return true;
+  if (in_flight_ * expected_reply_bytes_ >= kExpectedBytesMax) return false;
+  return services_.cluster.unfinished() < kSharedRequestsMax ||
+         in_flight_ < kSharedRequestsMax / services_.sessions_in_flight;
+}
+
 void Session::Send(RelayedRequest& request) {
   if (now_ >= request.too_old_at) {
     Finish(request, request.round,
@@ -270,7 +289,10 @@ void Session::Send(RelayedRequest& request) {
                               })) {
     request.state = State::kSent;
     request.round = round_;
-    ++in_flight_;
+    if (in_flight_++ == 0) {
+      ++services_.sessions_in_flight;
+      waiting_since_ = now_;
+    }
   } else {
     const std::string_view why = now_ < request.deadline ? "too many requests are waiting" : "";
     Finish(request, request.round, {.outcome = Outcome::kTimedOut, .error = why});
@@ -278,9 +300,12 @@ void Session::Send(RelayedRequest& request) {
 }
 
 void Session::OnResult(RelayedRequest& request, const client::Result& result) {
-  --in_flight_;
+  const auto waiting = static_cast<int64_t>(services_.sessions_in_flight);
+  services_.sessions_in_flight -= --in_flight_ == 0;
   if (link_ == nullptr) return;
+  expected_reply_bytes_ = std::max(ReplyBytesOf(result), expected_reply_bytes_ / 2);
   now_ = services_.clock.Now();
+  lost_to_others_ += (now_ - std::exchange(waiting_since_, now_)) * (waiting - 1) / waiting;
   const uint64_t sent_in_round = request.round;
   for (RelayedRequest* next = &request; next != nullptr;) {
     if (!HasRoomForReply(*next, result)) {
@@ -331,9 +356,11 @@ RelayedRequest* Session::Finish(RelayedRequest& request, uint64_t sent_in_round,
 // Sends the requests that have become free to go, and passes on the replies that are next.
 void Session::Settle() {
   do {
-    // By index, since a request that fails at once unblocks others.
-    for (size_t i = 0; i < unblocked_.size(); ++i) Send(*unblocked_[i]);
-    unblocked_.clear();
+    while (!unblocked_.empty() && MaySend()) {
+      RelayedRequest& request = *unblocked_.front();
+      unblocked_.pop_front();
+      Send(request);
+    }
     bool passed_any = false;
     for (; !requests_.empty() && requests_.front().state == State::kAnswered; passed_any = true) {
       link_->Output() += requests_.front().reply;
@@ -345,7 +372,7 @@ void Session::Settle() {
         --requests_.front().blockers == 0) {
       unblocked_.push_back(&requests_.front());
     }
-  } while (!unblocked_.empty());
+  } while (!unblocked_.empty() && MaySend());
 }
 
 void Session::Recount(RelayedRequest& request) {
@@ -362,6 +389,7 @@ void Session::Close() {
   services_.orphaned_bytes += bytes_;
   // The callbacks that are still to come do not look at their requests.
   std::deque<RelayedRequest>().swap(requests_);
+  unblocked_.clear();
   spread_keys_.Clear();
   order_ = {};
   client_.multi.End();

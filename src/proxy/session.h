@@ -6,7 +6,6 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/latency_counts.h"
 #include "base/time.h"
@@ -47,6 +46,8 @@ struct SessionServices {
   // Of the requests that the library still holds for connections that have closed.
   size_t orphaned_bytes = 0;
   Pauses pauses;
+  // Those that have requests in the library.
+  size_t sessions_in_flight = 0;
 };
 
 // One client's conversation with the proxy. Commands without keys are answered here, by the code
@@ -58,6 +59,8 @@ struct SessionServices {
 // - An MGET that spans slots becomes one GET for each key. All that is read from the connection
 //   together reaches the library before its next Poll(), and so is one batch.
 // - The requests and the replies that it holds are bounded, whatever the client sends or reads.
+// - It gets a fair share of the cluster: a bounded number of bytes in flight, and in a crowd no
+//   more requests than any other. The library keeps large requests out of the way of small ones.
 // - It must not be destroyed while HasRequestsInFlight().
 class Session {
  public:
@@ -112,6 +115,7 @@ class Session {
   Duration RunLocally(const Command& command, Args args);
   void RelayOnKeys(const Route& route, Args args);
   void RelayAlone(Form form, Args args);
+  void ResendFirst();
   void BeginSpreading(Args mget);
   void Spread();
   void Answer(std::string_view reply);
@@ -119,6 +123,7 @@ class Session {
   RelayedRequest& Enqueue(Form form, Args args, bool is_read);
   void Admit(RelayedRequest& request);
   Instant DeadlineFor(const RelayedRequest& request, Instant now) const;
+  bool MaySend() const;
   void Send(RelayedRequest& request);
   void OnResult(RelayedRequest& request, const client::Result& result);
   bool HasRoomForReply(const RelayedRequest& request, const client::Result& result) const;
@@ -141,11 +146,17 @@ class Session {
 
   std::deque<RelayedRequest> requests_;
   KeyOrder order_;
-  // For Settle() to send.
-  std::vector<RelayedRequest*> unblocked_;
+  // For Settle() to send, as far as MaySend() allows.
+  std::deque<RelayedRequest*> unblocked_;
   // The last of `requests_` must run alone.
   bool last_runs_alone_ = false;
   size_t in_flight_ = 0;
+  // Each wait for the cluster is divided equally among the sessions that were waiting. This adds up
+  // the others' parts, as far as `waiting_since_`.
+  Duration lost_to_others_{};
+  Instant waiting_since_;
+  // About the largest of its last few replies. At first it leaves room in flight for one auction.
+  size_t expected_reply_bytes_ = size_t{64} * 1024;
   // The sum of the requests' `bytes`.
   size_t bytes_ = 0;
 

@@ -13,6 +13,9 @@ namespace {
 
 // For a client to take its last replies, after the requests have had their timeout.
 constexpr Duration kLastRepliesTime = 1s;
+// Connections with megabytes to send take turns within this, and all others are served every turn.
+constexpr Duration kBulkyTimePerTurn = 1ms;
+constexpr Duration kInputTimeMin = 200us;
 
 ClusterMap MapOfOneNode(const ServerInfo& self) {
   ClusterMap map;
@@ -56,6 +59,7 @@ void Worker::Stop() {
 // The requests of all connections that are read in one turn leave together, one message a server.
 void Worker::Turn() {
   const uint64_t cluster_changes = cluster_.counters().cluster_changes;
+  const Instant began = loop_.Now();
   cluster_.Poll();
   if (cluster_.counters().cluster_changes != cluster_changes) {
     spdlog::warn("the cluster does not answer, and --servers leads to another; going on with that");
@@ -65,14 +69,25 @@ void Worker::Turn() {
   if (leave_by_) has_left_ = connections_.empty() || loop_.Now() >= *leave_by_;
   sessions_.pauses.NoteRunning(clock_.Now());
   const Duration sleep = std::min(cluster_.NextTimeout(), Pauses::kInterval);
-  loop_.Poll(services_.woken.empty() ? loop_.Now() + sleep : Instant{});
+  const Instant now = loop_.Now();
+  // Input gets as much time as replies took, or large replies would starve it.
+  loop_.Poll(services_.woken.empty() ? now + sleep : Instant{},
+             std::max(kInputTimeMin, now - began));
 }
 
 void Worker::FinishConnectionsTurns() {
   const Instant now = loop_.Now();
   while (Connection* stranger = services_.strangers.NextUnwelcome(now)) stranger->TurnAway();
   finishing_.swap(services_.woken);
+  ptrdiff_t put_off = 0;
+  bool served_a_bulky_one = false;
   for (Connection* connection : finishing_) {
+    if (connection->IsBulky() && std::exchange(served_a_bulky_one, true) &&
+        loop_.Now() > now + kBulkyTimePerTurn) {
+      // It is ahead of those that have just had their turn.
+      services_.woken.insert(services_.woken.begin() + put_off++, connection);
+      continue;
+    }
     if (connection->FinishTurn(now)) continue;
     orphans_.push_back(connection->TakeSession());
     connections_.erase(connection);

@@ -50,6 +50,13 @@ bool HasLostItsLog(const ClusterMap& map, const Tablet& tablet, Slot slot) {
          });
 }
 
+WorkBudget Small(WorkBudget budget) {
+  constexpr size_t kSmallReplyBytesMax = size_t{64} * 1024;
+  budget.reply_bytes = std::min(budget.reply_bytes, kSmallReplyBytesMax);
+  budget.small_only = true;
+  return budget;
+}
+
 }  // namespace
 
 Executor::Result Executor::ReplyOverloaded(Reply& reply) {
@@ -92,7 +99,8 @@ bool Executor::Execute(const Call& call, Args args, View view, const WorkBudget&
   const SlotState& state = tablets_.slots()[slot];
   Reply reply(out, call.protocol);
   transaction_.Begin(*state.replica, slot, *state.copy, view);
-  const MeteredRun run = Commands::RunOnSlot(call.route, args, transaction_, reply, budget);
+  const MeteredRun run = Commands::RunOnSlot(call.route, args, transaction_, reply,
+                                             call.small_only ? Small(budget) : budget);
   work_ += run.work;
   return !run.stopped;
 }

@@ -53,7 +53,7 @@ void Multiplexer::Dispatch(Args args, ClientState& client) {
   AppendNumber(number, out);
   Reply reply(out, client.protocol);
   const Call call{services_.commands.Resolve(args, client, reply), client.protocol,
-                  client.read_only, client.skips_filling};
+                  client.read_only, client.skips_filling, client.keeps_large_apart};
   if (call.route.command == nullptr) {
     // Resolve() has written the error.
   } else if (!IsAllowed(call.route)) {

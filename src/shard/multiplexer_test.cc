@@ -39,6 +39,16 @@ TEST_F(ServingTest, MultiplexedRequestsPassThoseThatWait) {
   EXPECT_EQ(client.output, ":0\r\n+OK\r\n");
 }
 
+TEST_F(ServingTest, AConnectionThatKeepsLargeRequestsApartIsToldWhichTheyAre) {
+  ASSERT_EQ(Ask(Encode({"SET", "long", std::string(100'000, 'v')})), "+OK\r\n");
+  Client& client = Connect("CLIENT CAPA LARGE-APART\r\nGIMBAL MULTIPLEX\r\n");
+  client.Send("GET long\r\nGETDEL long\r\nHGETALL h\r\nGET absent\r\n");
+  Turns(10);
+  EXPECT_EQ(Count("-LARGE", client.output), 3);
+  EXPECT_THAT(client.output, HasSubstr(":3\r\n$-1\r\n"));
+  EXPECT_EQ(Ask("STRLEN long\r\n"), ":100000\r\n");
+}
+
 TEST_F(ServingTest, NumberedRepliesComeAfterThoseFromBeforeTheSwitch) {
   Client& client = Connect("SET k v\r\nGIMBAL MULTIPLEX\r\nGET k\r\n");
   EXPECT_EQ(client.output, "");

@@ -41,6 +41,8 @@ struct Call {
   Protocol protocol = Protocol::kResp2;
   bool backups_may_read = false;
   bool skips_filling = false;
+  // It is refused if it turns out to be costly or to have a long reply.
+  bool small_only = false;
 };
 
 struct Request;

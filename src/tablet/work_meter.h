@@ -18,6 +18,8 @@ struct WorkBudget {
   size_t reply_bytes = kReplyBytesMax;
   // That limit is low only until other replies have been sent, so a longer one may be tried again.
   bool is_congested = false;
+  // The client would rather send the request again elsewhere than have it given a larger budget.
+  bool small_only = false;
 };
 
 // Adds up the work of one run of a command, and stops the run when that passes its budget.

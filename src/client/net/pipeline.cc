@@ -23,6 +23,12 @@ constexpr std::string_view kAskForClock = "*2\r\n$6\r\nGIMBAL\r\n$8\r\nDEADLINE\
 // Writes whose deadlines lie this close together share the earliest, and those that come this soon
 // after a question for the clock share its answer.
 constexpr Duration kDeadlineStep = 500ms;
+// A server of an older release ignores the word, and answers large requests as they come.
+constexpr std::string_view kLargeApart =
+    "*3\r\n$6\r\nCLIENT\r\n$4\r\nCAPA\r\n$11\r\nLARGE-APART\r\n";
+
+// A server may send faster than the client reads, and must not keep it from its other connections.
+constexpr size_t kReadBytesPerPollMax = size_t{1} << 20;
 
 // One large request or reply must not leave its size behind at every connection.
 constexpr size_t kKeptBytesMax = size_t{256} * 1024;
@@ -53,11 +59,13 @@ ssize_t Receive(int socket, std::span<char> buffer, Duration& age) {
 
 }  // namespace
 
-Pipeline::Pipeline(Reactor& reactor, Remote& remote, size_t index)
+Pipeline::Pipeline(Reactor& reactor, Remote& remote, size_t index, Takes takes)
     : reactor_(reactor),
       remote_(remote),
       index_(index),
-      window_opens_(reactor, [this] { FlushSoon(); }) {}
+      takes_(takes),
+      window_opens_(reactor, [this] { FlushSoon(); }),
+      input_left_(reactor, [this] { OnReady(EPOLLIN); }) {}
 
 Pipeline::~Pipeline() {
   if (socket_ >= 0) close(socket_);
@@ -72,6 +80,7 @@ void Pipeline::Open() {
     AppendCommand({"GIMBAL", "CLUSTER", std::to_string(remote_.cluster())}, demand);
     Queue(nullptr, Kind::kCluster, demand, now);
   }
+  if (takes_ == Takes::kSmall) SendAside(kLargeApart, now);
   if (remote_.IsWholeServer()) Queue(nullptr, Kind::kMultiplex, kMultiplex, now);
   if (remote_.sets_deadlines()) AskForClock(now);
   FlushSoon();
@@ -88,7 +97,9 @@ void Pipeline::Abandon() {
 void Pipeline::Send(Request& request, Instant now) {
   Open();
   if (!request.IsWrite() || !remote_.sets_deadlines() || lacks_clock_) {
-    return Queue(&request, request.IsRead() ? Kind::kRead : Kind::kOther, request.encoded, now);
+    const bool is_timed = request.IsRead() && takes_ != Takes::kLarge;
+    if (is_timed) remote_.speed().NoteReadSent(now);
+    return Queue(&request, is_timed ? Kind::kRead : Kind::kOther, request.encoded, now);
   }
   if (clock_.IsFresh(now)) return QueueWrite(request, now);
   if (!clock_asked_ || now - *clock_asked_ > kDeadlineStep) AskForClock(now);
@@ -193,16 +204,17 @@ bool Pipeline::Write() {
   if (tls_ != nullptr && !tls_->Encrypt(output_, encrypted_)) return false;
   std::string& bytes = tls_ == nullptr ? output_ : encrypted_;
   if (bytes.empty()) return true;
-  const ssize_t size = send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  const ssize_t size = send(socket_, &bytes[bytes_sent_], bytes.size() - bytes_sent_, MSG_NOSIGNAL);
   if (size < 0) return errno == EAGAIN;
   wrote_ |= tls_ == nullptr || tls_->Established();
-  bytes.erase(0, static_cast<size_t>(size));
+  bytes_sent_ += static_cast<size_t>(size);
+  if (bytes_sent_ >= bytes.size() / 2) bytes.erase(0, std::exchange(bytes_sent_, 0));
   return true;
 }
 
 bool Pipeline::Read(bool until_closed) {
   const std::span<char> buffer = reactor_.read_buffer();
-  while (true) {
+  for (size_t total = 0; until_closed || total < kReadBytesPerPollMax; total += buffer.size()) {
     Duration age{};
     const ssize_t size = remote_.is_timed() ? Receive(socket_, buffer, age)
                                             : recv(socket_, buffer.data(), buffer.size(), 0);
@@ -211,6 +223,8 @@ bool Pipeline::Read(bool until_closed) {
     // A short read emptied the socket, which saves the call that would only say so.
     if (static_cast<size_t>(size) < buffer.size() && !until_closed) return true;
   }
+  input_left_.SetNoLaterThan(Reactor::Now());
+  return true;
 }
 
 bool Pipeline::Take(std::string_view input, Duration age) {
@@ -225,6 +239,8 @@ bool Pipeline::Take(std::string_view input, Duration age) {
     partial_reply_ += input;
   }
   input = partial_reply_;
+  if (!scanner_.HasWhole(first_number_ ? 2 : 1, input)) return true;
+  scanner_ = {};
   if (!Deliver(input, age)) return false;
   partial_reply_.erase(0, partial_reply_.size() - input.size());
   ReleaseIfLarge(partial_reply_);
@@ -251,7 +267,7 @@ bool Pipeline::Deliver(std::string_view& input, Duration age) {
     OnAnswered(index, now);
   }
   if (timed_sent) remote_.speed().NoteRoundTrip(std::max(now - age - *timed_sent, 0ns), now);
-  remote_.speed().NoteWaitingSince(WaitingSince());
+  if (takes_ != Takes::kLarge) remote_.speed().NoteWaitingSince(WaitingSince());
   return true;
 }
 
@@ -319,8 +335,10 @@ void Pipeline::Reset() {
   output_.clear();
   encrypted_.clear();
   partial_reply_.clear();
+  scanner_ = {};
+  input_left_.Cancel();
   first_number_.reset();
-  gathered_count_ = unanswered_ = overtaken_ = 0;
+  gathered_count_ = unanswered_ = overtaken_ = bytes_sent_ = 0;
   reads_queued_ = reads_released_ = reads_passed_ = 0;
 }
 

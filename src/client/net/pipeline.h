@@ -29,7 +29,10 @@ namespace gimbal::client {
 // server's clock, and waits here if that clock must be read first.
 class Pipeline final : Reactor::Socket {
  public:
-  Pipeline(Reactor& reactor, Remote& remote, size_t index);
+  // See Options::large_apart. Large requests say nothing of the server's speed either.
+  enum class Takes : uint8_t { kAll, kSmall, kLarge };
+
+  Pipeline(Reactor& reactor, Remote& remote, size_t index, Takes takes);
   Pipeline(const Pipeline&) = delete;
   ~Pipeline();
 
@@ -91,6 +94,7 @@ class Pipeline final : Reactor::Socket {
   Reactor& reactor_;
   Remote& remote_;
   const size_t index_;
+  const Takes takes_;
   int socket_ = -1;
   bool opened_ = false;
   bool wrote_ = false;
@@ -106,14 +110,18 @@ class Pipeline final : Reactor::Socket {
   // The deadline that the server was given last, on its clock.
   std::optional<int64_t> deadline_ms_;
   std::deque<HeldWrite> held_;
+  Reactor::Alarm input_left_;
   // The last `gathered_count_` of `awaited_`, which are not yet in `output_`.
   std::string gathered_;
   size_t gathered_count_ = 0;
   std::string output_;
   std::string encrypted_;
+  // Of `output_`, or with TLS of `encrypted_`.
+  size_t bytes_sent_ = 0;
   std::string partial_reply_;
   // What the server said if it is not of the client's cluster.
   std::string refusal_;
+  RespScanner scanner_;
   RespValue reply_;
   // From the oldest that is unanswered, in the order sent.
   std::deque<Attempt> awaited_;

@@ -69,6 +69,7 @@ Remote::Remote(Reactor& reactor, const RemoteSettings& settings, Resolver& resol
       look_up_alarm_(reactor,
                      [this] {
                        for (const auto& pipeline : pipelines_) pipeline->FlushSoon();
+                       if (large_ != nullptr) large_->FlushSoon();
                      }),
       opening_(reactor, [this] { OpenNext(); }),
       closing_(reactor,
@@ -87,14 +88,16 @@ void Remote::SetServer(Remote& server) {
 
 void Remote::Open() {
   if (!pipelines_.empty()) return;
+  const auto takes = KeepsLargeApart() ? Pipeline::Takes::kSmall : Pipeline::Takes::kAll;
   for (size_t i = 0; i < (IsSeed() ? 1 : std::max<size_t>(settings_.connections, 1)); ++i) {
-    pipelines_.push_back(std::make_unique<Pipeline>(reactor_, *this, i));
+    pipelines_.push_back(std::make_unique<Pipeline>(reactor_, *this, i, takes));
   }
   OpenNext();
 }
 
 void Remote::AbandonConnections() {
   for (const auto& pipeline : pipelines_) pipeline->Abandon();
+  if (large_ != nullptr) large_->Abandon();
 }
 
 void Remote::OpenNext() {
@@ -105,13 +108,24 @@ void Remote::OpenNext() {
 bool Remote::Send(Request& request, bool asking, Instant now) {
   if (now < down_until_) return false;
   Open();
-  const bool same_batch = std::exchange(batch_, request.batch) == request.batch;
-  Pipeline& pipeline = same_batch ? *pipelines_[current_] : PickLeastStuck();
+  Pipeline& pipeline = PipelineFor(request);
   if (pipeline.depth() >= kPipelineDepthMax) return false;
   if (asking) pipeline.SendAside(kAsking, now);
   pipeline.Send(request, now);
-  if (request.IsRead()) speed_.NoteReadSent(now);
   return true;
+}
+
+Pipeline& Remote::PipelineFor(const Request& request) {
+  if (request.is_large && KeepsLargeApart()) {
+    // Its index gives it the next of the server's threads.
+    if (large_ == nullptr) {
+      large_ =
+          std::make_unique<Pipeline>(reactor_, *this, pipelines_.size(), Pipeline::Takes::kLarge);
+    }
+    return *large_;
+  }
+  const bool same_batch = std::exchange(batch_, request.batch) == request.batch;
+  return same_batch ? *pipelines_[current_] : PickLeastStuck();
 }
 
 void Remote::Probe(Instant now) {

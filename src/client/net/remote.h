@@ -29,6 +29,8 @@ struct RemoteSettings {
   bool gathers = false;
   // See Pipeline.
   bool sets_deadlines = false;
+  // See Options.
+  bool large_apart = false;
 };
 
 // Somewhere that a client sends requests, with its connections and its speed. It is either one
@@ -95,6 +97,8 @@ class Remote {
   const std::string& refusal() const { return refusal_; }
 
  private:
+  bool KeepsLargeApart() const { return settings_.large_apart && IsWholeServer(); }
+  Pipeline& PipelineFor(const Request& request);
   Pipeline& PickLeastStuck();
   void OpenNext();
 
@@ -111,6 +115,8 @@ class Remote {
   Resolver& resolver_;
   const Place place_;
   std::vector<std::unique_ptr<Pipeline>> pipelines_;
+  // For large requests; it is made for the first of them.
+  std::unique_ptr<Pipeline> large_;
   size_t current_ = 0;
   uint64_t batch_ = 0;
   size_t opened_ = 0;

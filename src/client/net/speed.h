@@ -47,6 +47,7 @@ class Speed {
     if (probing_) return false;
     return Silence(now) > usual || (round_trip_ > usual / 2 && now - measured_at_ > interval);
   }
+  bool probing() const { return probing_; }
   void NoteProbeSent(Instant now) {
     probing_ = true;
     waiting_since_ = std::min(waiting_since_, now);

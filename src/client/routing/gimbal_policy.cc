@@ -18,6 +18,8 @@ namespace {
 // A write that takes this long may be at an owner that has been replaced.
 constexpr Duration kWritePatience = 20ms;
 constexpr Duration kPatienceMax = 50ms;
+// Several times the longest request that a ping may wait behind.
+constexpr Duration kSilenceMaxForLargeReads = 200ms;
 constexpr Duration kBackoffFirst = 1ms;
 constexpr Duration kBackoffMax = 20ms;
 // Reading from a backup a little longer than needed costs less than thousands of clients polling.
@@ -36,6 +38,7 @@ class GimbalPolicy final : public RoutingPolicy {
   GimbalPolicy(const Reactor& reactor, const Options& options)
       : reactor_(reactor),
         gather_(options.gather),
+        large_apart_(options.large_apart),
         hedging_(options.hedge_share),
         chooser_(std::random_device()()) {
     random_.seed(std::random_device()());
@@ -49,6 +52,7 @@ class GimbalPolicy final : public RoutingPolicy {
     settings.is_timed = true;
     settings.gathers = gather_;
     settings.sets_deadlines = true;
+    settings.large_apart = large_apart_;
   }
 
   void Prepare(const Operation& operation, const SlotRoutes& routes, Request& request) override {
@@ -85,6 +89,7 @@ class GimbalPolicy final : public RoutingPolicy {
 
   Remote* Choose(const Request& request, std::span<RouteMember> route, Instant now) override {
     if (!request.IsRead()) return OwnerUnlessAwaited(request, route);
+    if (request.is_large && AwaitsALiveServer(request, now)) return nullptr;
     const RouteMember* reader = BestReader(request, route, now);
     if (reader == nullptr) return nullptr;
     Remote* remote = reader->RemoteFor(request);
@@ -126,7 +131,8 @@ class GimbalPolicy final : public RoutingPolicy {
 
   Duration Patience(const Request& request) const override {
     const int doublings = std::max(request.progress.times_late - kPromptLooks, 0);
-    return Doubled(request.IsRead() ? hedging_.delay() : kWritePatience, doublings, kPatienceMax);
+    const bool is_quick = request.IsRead() && !request.is_large;
+    return Doubled(is_quick ? hedging_.delay() : kWritePatience, doublings, kPatienceMax);
   }
 
   Duration Backoff(const Request& request, Duration hint) override {
@@ -143,6 +149,15 @@ class GimbalPolicy final : public RoutingPolicy {
   Duration Usual() const { return std::max(hedging_.delay(), kUsualRoundTripMin); }
   Duration Expected(Remote& remote) const { return remote.speed().Expected(reactor_.polled_at()); }
   bool IsSlow(Remote& remote) const { return CopyChooser::IsSlow(Expected(remote), Usual()); }
+
+  // A large read is expected to be late, and is too costly to repeat for that. So its server is
+  // pinged, and is left only if it does not answer that either.
+  static bool AwaitsALiveServer(const Request& read, Instant now) {
+    return std::ranges::any_of(read.awaited, [&](Remote* asked) {
+      if (!asked->speed().probing()) asked->Probe(now);
+      return !asked->Unresponsive(now, kSilenceMaxForLargeReads);
+    });
+  }
 
   // Gives the chooser the members that the read may go to, and pings those that are in doubt.
   void AddRead(const Request& read, std::span<const RouteMember> route, Instant now) {
@@ -186,6 +201,7 @@ class GimbalPolicy final : public RoutingPolicy {
 
   const Reactor& reactor_;
   bool gather_;
+  bool large_apart_;
   Hedging hedging_;
   CopyChooser chooser_;
   Duration probe_interval_{};

@@ -31,6 +31,8 @@ constexpr int kRetriesBeforeReconnecting = 8;
 constexpr Duration kMapPoll = 1ms;
 // A request's buffer is kept for the next one, unless it is this large.
 constexpr size_t kKeptBytesMax = 16 * 1024;
+// See Options::large_apart.
+constexpr size_t kSmallRequestBytesMax = 64 * 1024;
 
 constexpr std::string_view kTooLarge =
     "ERR request too large: it may have 8 MiB in 65536 arguments";
@@ -110,6 +112,7 @@ Request& Router::Start(const Operation& operation, Instant now) {
   request.progress = {};
   request.encoded.clear();
   if (operation.verb != Verb::kLoadMap) policy_->Prepare(operation, routes_, request);
+  request.is_large = options_.large_apart && request.encoded.size() > kSmallRequestBytesMax;
   return request;
 }
 
@@ -161,7 +164,7 @@ void Router::OnAlarm(Request& request) {
 }
 
 void Router::OnReply(Request& request, Remote& from, const RespValue& reply, Duration round_trip) {
-  if (request.IsRead()) policy_->OnReadAnswered(round_trip);
+  if (request.IsRead() && !request.is_large) policy_->OnReadAnswered(round_trip);
   if (from.IsSeed() && (ready() || reply.type == RespValue::Type::kArray)) from.CloseIdleSoon();
   if (!StillWanted(request, from)) return;
   if (reply.type == RespValue::Type::kError && HandleError(request, from, reply.text)) return;
@@ -189,6 +192,12 @@ bool Router::HandleError(Request& request, Remote& from, std::string_view error)
   }
   if (request.DropNameAfter(error)) {
     request.alarm.Set(Reactor::Now());
+    return true;
+  }
+  // Several servers may have been asked before it was known to be large.
+  if (code == "LARGE" && options_.large_apart) {
+    request.is_large = true;
+    if (request.awaited.empty()) request.alarm.Set(Reactor::Now());
     return true;
   }
   // Redis says CLUSTERDOWN during a failover, and LOADING while a replica starts.

@@ -179,6 +179,7 @@ void ClientSetInfo(NodeCall& call) {
 void ClientCapa(NodeCall& call) {
   for (size_t i = 2; i < call.args.size(); ++i) {
     call.client.skips_filling |= IsWord(call.args[i], "skip-filling");
+    call.client.keeps_large_apart |= IsWord(call.args[i], "large-apart");
   }
   call.reply.Ok();
 }

@@ -53,6 +53,10 @@ struct Options {
   // While a server has a queue, requests for it wait for its last answers and then leave in one
   // packet. Only with Gimbal's policy.
   bool gather = true;
+  // Requests that are large, costly or have long replies go to each server on a second connection,
+  // so that they hold up no others. It costs each long reply a round trip, in which the server says
+  // that it is large. Only with Gimbal's policy.
+  bool large_apart = false;
 };
 
 enum class Outcome : uint8_t {
