@@ -54,6 +54,21 @@ TEST_F(ClientTest, ReadsFromCompleteBackupsWhileTheOwnerFillsAndThenReturnsToIt)
   RunUntil([&] { return Get(std::to_string(++key)) == "0"; });
 }
 
+TEST_F(ClientTest, WritesThatWereGivenUpDoNotPileUpForAServerThatReadsNothing) {
+  SetMembers({0, 1, 2});
+  Connect({.timeout = 5ms});
+  RunUntil([&] { return Get() == "0"; });
+  const std::string value(1 << 20, 'v');
+  int perhaps_sent = 0;
+  for (int i = 0; i < 60; ++i) {
+    ASSERT_TRUE(client_->Set("k", value, Keep()));
+    while (!answer_) client_->Poll(1ms);
+    perhaps_sent += answer_->outcome == Outcome::kUncertain;
+  }
+  // The kernel takes some megabytes too.
+  EXPECT_LT(perhaps_sent, 40);
+}
+
 TEST_F(ClientTest, ASlowLookUpOfANameHoldsUpOnlyTheRequestsForThatHost) {
   SetStockOwner(0);
   Connect({.policy = Policy::kStock, .timeout = 30s});

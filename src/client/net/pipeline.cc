@@ -30,6 +30,8 @@ constexpr std::string_view kLargeApart =
 // A server may send faster than the client reads, and must not keep it from its other connections.
 constexpr size_t kReadBytesPerPollMax = size_t{1} << 20;
 
+constexpr size_t kCloggedBytes = size_t{4} << 20;
+
 // One large request or reply must not leave its size behind at every connection.
 constexpr size_t kKeptBytesMax = size_t{256} * 1024;
 
@@ -92,6 +94,13 @@ void Pipeline::CloseIfIdle() {
 
 void Pipeline::Abandon() {
   if (opened_) Fail();
+}
+
+bool Pipeline::IsClogged() const {
+  const size_t unsent = gathered_.size() + output_.size() + encrypted_.size() - bytes_sent_;
+  if (unsent < kCloggedBytes || awaited_.empty()) return false;
+  const Request* oldest = awaited_.front().request;
+  return oldest == nullptr || oldest->progress.finished;
 }
 
 void Pipeline::Send(Request& request, Instant now) {

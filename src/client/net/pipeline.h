@@ -47,6 +47,9 @@ class Pipeline final : Reactor::Socket {
   void SendPing(Instant now);
   void FlushSoon();
 
+  // Whether megabytes are unsent behind a command that nobody waits for any more. The bytes of such
+  // commands cannot be taken back, so on a slow link they would pile up without end.
+  bool IsClogged() const;
   size_t depth() const { return unanswered_ + held_.size(); }
   // When the oldest unanswered command was sent; the end of time if there is none.
   Instant busy_since() const { return awaited_.empty() ? Instant::max() : awaited_.front().sent; }

@@ -109,7 +109,7 @@ bool Remote::Send(Request& request, bool asking, Instant now) {
   if (now < down_until_) return false;
   Open();
   Pipeline& pipeline = PipelineFor(request);
-  if (pipeline.depth() >= kPipelineDepthMax) return false;
+  if (pipeline.depth() >= kPipelineDepthMax || pipeline.IsClogged()) return false;
   if (asking) pipeline.SendAside(kAsking, now);
   pipeline.Send(request, now);
   return true;
