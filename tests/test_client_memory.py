@@ -70,6 +70,17 @@ def test_a_full_server_stays_within_its_memory_and_serves_the_innocent(new_clust
     assert metric(cluster, server, "clients_evicted_total") > 0
 
 
+@pytest.mark.parametrize("through", ["server", "proxy"])
+def test_a_pipeline_that_is_sent_whole_is_answered_if_it_fits_and_closed_if_not(new_cluster, through):
+    cluster = new_cluster(servers=3, memory="512M", disks=False)
+    client = cluster.connect(cluster.add_proxy().name if through == "proxy" else "s1")
+    word = "v" * 100_000
+    assert client.pipeline([("ECHO", word)] * 800) == [word] * 800
+    with pytest.raises(ConnectionError):
+        for _ in range(10_000):
+            client.send("ECHO", word)
+
+
 def test_an_idle_connection_does_not_keep_the_buffer_of_a_large_request(new_cluster):
     cluster = new_cluster(servers=3)
     server, clients = cluster["s1"], [cluster.connect("s1") for _ in range(30)]

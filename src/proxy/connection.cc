@@ -11,9 +11,6 @@ namespace {
 
 // Several auctions. The rest of one large request may come in larger pieces.
 constexpr size_t kReadBytes = 16 * kKiB;
-// Some clients send a whole pipeline before they read any reply, and would wait for the proxy while
-// it waits for them. This much of such a pipeline is set aside.
-constexpr size_t kReadAheadBytesMax = 32 * kMiB;
 // Enough to keep the output buffer of an auction for the next one.
 constexpr size_t kSpareBytes = 32 * kKiB;
 constexpr size_t kIdleBytesMax = 128 * kKiB;
@@ -68,9 +65,9 @@ void Connection::Resume() {
   }
 }
 
-bool Connection::ShouldReadAhead() const {
-  return stream_.Blocked() && stream_.BytesAhead() < kReadAheadBytesMax;
-}
+// Some clients send a whole pipeline before they read any reply, and would wait for the proxy while
+// it waits for them. Such a pipeline is set aside, within the clients' budget of memory.
+bool Connection::ShouldReadAhead() const { return stream_.Blocked(); }
 
 bool Connection::FinishTurn(Instant now) {
   if (broken_ || !stream_.Flush() || !MayStay()) return false;

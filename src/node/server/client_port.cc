@@ -18,11 +18,6 @@ constexpr size_t kReadBytesMax = size_t{16} * 1024;
 constexpr size_t kLoneRequestBytesMax = 256;
 constexpr size_t kGatheredMax = 16;
 
-// Some clients send a whole pipeline before they read any reply, and would wait for us while we
-// wait for them. Up to this much of it is set aside unparsed, which is cheaper than keeping its
-// replies.
-constexpr size_t kReadAheadBytesMax = size_t{32} * 1024 * 1024;
-
 // A connection that falls idle with more than this gives it back at once, since only a large
 // request leaves so much behind.
 constexpr size_t kIdleBytesMax = size_t{64} * 1024;
@@ -175,9 +170,10 @@ class ClientPort::Connection final : private Watcher,
     input_.ended = !stream_.Read(consume, bytes_max);
   }
 
-  bool ShouldReadAhead() const {
-    return stream_.Blocked() && !input_.ends_ahead && stream_.BytesAhead() < kReadAheadBytesMax;
-  }
+  // Some clients send a whole pipeline before they read any reply, and would wait for us while we
+  // wait for them. It is set aside unparsed, which is cheaper than keeping its replies. Only the
+  // clients' budget of memory limits that, since that ends the connection instead of hanging it.
+  bool ShouldReadAhead() const { return stream_.Blocked() && !input_.ends_ahead; }
 
   size_t ReceiveOrGather(std::string_view input) {
     if (input.size() > kLoneRequestBytesMax || stream_.BytesAhead() > 0) return Receive(input);
