@@ -236,7 +236,8 @@ Route Commands::Resolve(Args& args, ClientState& client, Reply& reply) {
   } else if (route.command->on_node == handlers::GimbalDeadline) {
     // It applies to the very next request, so it must be neither held nor turned away.
     WorkMeter meter;
-    NodeCall call{args, node_, users_, client, *map_replies_, slow_log_, sweep_guard_, meter, reply};
+    NodeCall call{args,      node_,        users_, client, *map_replies_,
+                  slow_log_, sweep_guard_, meter,  reply};
     handlers::GimbalDeadline(call);
     return {};
   }
