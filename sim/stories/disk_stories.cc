@@ -2,49 +2,14 @@
 
 #include <map>
 
-#include "sim/stories/stories.h"
+#include "sim/stories/disk_steps.h"
 
 namespace gimbal::sim {
 namespace {
 
-constexpr Shape kTight{.memory_budget = 16 << 20};
-
-void SetHealthOfEveryDisk(Story& s, FakeFolder::Health health) {
-  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
-    SetHealth(s.cluster.disk(server), health);
-  }
-}
-
 void SetHealthOfMembersDisks(Story& s, FakeFolder::Health health) {
   for (const NodeId member : s.tablet().members)
     SetHealth(s.cluster.disk(NumberOf(member)), health);
-}
-
-void CrashEveryServer(Story& s) {
-  s.losses = Losses::kBeyondPromise;
-  s.faults.CrashEveryServer();
-}
-
-void ShutDown(Story& s) {
-  s.losses = Losses::kBeyondPromise;
-  s.Await("a shutdown", [&] {
-    return s.Insist([](Admin& admin, Admin::Done done) { admin.ShutDown(false, done); }).ok();
-  });
-  s.StopEveryServer();
-}
-
-// A loss of power takes the last moments' writes, so the history must have none.
-void LetTheDisksCatchUp(Story& s) {
-  s.traffic.Hush();
-  s.RunFor(2s);
-}
-
-void Recover(Story& s) {
-  s.faults.EndAll();
-  s.RunFor(kRecoveryBound);
-  s.Recover();
-  s.Await("a map", [&] { return s.cluster.IsRunning(s.tablet().Owner()); });
-  s.AwaitSettled();
 }
 
 void AShutdownLosesNothing(Story& s) {
@@ -223,117 +188,6 @@ void AKeyRewrittenDuringAFillOutlivesALossOfPower(Story& s) {
   s.See("GET k", "value");
 }
 
-void TheMapIsRebuiltFromTheDisks(Story& s) {
-  const int64_t version = IntegerIn(s.Do("SETV k kept"));
-  LetTheDisksCatchUp(s);
-  CrashEveryServer(s);
-  s.faults.CrashEveryCoordinator();
-  s.RunFor(20ms);
-  s.cluster.etcd().values.clear();
-  Recover(s);
-  s.Saw("coordinator.rebuilt_the_map");
-  s.See("GET k", "kept");
-  Expect(IntegerIn(s.Do("SETV k new")) > version, "a version fell");
-}
-
-void EmptyEtcd(Story& s) {
-  s.faults.CrashEveryCoordinator();
-  s.RunFor(20ms);
-  s.cluster.etcd().values.clear();
-}
-
-// Only the owner, which crashes, knows that the write has committed.
-void ARebuiltMapKeepsPendingEntries(Story& s) {
-  s.See("SET k old", "+OK");
-  LetTheDisksCatchUp(s);
-  s.losses = Losses::kBeyondPromise;
-  EmptyEtcd(s);
-  const Nodes members = s.tablet().members;
-  SetHealth(s.cluster.disk(NumberOf(members[0])), FakeFolder::Health::kHung);
-  auto commits = s.Lose<Append>([&](const Envelope& envelope) {
-    const Append& append = *envelope.As<Append>();
-    return envelope.from == members[0] && append.entries.empty();
-  });
-  s.See(s.BeginAt(members[0], "SET k acknowledged"), "+OK");
-  s.Crash(members[0]);
-  s.StopEveryServer();
-  commits.Lift();
-  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
-  Recover(s);
-  s.See("GET k", "acknowledged");
-}
-
-// Were the backup that has the write to apply it, it would differ from the one that does not.
-void ARebuiltMapDropsWhatOnlyOneBackupHas(Story& s) {
-  s.See("SET k old", "+OK");
-  LetTheDisksCatchUp(s);
-  s.losses = Losses::kBeyondPromise;
-  EmptyEtcd(s);
-  const Nodes members = s.tablet().members;
-  auto appends = s.Lose<Append>(To(members[1]));
-  s.SeeWaiting(s.BeginAt(members[0], "SET k unacknowledged"));
-  s.StopEveryServer();
-  appends.Lift();
-  Recover(s);
-  s.See("GET k", "old");
-}
-
-// With another number the keys would have another order, so each slot would have to be copied, and
-// the cursor of a backup would skip keys.
-void ARebuiltMapKeepsTheClustersNumber(Story& s) {
-  const std::string value(20'000, 'v');
-  const size_t count = kTight.memory_budget * 6 / 10 / value.size();
-  const auto key = [](size_t i) { return KeyIn(Story::kSlot, std::to_string(i)); };
-  for (size_t i = 0; i < count; ++i) s.See(s.console.Send({"SET", key(i), value}), "+OK");
-  const auto before = s.cluster.SharedMap();
-  LetTheDisksCatchUp(s);
-  ShutDown(s);
-  EmptyEtcd(s);
-  Recover(s);
-  for (size_t i = 0; i < count; ++i) s.See(s.console.Send({"GET", key(i)}), value);
-  Expect(s.cluster.map().cluster() == before->cluster(), "the cluster has another number");
-  s.faults.CrashEveryCoordinator();
-  s.faults.EndAll();
-  s.MoveTo(NumberOf(s.tablet().members[1]));
-}
-
-// The coordinator changes the old map more often than the forgotten one was changed, before any
-// server is back. The first to return has given the story's slots away.
-void AnOldEtcdIsNoticedHoweverFarItHasCounted(Story& s) {
-  s.See("SET k kept", "+OK");
-  const FakeEtcd::Values old = s.cluster.etcd().values;
-  const MapVersion old_version = s.cluster.map().version();
-  const ServerNumber source = NumberOf(s.tablet().Owner());
-  s.Move({.slots = s.tablet().slots, .to = NameOf(s.Outsider()), .new_backups = true});
-  s.AwaitSettled();
-  s.RunFor(1s);
-  ShutDown(s);
-  const auto newest = s.cluster.SharedMap();
-  s.faults.CrashEveryCoordinator();
-  s.RunFor(20ms);
-  const FakeEtcd::Values right = std::exchange(s.cluster.etcd().values, old);
-  s.cluster.observes_maps = false;
-  s.cluster.StartCoordinator(0);
-  for (MapVersion version = old_version; version <= newest->version(); ++version) {
-    const auto change = [on = version % 2 == 0](Admin& admin, Admin::Done done) {
-      admin.SetBalancer(on, done);
-    };
-    Expect(s.Insist(change).ok(), "the map did not change");
-  }
-  s.cluster.StartServer(source);
-  s.RunFor(kRecoveryBound);
-  Expect(s.cluster.ActiveCoordinator() == nullptr, "a coordinator takes orders with an old map");
-  s.Saw("coordinator.store_behind");
-
-  s.faults.CrashEveryCoordinator();
-  s.StopEveryServer();
-  s.cluster.etcd().values = right;
-  s.cluster.observes_maps = true;
-  s.faults.EndAll();
-  s.AwaitSettled();
-  s.See("GET k", "kept");
-}
-
 // The power goes as soon as a disk that was failing removes a file, and it is the only one left.
 void OldFilesOutliveAFailure(Story& s) {
   s.See("SET k kept", "+OK");
@@ -430,56 +284,6 @@ void AnOldDiskRevivesNothing(Story& s) {
   s.See("GET k", Story::kNil);
 }
 
-// The newcomer is recruited and replaced before it has seen a map, so its first names it as a
-// donor.
-void AnotherClustersDiskIsNoDonor(Story& s) {
-  s.See("SET k ours", "+OK");
-  const ServerNumber newcomer = s.Outsider();
-  s.faults.Crash(s.cluster.server(newcomer));
-  s.AwaitSettled();
-  {
-    World elsewhere(s.world.random.Next(), Verbosity::kSilent);
-    Story other(elsewhere, {.disks = true});
-    other.MoveTo(newcomer);
-    other.AwaitSettled();
-    other.RunFor(1s);
-    s.cluster.disk(newcomer) = other.cluster.disk(newcomer);
-  }
-  auto maps = s.Lose<MapUpdate>([&](const Envelope& envelope) {
-    return !envelope.to.IsCoordinator() && NumberOf(envelope.to) == newcomer;
-  });
-  auto bulk = s.Lose<SlotPull>();
-  s.cluster.StartServer(newcomer);
-  const NodeId node{s.cluster.server(newcomer).info().id, 0};
-  s.Await("the newcomer to join", [&] { return s.cluster.HasEveryServer(); });
-  s.Move({.slots = Story::kSlots, .to = NameOf(newcomer), .new_backups = true});
-  s.Pause(node);
-  s.Await("it to be a donor", [&] { return Includes(s.tablet().donors, node); });
-  maps.Lift();
-  s.faults.EndAll();
-  s.AwaitMark("disk.was_another_clusters");
-  bulk.Lift();
-  s.AwaitSettled();
-  s.See("GET k", "ours");
-}
-
-void AnotherClustersDiskIsSetAside(Story& s) {
-  const ServerNumber owner = NumberOf(s.tablet().Owner());
-  s.faults.Crash(s.cluster.server(owner));
-  {
-    World elsewhere(s.world.random.Next(), Verbosity::kSilent);
-    Story other(elsewhere, {.disks = true});
-    other.See("SET k foreign", "+OK");
-    other.RunFor(1s);
-    s.cluster.disk(owner) = other.cluster.disk(owner);
-  }
-  s.faults.EndAll();
-  s.AwaitSettled();
-  s.MoveTo(owner);
-  s.Saw("disk.was_another_clusters");
-  s.See("GET k", Story::kNil);
-}
-
 }  // namespace
 
 std::vector<Script> DiskStories() {
@@ -496,21 +300,13 @@ std::vector<Script> DiskStories() {
       {"pulled-records-outlive-a-loss-of-power", PulledRecordsOutliveALossOfPower},
       {"a-key-rewritten-during-a-fill-outlives-a-loss-of-power",
        AKeyRewrittenDuringAFillOutlivesALossOfPower},
-      {"the-map-is-rebuilt-from-the-disks", TheMapIsRebuiltFromTheDisks},
-      {"a-rebuilt-map-keeps-pending-entries", ARebuiltMapKeepsPendingEntries},
-      {"a-rebuilt-map-drops-what-only-one-backup-has", ARebuiltMapDropsWhatOnlyOneBackupHas},
-      {"a-rebuilt-map-keeps-the-clusters-number", ARebuiltMapKeepsTheClustersNumber, kTight},
-      {"an-old-etcd-is-noticed-however-far-it-has-counted",
-       AnOldEtcdIsNoticedHoweverFarItHasCounted},
-      {"another-clusters-disk-is-no-donor", AnotherClustersDiskIsNoDonor},
       {"donors-wait-for-the-new-members-disks", DonorsWaitForTheNewMembersDisks},
       {"donors-outwait-hung-disks", DonorsOutwaitTroubledDisks<FakeFolder::Health::kHung>},
       {"donors-outwait-failing-disks", DonorsOutwaitTroubledDisks<FakeFolder::Health::kFailing>},
       {"old-files-outlive-a-failure", OldFilesOutliveAFailure},
       {"a-restart-does-not-make-old-copies-look-fresh", ARestartDoesNotMakeOldCopiesLookFresh},
       {"a-bad-disk-costs-requests-nothing", ABadDiskCostsRequestsNothing},
-      {"an-old-disk-revives-nothing", AnOldDiskRevivesNothing},
-      {"another-clusters-disk-is-set-aside", AnotherClustersDiskIsSetAside}};
+      {"an-old-disk-revives-nothing", AnOldDiskRevivesNothing}};
   for (Script& script : scripts) script.shape.disks = true;
   return scripts;
 }

@@ -22,6 +22,7 @@ std::vector<Script> CompoundStories();
 std::vector<Script> CostStories();
 std::vector<Script> LossStories();
 std::vector<Script> DiskStories();
+std::vector<Script> RebuildStories();
 std::vector<Script> MemoryStories();
 std::vector<Script> RepeatStories();
 std::vector<Script> ReturnStories();
