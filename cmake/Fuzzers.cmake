@@ -1,3 +1,6 @@
+# With it the fuzzers search for new inputs instead of replaying old ones; ten minutes of each found
+# nothing (journal/who-may-connect.md). It is off because it needs Clang; turn it on after changing
+# a parser, as the fuzz preset does.
 option(GIMBAL_FUZZ "Link the fuzzers with libFuzzer; needs Clang" OFF)
 
 # gimbal_fuzzer(NAME libraries...) makes the program NAME_fuzz from NAME_fuzz.cc, and a test that

@@ -1,4 +1,10 @@
+# Sanitizers find memory errors and races. They are off because they slow the program; turn them on
+# for tests, as the asan and tsan presets do. No gain was measured, and the journal has no entry for
+# it.
 set(GIMBAL_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize=")
+# It shows that the simulator notices a broken safety rule: the first hunt had 34 of them, and
+# needed six more stories (journal/what-the-simulator-found.md). It is off because such a program
+# can lose data; turn it on only for that test, as the planted preset does.
 option(GIMBAL_PLANTED_BUGS "Let the simulator switch safety rules off; never for real use" OFF)
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer

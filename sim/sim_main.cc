@@ -95,6 +95,8 @@ int main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   app.add_option("--cases", options.cases, "swarm, large, aimed/, story/, or one from --list")
       ->delimiter(',');
+  // It shows what --cases selects. It is off because nothing then runs; turn it on to find a case's
+  // name. No gain was measured, and the journal has no entry for it.
   app.add_flag("--list", options.list, "Name the chosen cases instead of running them");
   app.add_option("--seed", options.seed, "The first seed");
   app.add_option("--seeds", options.seeds, "How many seeds each swarm runs");

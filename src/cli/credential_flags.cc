@@ -50,6 +50,9 @@ void AlsoFromEnvironment(CLI::Option* option) {
 
 void AddCredentialFlags(CLI::App& app, Credentials& credentials) {
   if (credentials.has_peers) {
+    // This, --token-file and --users-file keep strangers out of the peer, HTTP and client ports.
+    // They are off because the operator must make the secrets; turn them on wherever others can
+    // reach the ports. The gain is not one that is measured. See journal/who-may-connect.md.
     AddSecretFlag(app, "--secret-file", credentials.peer_secret, kSecretBytesMin,
                   "The secret that all servers and coordinators share");
   }
@@ -64,6 +67,9 @@ void AddCredentialFlags(CLI::App& app, Credentials& credentials) {
                                 [&](const std::string& path) { files.tls.ca = path; });
   CLI::Option* key = AddFileFlag(app, "--tls-key", "The key of its certificate",
                                  [&](const std::string& path) { files.tls.key = path; });
+  // TLS keeps passwords and data from those who can read or change the traffic. It is off because
+  // it needs certificates, and took 19 to 21 µs of CPU for an unpipelined key instead of 14 to 15.
+  // Turn it on unless you trust the network. See journal/who-may-connect.md.
   CLI::Option* certificate =
       AddFileFlag(app, "--tls-cert", "Speak only TLS, on every port, with this certificate",
                   [&](const std::string& path) {
@@ -75,6 +81,9 @@ void AddCredentialFlags(CLI::App& app, Credentials& credentials) {
   key->needs(certificate);
 }
 
+// It makes clients log in, and can keep some to reading. It is off because the operator must choose
+// the passwords; turn it on wherever others can reach the client ports. The gain is not one that is
+// measured. See journal/who-may-connect.md.
 void AddUsersFlag(CLI::App& app, Credentials& credentials) {
   AddFileFlag(app, "--users-file", "Lines of NAME read-only|read-write PASSWORD",
               [&credentials](const std::string& path) {

@@ -29,6 +29,8 @@ void OnInterrupt(int /*signal*/) {
 void AdminFlags::AddTo(CLI::App& app) {
   AddAtFlag(app, at);
   AddAdminLoginFlags(app, login);
+  // It gains output that a program can read. It is off because people read text more easily; turn
+  // it on in scripts. No gain was measured, and the journal has no entry for it.
   app.add_flag("--json", json, "Print the result as JSON; progress goes to standard error");
 }
 

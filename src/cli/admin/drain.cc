@@ -55,9 +55,17 @@ absl::Status Run(const Flags& flags) {
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   app.add_option("server", flags->server, "Its name")->required();
+  // It undoes a drain. It is off because it is the command's opposite; turn it on when a server is
+  // to stay after all. No gain was measured, and the journal has no entry for it.
   app.add_flag("--cancel", flags->cancel, "Stop draining, and let it take data again");
+  // It lets a machine go though fewer than three remain. It is off because two machines' crashes
+  // can then lose data; turn it on when a machine is gone for good or must go. No gain was
+  // measured. See journal/bug-copies-shared-a-machine-in-a-healthy-cluster.md.
   app.add_flag("--force", flags->force,
                "Even if copies then share a machine, or the server is down for good");
+  // It frees the caller at once. It is off because exit 0 then does not say that the work is done;
+  // turn it on if you follow `gimbal status` yourself. No gain was measured, and the journal has no
+  // entry for it.
   app.add_flag("--no-wait", flags->no_wait, "Return without waiting for it to be empty");
   flags->AddTo(app);
   app.footer("Example:\n  gimbal drain s3");

@@ -102,6 +102,13 @@ absl::Status Run(const Flags& flags) {
   return absl::AbortedError("the move was overtaken: " + move->at("why").get<std::string>());
 }
 
+// Each of these forces one way. They are off because a move chooses its way from what it measures,
+// and changes it if p99 suffers; a forced one cannot. Turn one on to compare the ways, or when you
+// know better. --through-backups relieved an overloaded source in 0.15 s, where --ownership-first
+// took 18 s (journal/choosing-a-way.md). --copy-first spares stock clients a second hop, and gave
+// 1.1 times the steady p99 instead of 1.8, but relieves the source last
+// (journal/what-scale-broke.md). --ownership-first relieves it first without loading its backups;
+// no gain over the automatic choice was measured.
 void AddWayFlags(CLI::App& app, Way& way) {
   std::vector<CLI::Option*> flags;
   for (const auto& [forced, help] :
@@ -120,10 +127,19 @@ Action Define(CLI::App& app) {
   MoveRequest& request = flags->request;
   AddSlotsArgument(app, request.slots, "Any range; tablets are split as needed")->required();
   app.add_option("--to", request.to, "The server that is to own them")->required();
+  // It takes the range's writes off the old backups too. It is off because it makes three copies
+  // instead of one and needs six servers; turn it on when the backups are loaded as well. That gain
+  // was not measured. See journal/choosing-a-way.md.
   app.add_flag("--new-backups", request.new_backups, "Replace the backups too (needs six servers)");
   AddWayFlags(app, request.way);
+  // A cap leaves the network and the servers more for requests. It is off because it lengthens the
+  // move, and the flow controller sets a pace by itself; set one when a move disturbs the traffic
+  // or shares a link with others. journal/one-flow-controller.md describes it, and records no gain.
   AddSizeFlag(app, "--max-rate", request.rate_max,
               "The most to copy in a second, in all, unless a copy is lost");
+  // It frees the caller at once. It is off because exit 0 then does not say that the work is done;
+  // turn it on if you follow `gimbal status` yourself. No gain was measured, and the journal has no
+  // entry for it.
   app.add_flag("--no-wait", flags->no_wait, "Return without waiting for the data");
   flags->AddTo(app);
   app.footer(
@@ -165,6 +181,9 @@ absl::Status Cancel(const Flags& flags) {
 Action DefineCancel(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   AddIdArgument(app, flags->id);
+  // It frees the caller at once. It is off because exit 0 then does not say that the work is done;
+  // turn it on if you follow `gimbal status` yourself. No gain was measured, and the journal has no
+  // entry for it.
   app.add_flag("--no-wait", flags->no_wait, "Return without waiting for three complete copies");
   flags->AddTo(app);
   app.footer(

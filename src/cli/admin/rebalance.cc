@@ -58,6 +58,8 @@ absl::StatusOr<Json> Rebalance(const Flags& flags) {
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
+  // It shows what would move. It is off because nothing then moves; turn it on to look first. No
+  // gain was measured, and the journal has no entry for it.
   app.add_flag("--dry-run", flags->dry_run, "Only show the first round of moves");
   flags->AddTo(app);
   app.footer(

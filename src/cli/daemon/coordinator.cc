@@ -32,6 +32,10 @@ Action Define(CLI::App& app) {
           ->type_name("FILE");
   certificate->needs(
       app.add_option("--etcd-key", flags->etcd_tls.key, "Its key")->type_name("FILE"));
+  // With 1000, a network that caused a false failover every ten seconds caused none in ten minutes
+  // (journal/what-scale-broke.md). It is off because a crash then cost 1.7 s instead of 0.43, and
+  // the coordinator now waits longer by itself while the network is unsteady
+  // (journal/sitting-out-silences.md). Turn it on if servers are still declared down falsely.
   app.add_option("--grace-ms", flags->grace_ms,
                  "Extra silence to sit out always; 1000 is, anyway, while the network is unsteady")
       ->check(CLI::Range(0, 60'000))

@@ -60,6 +60,9 @@ void AddIdentityFlags(CLI::App& app, Identity& identity) {
       ->capture_default_str()
       ->check(CLI::Range(1, UINT16_MAX).description(""));
   AddCredentialFlags(app, identity.credentials);
+  // It saves setting up credentials. It is off because whoever reaches the ports can then read,
+  // change or destroy everything; turn it on only in a network that you trust. No gain was
+  // measured. See journal/who-may-connect.md.
   app.add_flag("--insecure", identity.insecure, "Listen beyond loopback without credentials");
 }
 

@@ -40,6 +40,9 @@ Action Define(CLI::App& app) {
   AddUsersFlag(app, options->identity.credentials);
   AddEndpointsFlag(app, "--servers", options->servers, "Any servers of the cluster")->required();
   AddLoginFlags(app, options->login, "cluster");
+  // It spares local clients TCP, and lets a file's permissions say who may connect. It is off
+  // because it needs a path; turn it on when the clients are on the proxy's machine. No gain was
+  // measured. See journal/the-proxy.md for the proxy's other costs.
   app.add_option("--socket", options->socket_path, "Also listen on this Unix socket, without TLS")
       ->type_name("PATH");
   app.add_option("--threads", options->threads, "Each has one connection to each server [1]")
@@ -48,6 +51,9 @@ Action Define(CLI::App& app) {
               "About the most that it may take for requests and replies [512M]");
   AddMillisecondsFlag(app, "--timeout-ms", options->timeouts.request,
                       "How long it tries a request before it gives up [3000]");
+  // With it, one slow server does not make a whole MGET late. It is off because reads then fail
+  // that would have been answered a little later; turn it on where a late answer is worthless, as
+  // in an auction. No gain was measured, and the journal has no entry for it.
   AddMillisecondsFlag(app, "--read-deadline-ms", options->timeouts.read,
                       "Give up on a read this long after it arrived. In an MGET each late key gets "
                       "a TRYAGAIN element [the timeout]");

@@ -36,10 +36,20 @@ Action Define(CLI::App& app) {
   app.add_option("--threads", options->threads,
                  "Shards, one thread each [half the cores, up to 16]")
       ->check(CLI::Range(1, kThreadsMax));
+  // Pinned shards do not queue for a CPU. Unpinned ones on 10 crowded CPUs queued for up to 18% of
+  // a move, and pinned ones on 32 for none; pinning alone was not measured. It is off because only
+  // the operator knows which CPUs are free; turn it on wherever the server has cores of its own.
+  // See journal/crowded-machines.md.
   AddCpusFlag(app, options->cpus, "Pin the shards to these CPUs, as in 2,3,4,5");
   AddSizeFlag(app, "--memory", options->memory_bytes,
               "The most that it may take; under 2G, allow for a little more [4G]");
+  // With zones, losing a rack takes only one copy. It is off because a server cannot find out where
+  // it stands; set it when machines fail together. No gain was measured, and the journal has no
+  // entry for it.
   app.add_option("--zone", options->zone, "A tablet's copies go to different zones if they can");
+  // With it, data outlives a shutdown and a loss of power. It is off because there is no folder
+  // that suits everyone; turn it on unless the data can be made again. The gain is not one that is
+  // measured; journal/one-stream-on-disk.md has the cost.
   app.add_option("--data-dir", options->data_dir,
                  "Where it keeps its data on disk [only in memory]")
       ->type_name("DIR");

@@ -279,7 +279,12 @@ void AddUpFlags(CLI::App& up, LocalOptions& options) {
             UINT16_MAX);
   add_count("--coordinators", options.coordinators, "Coordinators", 1, kLocalCoordinatorsMax);
   add_count("--etcd-members", options.etcd_members, "Members of etcd", 1, 7);
+  // It keeps this machine's other users out. It is off because every client then needs the
+  // credentials, and TLS took 19 to 21 µs of CPU for an unpipelined key instead of 14 to 15. Turn
+  // it on on a shared machine, or to rehearse a real installation. See journal/who-may-connect.md.
   up.add_flag("--secure", options.secure, "With TLS and credentials, made in DIR/secrets");
+  // It saves the disks' space and work; journal/one-stream-on-disk.md measures what those cost. It
+  // is off because the data then ends with the cluster; turn it on for tests and benchmarks.
   up.add_flag("--no-disk", options.no_disk, "Keep the data only in memory");
 }
 
@@ -291,9 +296,14 @@ Action Define(CLI::App& app) {
   CLI::App* down = app.add_subcommand("down", "Stop it, with its data saved in the folder");
   for (CLI::App* verb : {up, down}) {
     verb->add_option("--dir", flags->dir, "Where its data, logs and pids are kept")->required();
+    // It gains output that a program can read. It is off because people read text more easily; turn
+    // it on in scripts. No gain was measured, and the journal has no entry for it.
     verb->add_flag("--json", flags->json, "Print the result as JSON");
   }
   AddUpFlags(*up, flags->options);
+  // It stops a cluster whose disks fail or that has none. It is off because what is not saved is
+  // then lost; turn it on only to give that data up. No gain was measured. See
+  // journal/bug-local-down-saved-nothing.md.
   down->add_flag("--force", flags->force, "Even if some server cannot save its data");
   up->footer("Example:\n  gimbal local up --dir /tmp/gimbal --servers 6 --memory 512M");
   down->footer("Example:\n  gimbal local down --dir /tmp/gimbal");

@@ -99,6 +99,8 @@ absl::Status ServeFloor(Flags& flags) {
 }
 
 void DefineOutput(CLI::App& app, Flags& flags) {
+  // It gains output that a program can read. It is off because people read text more easily; turn
+  // it on in scripts. No gain was measured, and the journal has no entry for it.
   app.add_flag("--json", flags.json, "Print the summary as JSON");
   app.add_option("--summary", flags.summary_path, "Write that JSON to this file");
   app.add_option("--svg", flags.svg_path, "Draw the timeline in this file");
@@ -126,6 +128,8 @@ Action Define(CLI::App& app) {
   merge->footer("Example:\n  gimbal bench merge first.run second.run --svg timeline.svg");
   floor->footer("Example:\n  gimbal bench floor --port 7100 --threads 2");
 
+  // It makes reads find their keys. It is off because it overwrites them and takes time; turn it on
+  // for the first run on a cluster. No gain was measured, and the journal has no entry for it.
   app.add_flag("--load", flags->load, "First write every key; with --duration 0, do only that");
   DefineOutput(app, *flags);
   flags->plan.Define(app);

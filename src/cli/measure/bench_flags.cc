@@ -55,6 +55,8 @@ void BenchPlanFlags::DefineClient(CLI::App& app) {
   app.add_option("--hedge-share", plan_.client.hedge_share,
                  "The share of reads that Gimbal's client may send twice")
       ->check(kFraction);
+  // It shows what gathering is worth, and gains nothing else, which is why it is off. Turn it on
+  // for that comparison; journal/fuller-packets.md has one.
   app.add_flag("!--no-gather", plan_.client.gather,
                "Keep Gimbal's client from gathering requests for a server that has a queue");
 }
@@ -130,14 +132,23 @@ void BenchPlanFlags::DefineSchedule(CLI::App& app) {
   AddSeconds(app, "--after", schedule.after, "The time measured after each event");
   app.add_option("--settle", schedule.settle, "Instead, measure while this command runs");
   app.add_option("--reset", schedule.reset, "A command to run after that, not measured");
+  // It shortens a run, by an amount that was not measured. It is off because the control shows the
+  // noise: one move's ratio of 7.4 had a control of 6.0. Turn it on when only a move's speed
+  // matters. See journal/measuring-a-ratio-of-tails.md.
   app.add_flag("!--no-control", schedule.control,
                "Do not follow each event with an equal time in which nothing happens");
+  // It lets another program mark the periods. It is off because a run then waits for input; turn it
+  // on when one script drives several generators. No gain was measured, and the journal has no
+  // entry for it.
   app.add_flag(
       "--driven", schedule.driven,
       "Instead of running events, read the name of each period from standard input as it begins");
   AddSeconds(app, "--window", plan_.window, "The timeline's resolution", 0.001);
   app.add_option("--start-at", start_at_,
                  "Unix time at which the warm-up ends, for a run from several machines");
+  // It prevents false reports of wrong values. It is off because it weakens the checks of what is
+  // read; turn it on when others write the same keys. No gain was measured, and the journal has no
+  // entry for it.
   app.add_flag("--other-writers", other_writers_,
                "Other generators write the same keys meanwhile; --start-at implies it");
 }

@@ -149,8 +149,16 @@ void DefineRecording(CLI::App& app, Flags& flags) {
   AddLoginFlags(app, recorder.login);
   AddTimeFlag(app, "--seconds", 1s, recorder.length, "How long; an interrupt ends it early [10]");
   app.add_option("--rate", recorder.rate, "Requests a second")->check(CLI::Range(1.0, 1e6));
+  // It lets the checker run against Redis. It is off because versions and ONCE then go unchecked;
+  // turn it on for a store that lacks them. No gain was measured. See journal/history-checker.md.
   app.add_flag("--plain", workload.plain, "Use only commands that Redis has");
+  // It checks hashes and transactions. It is off because it changes the workload from the commands
+  // that most users send; turn it on if you use them. No gain was measured. See
+  // journal/history-checker.md.
   app.add_flag("--compound", workload.compound, "Use hashes, MULTI and WATCH")->excludes("--plain");
+  // It checks the client library too. It is off because a library's resending hides what the
+  // servers answered; turn it on if your program uses the library. No gain was measured. See
+  // journal/history-checker.md.
   app.add_flag("--library", recorder.through_library,
                "Send everything through the client library, and GETs through its batch read")
       ->excludes("--compound");
@@ -168,10 +176,16 @@ void DefineRecording(CLI::App& app, Flags& flags) {
   app.add_option("--stale-percent", recorder.stale_percent, "Requests routed by an old map");
   app.add_option("--seed", workload.seed, "Of the workload");
   CLI::Option* file = app.add_option("--record", flags.record_to, "Keep the history in this file");
+  // It saves judging a part of a history. It is off because nothing is then checked; turn it on
+  // when several recordings will be judged together. No gain was measured, and the journal has no
+  // entry for it.
   app.add_flag("--no-judge", flags.no_judge, "Only record")->needs(file);
   app.add_option("--prefix", workload.prefix,
                  "Of the keys: never used before, and the same for recorders judged together");
   app.add_option("--recorder", workload.recorder, "A different number for each of those");
+  // It makes the times of several machines comparable. It is off because a wall clock can step;
+  // turn it on only for recorders on separate machines. No gain was measured, and the journal has
+  // no entry for it.
   app.add_flag("--wall-clock", recorder.wall_clock, "For recorders on separate machines");
 }
 
@@ -192,6 +206,9 @@ void DefineJudging(CLI::App& app, Flags& flags) {
               "The most that the servers' wall clocks differ; 50");
   AddTimeFlag(app, "--available-within-ms", 1ms, judge.available_within,
               "Fail if a slot goes unserved for longer [2000]");
+  // It lets a run with more faults than are promised for be judged on its answers. It is off
+  // because a store that serves nothing would pass; turn it on only for such a run. No gain was
+  // measured. See journal/bug-check-passed-a-store-that-refuses.md.
   app.add_flag(
          "--allow-outages", flags.outages_allowed,
          "More failed than the 2 s are promised for; only measure how long slots were unserved")
@@ -199,8 +216,13 @@ void DefineJudging(CLI::App& app, Flags& flags) {
   app.add_option("--stranded", judge.stranded,
                  "A recorder on the wrong side of a cut, whose failures show no unavailability")
       ->allow_extra_args(false);
+  // It lets a run that loses all copies of a tablet be judged. It is off because CLUSTERDOWN is
+  // otherwise a wrong answer; turn it on only for such a run. No gain was measured. See
+  // journal/bug-check-skipped-keys.md.
   app.add_flag("--allow-clusterdown", judge.cluster_down_allowed,
                "More copies were lost than the promises cover; implies --allow-outages");
+  // It gains output that a program can read. It is off because people read text more easily; turn
+  // it on in scripts. No gain was measured, and the journal has no entry for it.
   app.add_flag("--json", flags.json, "Print the verdict as JSON");
 }
 

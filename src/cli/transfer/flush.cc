@@ -6,6 +6,8 @@ namespace {
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<TransferFlags>();
+  // It is off so that no slip deletes every key; give it when that is what you want. No gain was
+  // measured, and the journal has no entry for it.
   app.add_flag("--yes")->description("Confirm that every key is to go")->required();
   flags->AddTo(app);
   app.footer(

@@ -22,6 +22,9 @@ void AddFlagsForALoss(CLI::App& app, Flags& flags) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("FIRST-LAST,...");
+  // It spares what was written after the backup. It is off because versions of different clusters
+  // cannot be compared; turn it on to mend the slots of an accepted loss. No gain was measured. See
+  // journal/bug-restore-kept-values-older-than-the-backup.md.
   app.add_flag_callback(
          "--keep-newer", [&flags] { flags.options.keep = transfer::Keep::kNewer; },
          "Leave keys that were written after the backup, which must be of this cluster")

@@ -37,6 +37,8 @@ void TransferFlags::AddTo(CLI::App& app) {
   transfer::CourierOptions& cluster = options.cluster;
   AddEndpointsFlag(app, "--servers", cluster.seeds, "Any servers of the cluster [127.0.0.1:7000]");
   AddLoginFlags(app, cluster.login);
+  // It gains output that a program can read. It is off because people read text more easily; turn
+  // it on in scripts. No gain was measured, and the journal has no entry for it.
   app.add_flag("--json", json, "Print the result as JSON; progress goes to standard error");
 }
 
@@ -46,6 +48,9 @@ void TransferFlags::AddMaxRate(CLI::App& app) {
 }
 
 void TransferFlags::AddKeepExisting(CLI::App& app) {
+  // It spares what clients have written meanwhile. It is off because it spares stale values too;
+  // turn it on when filling a cluster that already takes the writes. No gain was measured. See
+  // journal/bug-restore-kept-values-older-than-the-backup.md.
   app.add_flag_callback(
       "--keep-existing", [this] { options.keep = transfer::Keep::kExisting; },
       "Leave keys that the cluster has already, however old");

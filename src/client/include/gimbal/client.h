@@ -56,6 +56,9 @@ struct Options {
   // Requests that are large, costly or have long replies go to each server on a second connection,
   // so that they hold up no others. It costs each long reply a round trip, in which the server says
   // that it is large. Only with Gimbal's policy.
+  // It is off because a single caller seldom gains from that; turn it on when one client carries
+  // the requests of many, as the proxy does. Beside a hundred readers of 1 MiB, the slowest short
+  // request took 0.12 s (journal/bug-a-crowd-shut-a-client-out-of-the-proxy.md).
   bool large_apart = false;
 };
 
@@ -113,6 +116,8 @@ class Transaction {
 // With any of these set, a write needs a Gimbal server, whatever the policy.
 struct WriteOptions {
   std::optional<uint64_t> if_version;
+  // It makes a write conditional. It is off because a plain Set overwrites; turn it on to create a
+  // key only once. No gain was measured, and the journal has no entry for it.
   bool if_absent = false;                           // Only for Set.
   std::optional<std::chrono::milliseconds> expiry;  // Only for Set.
 };
