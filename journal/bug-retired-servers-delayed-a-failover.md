@@ -1,0 +1,12 @@
+# Servers that had long gone delayed a client's failover
+
+- Row: P11
+- State: fixed
+- Found by: the outside review of 3e19b13
+- Cost: none
+
+A client that had seen 100 servers leave needed 5 s to follow a failover. It asked every server that it had ever heard of for the map, in turn.
+Each of those connections began with the password, so without TLS whoever had come to own such an address was told it, as the review suspected.
+
+The client now asks only the servers of its latest map, and its seeds. The test is `AServerThatHasLeftTheMapIsNotDialledAgain` in `src/client/clusters_test.cc`.
+Without TLS a seed's address, or that of a server that has died since the latest map, is still trusted with the password.
