@@ -24,6 +24,7 @@ class ClientTest : public testing::Test {
     std::string value;
     uint64_t version;
     bool may_repeat;
+    std::string error;
   };
 
   ClientTest() {
@@ -69,7 +70,8 @@ class ClientTest : public testing::Test {
     answer_.reset();
     return [this](const Result& result) {
       EXPECT_FALSE(answer_);
-      answer_ = {result.outcome, std::string(result.value), result.version, result.may_repeat};
+      answer_ = {result.outcome, std::string(result.value), result.version, result.may_repeat,
+                 std::string(result.error)};
     };
   }
 

@@ -88,6 +88,20 @@ TEST_F(ClustersTest, ASeedLeadsToAnotherClusterOnceTheOldOneIsGone) {
   EXPECT_EQ(client_->counters().cluster_changes, 1);
 }
 
+TEST_F(ClustersTest, AClusterThatPutsOffTheMapIsNotLeftForASeeds) {
+  Form(7, 10, {1});
+  shards_[0].own_map = shards_[1].own_map;
+  Connect();
+  shards_[1].own_map = "-TRYAGAIN 1 too many clients are asking for the map\r\n";
+  Form(8, 2, {2, 0});
+  const Instant end = Reactor::Now() + 1500ms;
+  RunUntil([&] {
+    shards_[1].script = {"-TRYAGAIN 1\r\n"};
+    return Get() != "1" || Reactor::Now() > end;
+  });
+  EXPECT_EQ(client_->counters().cluster_changes, 0);
+}
+
 // Clients take a server's ports in turn, so one of two dials the second, where nobody listens.
 TEST_F(ClustersTest, ASeedIsAskedAtItsOwnPortAfterItHasLostThreads) {
   for (int clients = 0; clients < 2; ++clients) {

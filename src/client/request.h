@@ -123,6 +123,8 @@ struct Request {
     int times_late = 0;
     Remote* failed_at = nullptr;
     std::string_view refusal;
+    // Its latest reason for a retry.
+    std::string trouble;
   } progress;
 };
 

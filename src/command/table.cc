@@ -294,7 +294,8 @@ constexpr Command kCluster[] = {
          "first. "
          "`reached` is a version that the log has come to, or 0 while the tablet changes hands. "
          "The last list has the live servers, and `tag` is as from GIMBAL CLUSTER. If the version "
-         "is `known`, it returns only [version].",
+         "is `known`, it returns only [version]. A server sends about 4 MB of maps a second to "
+         "those who give another `known`, and TRYAGAIN beyond that.",
          kOwn),
     Node("gimbal|multiplex", 2, h::GimbalMultiplex,
          "Lets the connection reach every shard of the server. Later requests have no order, and "

@@ -136,7 +136,7 @@ class Rota {
   explicit Rota(size_t turn) : turn_(turn) {}
 
   // Null if there are none.
-  Remote* Next() { return all.empty() ? nullptr : &all[turn_++ % all.size()]->Preferred(); }
+  Remote* Next() { return all.empty() ? nullptr : all[turn_++ % all.size()]; }
 
   std::vector<Remote*> all;
 

@@ -19,7 +19,7 @@ namespace {
 constexpr Duration kWritePatience = 20ms;
 constexpr Duration kPatienceMax = 50ms;
 // Several times the longest request that a ping may wait behind.
-constexpr Duration kSilenceMaxForLargeReads = 200ms;
+constexpr Duration kSilenceMax = 200ms;
 constexpr Duration kBackoffFirst = 1ms;
 constexpr Duration kBackoffMax = 20ms;
 // Reading from a backup a little longer than needed costs less than thousands of clients polling.
@@ -67,11 +67,11 @@ class GimbalPolicy final : public RoutingPolicy {
   }
 
   // A large cluster's map takes milliseconds to read, and in an outage it is asked for often. Only
-  // servers that can multiplex understand the version.
+  // servers that can multiplex understand the version. No map has version 0, which still tells a
+  // server that the client can do without for a while.
   void AskForMap(const Remote* source, const SlotRoutes& routes, std::string& out) const override {
-    const std::optional<int64_t> known = routes.exact_version();
-    if (known && source != nullptr && source->IsWholeServer()) {
-      AppendCommand({"GIMBAL", "MAP", std::to_string(*known)}, out);
+    if (routes.loaded() && source != nullptr && source->IsWholeServer()) {
+      AppendCommand({"GIMBAL", "MAP", std::to_string(routes.exact_version().value_or(0))}, out);
     } else {
       AppendCommand({"GIMBAL", "MAP"}, out);
     }
@@ -87,6 +87,8 @@ class GimbalPolicy final : public RoutingPolicy {
     return Jittered(routes.filling() ? kMapLifetimeWhileFilling : kMapLifetime);
   }
 
+  bool paces_maps() const override { return true; }
+
   Remote* Choose(const Request& request, std::span<RouteMember> route, Instant now) override {
     if (!request.IsRead()) return OwnerUnlessAwaited(request, route);
     if (request.is_large && AwaitsALiveServer(request, now)) return nullptr;
@@ -100,6 +102,16 @@ class GimbalPolicy final : public RoutingPolicy {
     });
     // More reads would only lengthen the queue of one that is late itself.
     return leaves || (expected <= Usual() && hedging_.TakeCredit()) ? remote : nullptr;
+  }
+
+  // A backup holds the request until the owner is replaced, and then serves or redirects it.
+  Remote* ChooseStandIn(const Request& request, std::span<RouteMember> route,
+                        Instant now) override {
+    if (AwaitsALiveServer(request, now)) return nullptr;
+    const auto live = std::ranges::find_if(route, [&](const RouteMember& member) {
+      return !member.RemoteFor(request)->Unresponsive(now, kSilenceMax);
+    });
+    return live == route.end() ? nullptr : live->RemoteFor(request);
   }
 
   bool chooses_together() const override { return true; }
@@ -150,12 +162,12 @@ class GimbalPolicy final : public RoutingPolicy {
   Duration Expected(Remote& remote) const { return remote.speed().Expected(reactor_.polled_at()); }
   bool IsSlow(Remote& remote) const { return CopyChooser::IsSlow(Expected(remote), Usual()); }
 
-  // A large read is expected to be late, and is too costly to repeat for that. So its server is
-  // pinged, and is left only if it does not answer that either.
-  static bool AwaitsALiveServer(const Request& read, Instant now) {
-    return std::ranges::any_of(read.awaited, [&](Remote* asked) {
+  // A large read or a write may well be late, and is too costly to repeat for that. So its server
+  // is pinged, and is left only if it does not answer that either.
+  static bool AwaitsALiveServer(const Request& request, Instant now) {
+    return std::ranges::any_of(request.awaited, [&](Remote* asked) {
       if (!asked->speed().probing()) asked->Probe(now);
-      return !asked->Unresponsive(now, kSilenceMaxForLargeReads);
+      return !asked->Unresponsive(now, kSilenceMax);
     });
   }
 

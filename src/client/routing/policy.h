@@ -27,9 +27,16 @@ class RoutingPolicy {
                        bool may_start_afresh) const = 0;
   // How soon to load the map again though nothing went wrong.
   virtual Duration MapLifetime(const SlotRoutes& routes) = 0;
+  // See MapPace.
+  virtual bool paces_maps() const { return false; }
 
   // Whom to ask now, if anyone, beside those that the request already awaits.
   virtual Remote* Choose(const Request& request, std::span<RouteMember> route, Instant now) = 0;
+  // Whom to ask in place of an owner that seems dead, while the next map is slow to come.
+  virtual Remote* ChooseStandIn(const Request& /*request*/, std::span<RouteMember> /*route*/,
+                                Instant /*now*/) {
+    return nullptr;
+  }
   // If true, new reads wait until the next flush, and then go to ChooseTogether() instead.
   virtual bool chooses_together() const { return false; }
   // For at most CopyChooser::kReadsMax reads that await nobody. The result lasts until the next

@@ -125,8 +125,21 @@ void Router::Dispatch(Request& request, Instant now) {
   } else if (!ready()) {
     request.alarm.Set(std::min(now + kMapPoll, request.deadline));
   } else {
-    SendTo(request, policy_->Choose(request, routes_.Of(request.slot), now), false, now);
+    SendTo(request, Choose(request, now), false, now);
   }
+}
+
+Remote* Router::Choose(const Request& request, Instant now) {
+  const std::span<RouteMember> route = routes_.Of(request.slot);
+  if (route.empty()) {
+    // Any server can say whether the slot is lost.
+    Remote* shard = request.awaited.empty() ? remotes_.current().Next() : nullptr;
+    return shard == nullptr || request.in_order ? shard : &shard->Preferred();
+  }
+  if (map_pace_.IsSlow() && !request.IsRead()) {
+    if (Remote* backup = policy_->ChooseStandIn(request, route, now)) return backup;
+  }
+  return policy_->Choose(request, route, now);
 }
 
 // Whatever happens, it leaves the request's alarm set.
@@ -143,7 +156,9 @@ void Router::SendTo(Request& request, Remote* remote, bool asking, Instant now) 
     request.awaited.push_back(remote);
   }
   if (request.awaited.empty()) return Retry(request, remote, 0ns);
-  request.alarm.Set(std::min(now + policy_->Patience(request), request.deadline));
+  Duration patience = policy_->Patience(request);
+  if (request.verb == Verb::kLoadMap) patience = std::max(patience, map_pace_.Patience());
+  request.alarm.Set(std::min(now + patience, request.deadline));
 }
 
 void Router::OnAlarm(Request& request) {
@@ -152,7 +167,9 @@ void Router::OnAlarm(Request& request) {
     return Finish(request, {.outcome = Outcome::kRefused, .error = request.progress.refusal});
   }
   if (now >= request.deadline) {
-    return Finish(request, {.outcome = Outcome::kTimedOut, .error = last_trouble_});
+    const std::string& own = request.progress.trouble;
+    return Finish(request,
+                  {.outcome = Outcome::kTimedOut, .error = own.empty() ? last_trouble_ : own});
   }
   if (!request.awaited.empty()) {
     ++request.progress.times_late;
@@ -166,6 +183,7 @@ void Router::OnAlarm(Request& request) {
 void Router::OnReply(Request& request, Remote& from, const RespValue& reply, Duration round_trip) {
   if (request.IsRead() && !request.is_large) policy_->OnReadAnswered(round_trip);
   if (from.IsSeed() && (ready() || reply.type == RespValue::Type::kArray)) from.CloseIdleSoon();
+  if (request.verb == Verb::kLoadMap) NoteMapReply(reply, from);
   if (!StillWanted(request, from)) return;
   if (reply.type == RespValue::Type::kError && HandleError(request, from, reply.text)) return;
   if (request.verb != Verb::kLoadMap) return Finish(request, request.Interpret(reply));
@@ -176,9 +194,9 @@ void Router::OnReply(Request& request, Remote& from, const RespValue& reply, Dur
 
 void Router::OnBroken(Request& request, Remote& from, bool sent) {
   if (!StillWanted(request, from)) return;
-  last_trouble_ = sent ? "the connection to " + from.address() + " broke"
-                       : from.address() + " could not be reached";
-  if (!from.refusal().empty()) last_trouble_ = from.refusal();
+  const std::string trouble = sent ? "the connection to " + from.address() + " broke"
+                                   : from.address() + " could not be reached";
+  NoteTrouble(request, from.refusal().empty() ? trouble : from.refusal());
   request.progress.maybe_applied |= sent;
   Retry(request, &from, 0ns);
 }
@@ -204,7 +222,7 @@ bool Router::HandleError(Request& request, Remote& from, std::string_view error)
   if (code != "TRYAGAIN" && code != "UNCERTAIN" && code != "CLUSTERDOWN" && code != "LOADING") {
     return false;
   }
-  last_trouble_ = error;
+  NoteTrouble(request, error);
   request.progress.maybe_applied |= code == "UNCERTAIN";
   Retry(request, &from, RetryHintIn(error));
   return true;
@@ -224,7 +242,7 @@ void Router::Redirect(Request& request, Remote& from, std::string_view error) {
         target != nullptr && (target == &from || &target->Preferred() == &from);
     if (names_itself && request.progress.retries >= kRetriesBeforeReconnecting)
       from.ReconnectSoon();
-    last_trouble_ = error;
+    NoteTrouble(request, error);
     return Retry(request, &from, 0ns);
   }
   const bool asking = error.starts_with("ASK");
@@ -233,6 +251,10 @@ void Router::Redirect(Request& request, Remote& from, std::string_view error) {
     LoadMapWithin(0ns);
   }
   SendTo(request, target, asking, now);
+}
+
+void Router::NoteTrouble(Request& request, std::string_view trouble) {
+  last_trouble_ = request.progress.trouble = trouble;
 }
 
 void Router::Retry(Request& request, Remote* failed_at, Duration hint) {
@@ -272,11 +294,22 @@ void Router::Finish(Request& request, Result result) {
   if (request.awaited.empty()) requests_.Release(request);
 }
 
+void Router::NoteMapReply(const RespValue& reply, const Remote& from) {
+  const Instant now = Reactor::Now();
+  if (policy_->paces_maps()) map_pace_.NoteReply(reply, now);
+  // The cluster is there, so its seeds are not needed, and must not lead to another.
+  if (!from.IsSeed() && reply.text.starts_with("TRYAGAIN")) {
+    map_asked_at_ = now;
+    map_attempts_ = 0;
+  }
+}
+
 void Router::LoadMapWithin(Duration of_last_load) {
   if (!loading_map_) map_alarm_.SetNoLaterThan(map_asked_at_ + of_last_load);
 }
 
 void Router::LoadMap() {
+  if (Reactor::Now() < map_pace_.ready_at()) return map_alarm_.Set(map_pace_.ready_at());
   loading_map_ = true;
   map_asked_at_ = Reactor::Now();
   map_attempts_ = 0;
@@ -301,7 +334,7 @@ Remote* Router::ChooseMapSource(const Request& request, Instant now) {
   for (Rota* rota : rotas) {
     Remote* fallback = nullptr;
     for (size_t tried = 0; tried < rota->all.size(); ++tried) {
-      Remote* candidate = rota->Next();
+      Remote* candidate = &rota->Next()->Preferred();
       if (request.Awaits(candidate)) continue;
       if (!candidate->Unresponsive(now, kMapSourcePatience)) return candidate;
       fallback = candidate;

@@ -8,6 +8,7 @@
 #include "client/net/remote.h"
 #include "client/object_pool.h"
 #include "client/request.h"
+#include "client/routing/map_pace.h"
 #include "client/routing/policy.h"
 #include "client/routing/slot_routes.h"
 
@@ -29,7 +30,7 @@ class Router final : Request::Owner, Reactor::Socket {
   size_t unfinished() const { return unfinished_; }
   size_t room() const { return options_.requests_max - unfinished_; }
   const Counters& counters() const { return counters_; }
-  // The latest reason to retry, which is what explains a timeout.
+  // The latest reason to retry anything.
   const std::string& last_trouble() const { return last_trouble_; }
 
  private:
@@ -43,13 +44,16 @@ class Router final : Request::Owner, Reactor::Socket {
 
   Request& Start(const Operation& operation, Instant now);
   void Dispatch(Request& request, Instant now);
+  Remote* Choose(const Request& request, Instant now);
   void SendTo(Request& request, Remote* remote, bool asking, Instant now);
   bool HandleError(Request& request, Remote& from, std::string_view error);
   void Redirect(Request& request, Remote& from, std::string_view error);
+  void NoteTrouble(Request& request, std::string_view trouble);
   void Retry(Request& request, Remote* failed_at, Duration hint);
   bool StillWanted(Request& request, Remote& answered);
   void Finish(Request& request, Result result);
 
+  void NoteMapReply(const RespValue& reply, const Remote& from);
   void LoadMapWithin(Duration of_last_load);
   void LoadMap();
   bool TakeMap(const RespValue& reply, Remote& from);
@@ -70,9 +74,10 @@ class Router final : Request::Owner, Reactor::Socket {
   std::string last_trouble_;
 
   Reactor::Alarm map_alarm_;
+  MapPace map_pace_;
   bool loading_map_ = false;
+  // These two are of the latest load. They begin again when a server of the cluster puts it off.
   Instant map_asked_at_;
-  // Of the load in progress.
   int map_attempts_ = 0;
 };
 

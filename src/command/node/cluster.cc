@@ -61,15 +61,14 @@ void ClusterInfo(NodeCall& call) { call.map_replies.Write(Kind::kInfo, call.repl
 
 void GimbalMap(NodeCall& call) {
   if (call.args.size() > 3) return call.reply.Error(kSyntaxError);
-  if (call.args.size() == 3) {
-    const std::optional<int64_t> known = IntegerArgument(call.args[2], call.reply);
-    if (!known) return;
-    if (std::cmp_equal(*known, call.node.Map().version())) {
-      call.reply.Array(1);
-      return call.reply.Integer(*known);
-    }
+  if (call.args.size() == 2) return call.map_replies.Write(Kind::kGimbal, call.reply);
+  const std::optional<int64_t> known = IntegerArgument(call.args[2], call.reply);
+  if (!known) return;
+  if (std::cmp_not_equal(*known, call.node.Map().version())) {
+    return call.map_replies.WriteRefresh(call.reply);
   }
-  call.map_replies.Write(Kind::kGimbal, call.reply);
+  call.reply.Array(1);
+  call.reply.Integer(*known);
 }
 
 void GimbalCluster(NodeCall& call) {

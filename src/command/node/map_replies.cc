@@ -12,6 +12,9 @@
 namespace gimbal {
 namespace {
 
+// For all the shards of a server together: a third of a link of 100 Mbit/s.
+constexpr double kRefreshBytesPerSecond = 4e6;
+
 // A shard, and where clients reach it.
 struct Endpoint {
   NodeId id;
@@ -251,6 +254,15 @@ void MapReplies::Write(Kind kind, Reply& reply) {
     if (kind == Kind::kGimbal) fresh.Integer(ClusterTag());
   }
   reply.Raw(cached.resp);
+}
+
+void MapReplies::WriteRefresh(Reply& reply) {
+  const Instant now = node_.MonotonicNow();
+  if (refreshes_.ReadyAt(kRefreshBytesPerSecond / node_.Server().shards, now) > now) {
+    return ReplyTryAgain(reply, "too many clients are asking for the map");
+  }
+  Write(Kind::kGimbal, reply);
+  refreshes_.Spend(static_cast<double>(reply.Written().size()));
 }
 
 }  // namespace gimbal

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 
+#include "base/token_bucket.h"
 #include "command/command.h"
 
 namespace gimbal {
@@ -29,6 +30,9 @@ class MapReplies {
   explicit MapReplies(const NodeView& node) : node_(node) {}
 
   void Write(Kind kind, Reply& reply);
+  // GIMBAL MAP for a client that has an earlier map, and can go on with that. Such maps are held to
+  // a rate, so that they leave a slow link to a failover; beyond it the reply is TRYAGAIN.
+  void WriteRefresh(Reply& reply);
   // By which clients tell this cluster from others. It is 0 while the map has no tablets.
   int64_t ClusterTag();
 
@@ -42,6 +46,7 @@ class MapReplies {
   const NodeView& node_;
   // A map that has tablets never changes its cluster.
   int64_t tag_ = 0;
+  TokenBucket refreshes_{500ms};
   // By kind, then RESP2 and RESP3.
   std::array<std::array<Cached, 2>, static_cast<size_t>(Kind::kCount)> cache_;
 };

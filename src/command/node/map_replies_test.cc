@@ -119,6 +119,19 @@ TEST_F(MapRepliesTest, GimbalMapIsNotSentAgainToAClientThatKnowsIt) {
   EXPECT_EQ(node_("gimbal map 1" + version), whole);
 }
 
+TEST_F(MapRepliesTest, MapsForClientsThatHaveOneAreHeldToARate) {
+  node_.server.shards = 4;
+  const std::string whole = node_("gimbal map");
+  size_t bytes = 0;
+  while (bytes < 2'000'000 && node_("gimbal map 0") == whole) bytes += whole.size();
+  EXPECT_NEAR(bytes, 500'000, 1000);
+  EXPECT_THAT(node_("gimbal map 0"), HasSubstr("-TRYAGAIN"));
+  EXPECT_EQ(node_("gimbal map"), whole) << "a client that has none cannot wait";
+  EXPECT_EQ(node_("gimbal map 1"), "*1\r\n:1\r\n");
+  node_.now += 1;
+  EXPECT_EQ(node_("gimbal map 0"), whole);
+}
+
 TEST_F(MapRepliesTest, GimbalClusterGivesTheMapsTagAndRefusesAnother) {
   const std::string reply = node_("gimbal cluster");
   EXPECT_NE(reply, ":0\r\n");

@@ -1,0 +1,68 @@
+// What the client does while its map is large, out of date, or names nobody for a slot.
+
+#include "client/client_testing.h"
+
+namespace gimbal::client {
+namespace {
+
+using testing::IsEmpty;
+
+class MapsTest : public ClientTest {
+ protected:
+  // The map gets that many more bytes, in a field that the client passes over.
+  void Pad(size_t bytes) {
+    map_.replace(0, 2, "*5");
+    map_ += fmt::format(":0\r\n${}\r\n{}\r\n", bytes, std::string(bytes, 'x'));
+  }
+
+  // It will not learn that shard 2 has taken over from shard 0, but shard 1 knows.
+  void ConnectToALargeMapThatStaysOld() {
+    SetMembers({0, 1, 2});
+    Pad(100'000);
+    Connect();
+    shards_[1].usual = Redirect("MOVED", 2);
+    shards_[2].usual = ":9\r\n";
+  }
+};
+
+TEST_F(MapsTest, AClientInTroubleFetchesAMegabyteOfMapsASecondAtMost) {
+  SetMembers({0});
+  Pad(200'000);
+  const Instant began = Reactor::Now();
+  Connect();
+  shards_[0].usual = "-TRYAGAIN 1\r\n";
+  ASSERT_TRUE(client_->Set("k", "v", Keep()));
+  RunUntil([&] { return client_->counters().map_loads > 5; });
+  EXPECT_GT(Reactor::Now() - began, 800ms);
+}
+
+TEST_F(MapsTest, AWriteFindsTheSuccessorOfADeadOwnerWithoutALargeMap) {
+  ConnectToALargeMapThatStaysOld();
+  shards_[0].Kill();
+  EXPECT_EQ(Set().version, 9);
+}
+
+TEST_F(MapsTest, AWriteFindsTheSuccessorOfASilentOwnerWithoutALargeMap) {
+  ConnectToALargeMapThatStaysOld();
+  shards_[0].paused = true;
+  EXPECT_EQ(Set().version, 9);
+}
+
+TEST_F(MapsTest, AWriteStaysWithAnOwnerThatAnswers) {
+  ConnectToALargeMapThatStaysOld();
+  shards_[0].script = {"-TRYAGAIN 1\r\n", ":5\r\n"};
+  EXPECT_EQ(Set().version, 5);
+  EXPECT_THAT(shards_[1].received, IsEmpty());
+}
+
+TEST_F(MapsTest, AnyServerIsAskedAboutASlotThatHasNoMember) {
+  SetMembers({});
+  Connect({.timeout = 200ms});
+  for (FakeShard& shard : shards_) shard.usual = "-CLUSTERDOWN too many copies\r\n";
+  // On a busy machine a request may time out before it has been answered.
+  RunUntil([&] { return Await(client_->Get("k", Keep())).error.starts_with("CLUSTERDOWN"); });
+  RunUntil([&] { return Set().error.starts_with("CLUSTERDOWN"); });
+}
+
+}  // namespace
+}  // namespace gimbal::client
