@@ -14,6 +14,11 @@ constexpr size_t kReadBytes = 16 * kKiB;
 // Enough to keep the output buffer of an auction for the next one.
 constexpr size_t kSpareBytes = 32 * kKiB;
 constexpr size_t kIdleBytesMax = 128 * kKiB;
+// A pipeline that was set aside may be too long to finish before the proxy exits. What is begun
+// within this time of a stop can still be answered, and the rest is not run.
+constexpr Duration kDrainAheadTime = 500ms;
+// A client that has sent nothing for this long is not in the middle of a pipeline.
+constexpr Duration kQuietTime = 100ms;
 
 }  // namespace
 
@@ -34,14 +39,17 @@ bool Connection::TakesAReservedDescriptor(const Socket& socket) {
 
 void Connection::OnReady(Readiness ready) {
   // A Unix socket reports a failure as soon as the client closes it, but has its last requests.
-  if (ready.read && !broken_ && !services_.memory.IsExceeded()) {
+  if (ready.read && draining_since_) {
+    DiscardInput();
+  } else if (ready.read && !broken_ && !services_.memory.IsExceeded()) {
     if (!HasInputWaiting()) {
       Read();
     } else if (ShouldReadAhead()) {
       input_ended_ = !stream_.ReadAhead();
     }
   }
-  broken_ |= ready.failed;
+  // Once both sides have ended their output, the rest of the input must still be discarded.
+  broken_ |= ready.failed && (!output_ended_ || input_ended_);
   Recount();
   AskForTurn();
 }
@@ -49,6 +57,20 @@ void Connection::OnReady(Readiness ready) {
 void Connection::Read() {
   input_ended_ |= !stream_.Read([this](std::string_view input) { return session_->Receive(input); },
                                 std::max(kReadBytes, stream_.Unconsumed().size()));
+}
+
+void Connection::DiscardInput() {
+  const std::optional<size_t> count = stream_.socket().Receive(services_.loop.Scratch());
+  input_ended_ |= !count;
+  if (count > 0) quiet_since_ = services_.loop.Now();
+}
+
+// Closing a socket that has unread input, or gets some later, resets the connection. The client
+// would lose the replies that are on their way, and might send those writes again.
+bool Connection::Lingers(Instant now) {
+  if (!draining_since_ || input_ended_) return false;
+  if (!std::exchange(output_ended_, true)) stream_.socket().EndOutput();
+  return now - quiet_since_ < kQuietTime || stream_.socket().HasUndeliveredOutput();
 }
 
 bool Connection::CanResume() const {
@@ -71,8 +93,10 @@ bool Connection::ShouldReadAhead() const { return stream_.Blocked(); }
 
 bool Connection::FinishTurn(Instant now) {
   if (broken_ || !stream_.Flush() || !MayStay()) return false;
+  session_->NoteFlushed();
   const bool answered = session_->Idle() && stream_.Unsent() == 0;
-  if (answered && (session_->Finished() || (input_ended_ && !HasInputWaiting()))) return false;
+  const bool takes_no_more = (input_ended_ || draining_since_) && !HasInputWaiting();
+  if (answered && (session_->Finished() || takes_no_more) && !Lingers(now)) return false;
 
   woken_ = false;
   if (CanResume()) {
@@ -81,7 +105,7 @@ bool Connection::FinishTurn(Instant now) {
   } else if (answered && account_.buffered_bytes() > kIdleBytesMax) {
     ReleaseSpareMemory();
   }
-  stream_.SetReading(!input_ended_ && (!HasInputWaiting() || ShouldReadAhead()));
+  stream_.SetReading(!input_ended_ && (draining_since_ || !HasInputWaiting() || ShouldReadAhead()));
   Recount();
   const bool busy = !answered || !stream_.Unconsumed().empty() || session_->HasOpenTransaction();
   account_.NoteTurn(busy || !account_.admitted(), stream_.BytesMoved(), now);
@@ -143,8 +167,9 @@ void Connection::TurnAway() {
   AskForTurn();
 }
 
-void Connection::Drain() {
-  input_ended_ = true;
+void Connection::Drain(Instant now) {
+  if (!draining_since_) draining_since_ = quiet_since_ = now;
+  drops_input_ahead_ = now - *draining_since_ > kDrainAheadTime;
   AskForTurn();
 }
 

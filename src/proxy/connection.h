@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,8 +38,9 @@ class Connection final : private Watcher, private Session::Link, private ClientM
   bool IsBulky() const;
   // It ends at its next turn.
   void TurnAway();
-  // It ends as soon as it has answered what it has read.
-  void Drain();
+  // It takes no more requests, and ends when the client has the replies to those that it has read.
+  // Call it again every few tens of milliseconds.
+  void Drain(Instant now);
   // The session may have to outlive the connection.
   std::unique_ptr<Session> TakeSession();
 
@@ -52,7 +54,11 @@ class Connection final : private Watcher, private Session::Link, private ClientM
 
   void Read();
   void Resume();
-  bool HasInputWaiting() const { return session_->stalled() || stream_.BytesAhead() > 0; }
+  bool HasInputWaiting() const {
+    return session_->stalled() || (stream_.BytesAhead() > 0 && !drops_input_ahead_);
+  }
+  void DiscardInput();
+  bool Lingers(Instant now);
   bool CanResume() const;
   bool ShouldReadAhead() const;
   bool MayStay();
@@ -65,8 +71,13 @@ class Connection final : private Watcher, private Session::Link, private ClientM
   std::unique_ptr<Session> session_;
   ClientMemory::Account account_;
   Strangers<Connection>::Place stranger_;
-  // No more will be read from the socket. The client may still want its replies.
+  // The client will send no more, but may still want its replies.
   bool input_ended_ = false;
+  std::optional<Instant> draining_since_;
+  // While it drains, since when the client has sent nothing.
+  Instant quiet_since_;
+  bool drops_input_ahead_ = false;
+  bool output_ended_ = false;
   bool broken_ = false;
   bool woken_ = false;
 };

@@ -42,6 +42,7 @@ struct RelayedRequest {
   Form form = Form::kPlain;
   Protocol protocol = Protocol::kResp2;
   bool is_read = false;
+  bool is_sweep = false;
   // The session's round in which it was parsed or, once it is, sent.
   uint64_t round = 0;
   Instant arrived;

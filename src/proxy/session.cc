@@ -109,6 +109,8 @@ size_t Session::Receive(std::string_view input) {
   const size_t offered = input.size();
   ++round_;
   now_ = services_.clock.Now();
+  if (output_stuck_since_) excused_ += now_ - *std::exchange(output_stuck_since_, now_);
+  if (!stalled_) input_arrival_ = {now_, services_.pauses.EarliestArrival(now_), excused_};
   if (CanResendFirst()) ResendFirst();
   Spread();
   auto status = RequestParser::Status::kRequest;
@@ -128,6 +130,16 @@ size_t Session::Receive(std::string_view input) {
   stalled_ = !input.empty() && status == RequestParser::Status::kRequest;
   Settle();
   return offered - input.size();
+}
+
+void Session::NoteFlushed() {
+  if (output_stuck_since_.has_value() == (link_->Unsent() >= kBufferedBytesMax)) return;
+  const Instant now = services_.clock.Now();
+  if (!output_stuck_since_) {
+    output_stuck_since_ = now;
+  } else {
+    excused_ += now - *std::exchange(output_stuck_since_, std::nullopt);
+  }
 }
 
 // The requests have waited for their connection's earlier replies, which is not held against them.
@@ -204,13 +216,17 @@ void Session::RelayOnKeys(const Route& route, Args args) {
 
 void Session::RelayAlone(Form form, Args args) {
   last_runs_alone_ = true;
-  Admit(Enqueue(form, args, /*is_read=*/false));
+  RelayedRequest& request = Enqueue(form, args, /*is_read=*/false);
+  const client::CommandKind kind = client::KindOf(args[0]);
+  request.is_sweep = kind == client::CommandKind::kCountKeys || kind == client::CommandKind::kFlush;
+  Admit(request);
 }
 
 void Session::BeginSpreading(Args mget) {
   Reply(local_reply_, client_.protocol).Array(mget.size() - 1);
   Answer(local_reply_);
   spread_keys_.Assign(mget.subspan(1));
+  spread_arrival_ = input_arrival_;
   Spread();
 }
 
@@ -243,12 +259,14 @@ RelayedRequest& Session::Enqueue(Form form, Args args, bool is_read) {
   request.protocol = client_.protocol;
   request.is_read = is_read;
   request.round = round_;
-  request.arrived = now_;
-  request.deadline = DeadlineFor(request, now_);
+  const Arrival& arrival = form == Form::kElement ? spread_arrival_ : input_arrival_;
+  request.arrived = arrival.at;
+  request.deadline =
+      DeadlineFor(request, std::min(now_, arrival.at + excused_ - arrival.excused_before));
   if (!is_read) request.too_old_at = client_.writes_deadline;
   if (!is_read && MayBeARepeat(form, args)) {
-    request.too_old_at = std::min(
-        request.too_old_at, services_.pauses.EarliestArrival(now_) + client::kTimeoutOfARepeatMax);
+    request.too_old_at =
+        std::min(request.too_old_at, arrival.earliest + client::kTimeoutOfARepeatMax);
   }
   request.lost_before = lost_to_others_;
   request.args.Assign(args);
@@ -303,9 +321,16 @@ void Session::OnResult(RelayedRequest& request, const client::Result& result) {
   const auto waiting = static_cast<int64_t>(services_.sessions_in_flight);
   services_.sessions_in_flight -= --in_flight_ == 0;
   if (link_ == nullptr) return;
-  expected_reply_bytes_ = std::max(ReplyBytesOf(result), expected_reply_bytes_ / 2);
+  const size_t reply_bytes = ReplyBytesOf(result);
+  expected_reply_bytes_ = std::max(reply_bytes, expected_reply_bytes_ / 2);
   now_ = services_.clock.Now();
-  lost_to_others_ += (now_ - std::exchange(waiting_since_, now_)) * (waiting - 1) / waiting;
+  const Duration waited = now_ - std::exchange(waiting_since_, now_);
+  lost_to_others_ += waited * (waiting - 1) / waiting;
+  if (request.is_sweep && result.outcome == Outcome::kOk) {
+    excused_ += waited;
+  } else if (reply_bytes > kSmallBytesMax && !output_stuck_since_) {
+    excused_ += waited / waiting;
+  }
   const uint64_t sent_in_round = request.round;
   for (RelayedRequest* next = &request; next != nullptr;) {
     if (!HasRoomForReply(*next, result)) {

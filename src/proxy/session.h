@@ -18,8 +18,9 @@
 namespace gimbal::proxy {
 
 struct Timeouts {
-  // For a request with all its retries, counted from its arrival.
-  Duration request = 3s;
+  // For a request with all its retries, counted from its arrival. It leaves the error time to reach
+  // the client within the 2 s that are promised.
+  Duration request = 1800ms;
   // For a read of keys, counted from its arrival. Without it, reads have the other one.
   std::optional<Duration> read;
 };
@@ -83,6 +84,8 @@ class Session {
   // Goes on with what had to wait for room, and then reads requests from `input` for as long as it
   // is Ready(), or for one turn's worth of work. Returns how many bytes it has finished with.
   size_t Receive(std::string_view input);
+  // Some output has been sent, or the client has taken none.
+  void NoteFlushed();
   // Whether the last Receive() stopped for another reason than the end of the whole requests.
   bool stalled() const { return stalled_; }
   // Whether Receive() would take a request.
@@ -105,6 +108,13 @@ class Session {
 
  private:
   using Form = RelayedRequest::Form;
+
+  // When some input was read, and `excused_` then. It may be parsed much later.
+  struct Arrival {
+    Instant at;
+    Instant earliest;
+    Duration excused_before{};
+  };
 
   bool HasRoom() const;
   bool IsSpreading() const { return next_spread_key_ < spread_keys_.args().size(); }
@@ -143,6 +153,12 @@ class Session {
   // Counts the calls to Receive(). The library sends nothing during one.
   uint64_t round_ = 0;
   Instant now_;
+  // Of the input that is being parsed.
+  Arrival input_arrival_;
+  // The time that does not count against input which waits: that in which the client did not take
+  // its replies, or its own large replies and sweeps were under way.
+  Duration excused_{};
+  std::optional<Instant> output_stuck_since_;
 
   std::deque<RelayedRequest> requests_;
   KeyOrder order_;
@@ -163,6 +179,7 @@ class Session {
   // The keys of an MGET that spans slots, and the first that has not been made a request.
   HeldArgs spread_keys_;
   size_t next_spread_key_ = 0;
+  Arrival spread_arrival_;
 };
 
 }  // namespace gimbal::proxy

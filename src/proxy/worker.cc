@@ -13,6 +13,7 @@ namespace {
 
 // For a client to take its last replies, after the requests have had their timeout.
 constexpr Duration kLastRepliesTime = 1s;
+constexpr Duration kDrainInterval = 25ms;
 // Connections with megabytes to send take turns within this, and all others are served every turn.
 constexpr Duration kBulkyTimePerTurn = 1ms;
 constexpr Duration kInputTimeMin = 200us;
@@ -64,11 +65,13 @@ void Worker::Turn() {
   if (cluster_.counters().cluster_changes != cluster_changes) {
     spdlog::warn("the cluster does not answer, and --servers leads to another; going on with that");
   }
+  if (began >= drain_at_) DrainConnections();
   FinishConnectionsTurns();
   std::erase_if(orphans_, [](const auto& session) { return !session->HasRequestsInFlight(); });
   if (leave_by_) has_left_ = connections_.empty() || loop_.Now() >= *leave_by_;
   sessions_.pauses.NoteRunning(clock_.Now());
-  const Duration sleep = std::min(cluster_.NextTimeout(), Pauses::kInterval);
+  const Duration sleep =
+      std::min(cluster_.NextTimeout(), leave_by_ ? kDrainInterval : Pauses::kInterval);
   const Instant now = loop_.Now();
   // Input gets as much time as replies took, or large replies would starve it.
   loop_.Poll(services_.woken.empty() ? now + sleep : Instant{},
@@ -96,6 +99,12 @@ void Worker::FinishConnectionsTurns() {
   memory_.Reclaim(now);
 }
 
+void Worker::DrainConnections() {
+  const Instant now = loop_.Now();
+  drain_at_ = now + kDrainInterval;
+  for (const auto& connection : connections_) connection->Drain(now);
+}
+
 void Worker::Adopt(Socket socket, const TlsContext& tls) {
   loop_.Post([this, socket = std::make_shared<Socket>(std::move(socket)), tls] {
     if (leave_by_) return;
@@ -113,7 +122,7 @@ void Worker::SetUsers(Users users) {
 void Worker::Leave() {
   loop_.Post([this] {
     leave_by_ = loop_.Now() + sessions_.timeouts.request + kLastRepliesTime;
-    for (const auto& connection : connections_) connection->Drain();
+    DrainConnections();
   });
 }
 

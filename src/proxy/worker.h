@@ -63,6 +63,7 @@ class Worker final : private NodeView, private Watcher {
  private:
   void Turn();
   void FinishConnectionsTurns();
+  void DrainConnections();
   Vitals TakeVitals() const;
 
   // The library's descriptor only wakes the loop, since every turn polls the library.
@@ -94,6 +95,7 @@ class Worker final : private NodeView, private Watcher {
   std::vector<std::unique_ptr<Session>> orphans_;
 
   std::optional<Instant> leave_by_;
+  Instant drain_at_ = Instant::max();
   std::atomic<bool> has_left_ = false;
   bool stopping_ = false;
   std::thread thread_;

@@ -19,9 +19,8 @@ def loads_through_clients(cluster, *flags, client="near"):
     network, name = cluster.network, f"proxy-{client}"
     servers = ",".join(f"{network.hosts[server].address}:7000" for server in cluster.servers)
     address = network.hosts[client].address
-    # It gives up in time for the judge, which wants an answer within 2 s.
     proxy = network.start(name, GIMBAL, "proxy", "--servers", servers, "--host", address, "--port", PROXY_PORT,
-                          "--insecure", "--timeout-ms", 1800, host=network.hosts[client])
+                          "--insecure", host=network.hosts[client])
     wait_until(lambda: "it has the cluster's map" in proxy.log.read_text(), "the proxy to start")
     return [cluster.load("--library", *flags, clients=[client], rate=700),
             *(Load(cluster.faults, f"{address}:{PROXY_PORT}", [client], *flags, *kind, rate=700)

@@ -50,7 +50,7 @@ Action Define(CLI::App& app) {
   AddSizeFlag(app, "--memory", options->memory_bytes,
               "About the most that it may take for requests and replies [512M]");
   AddMillisecondsFlag(app, "--timeout-ms", options->timeouts.request,
-                      "How long it tries a request before it gives up [3000]");
+                      "How long it tries a request before it gives up [1800]");
   // With it, one slow server does not make a whole MGET late. It is off because reads then fail
   // that would have been answered a little later; turn it on where a late answer is worthless, as
   // in an auction. No gain was measured, and the journal has no entry for it.

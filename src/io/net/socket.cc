@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 
 #include <array>
@@ -126,6 +127,13 @@ void Socket::LimitUnsent(size_t bytes) {
 
 void Socket::ReserveSendBuffer(size_t bytes) {
   SetOption(fd(), SOL_SOCKET, SO_SNDBUF, static_cast<int>(bytes));
+}
+
+void Socket::EndOutput() { shutdown(fd(), SHUT_WR); }
+
+bool Socket::HasUndeliveredOutput() const {
+  int bytes = 0;
+  return ioctl(fd(), TIOCOUTQ, &bytes) == 0 && bytes > 0;
 }
 
 bool Socket::HasPeerClosed() const {

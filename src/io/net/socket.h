@@ -45,6 +45,11 @@ class Socket {
   // The kernel takes this much at once, however slowly the other end reads.
   void ReserveSendBuffer(size_t bytes);
 
+  // The other end reads the end of its input after what has been sent.
+  void EndOutput();
+  // Whether the other end's kernel has yet to take some of what has been sent.
+  bool HasUndeliveredOutput() const;
+
   // The other end has closed it, as its kernel does when a process ends: in good order or, with
   // input left unread, by a reset.
   bool HasPeerClosed() const;

@@ -1,0 +1,15 @@
+# The proxy's timeout began anew for what had waited to be parsed
+
+- Row: P4
+- State: fixed
+- Found by: the outside review of 3e19b13
+- Cost: an `MGET` of many small values that takes longer than the timeout now has errors for its last keys, even without a fault
+
+With a timeout of 1 s and no server answering, five `WATCH` commands and a `GET` in one packet took 6 s, and an `MGET` of 10,000 keys took 20 s.
+A request's time began when it was parsed, or made from a key of an `MGET`, and that happens only when there is room.
+
+It now begins when its bytes were read. Counting all of that wait would have refused the end of a healthy pipeline of large reads, and the command after a long `FLUSHALL`. So, as for requests that
+are parsed already, the connection's own large replies and the client's delay in taking them do not count, and neither does a sweep that succeeds.
+Input that is still in the socket has not been read, so each 16 KiB of a longer pipeline has its own timeout.
+
+The tests are `test_the_timeout_counts_from_receipt_…` and `test_input_does_not_age_…` in `tests/test_proxy_timing.py`.

@@ -1,0 +1,69 @@
+"""When `gimbal proxy` gives up, and how it stops."""
+
+import time
+
+import pytest
+
+from harness import encode, key_in, pause_together, wait_until
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    return new_cluster(servers=3, disks=False)
+
+
+def connect_to_proxy(cluster, *flags):
+    proxy = cluster.connect(cluster.add_proxy(*flags).name)
+    wait_until(lambda: proxy.call("SET", "k", "v") == "OK", "the proxy to connect")
+    return proxy
+
+
+def test_by_default_a_request_is_answered_within_2_s(cluster):
+    proxy = connect_to_proxy(cluster)
+    pause_together(cluster.servers)
+
+    def is_timely():
+        began = time.monotonic()
+        assert proxy.call("GET", "k").code == "TRYAGAIN"
+        return time.monotonic() - began < 2
+
+    # A busy machine can make an answer late, but cannot make a longer timeout look short.
+    wait_until(is_timely, "an answer within 2 s", timeout=20)
+
+
+@pytest.mark.parametrize("commands", [[("WATCH", "k")] * 40, [("MGET", *range(20_000))]], ids=["WATCH", "MGET"])
+def test_the_timeout_counts_from_receipt_also_for_what_must_wait_to_be_parsed(cluster, commands):
+    proxy = connect_to_proxy(cluster, "--timeout-ms", 500)
+    pause_together(cluster.servers)
+    began = time.monotonic()
+    last = proxy.pipeline(commands)[-1]
+    assert (last[-1] if isinstance(last, list) else last).code == "TRYAGAIN"
+    # With a timeout for each command, or for each 512 keys, it would take 20 s.
+    assert time.monotonic() - began < 10
+
+
+def test_input_does_not_age_while_its_client_takes_no_replies(cluster):
+    proxy, value = connect_to_proxy(cluster, "--timeout-ms", 3000), "v" * 2**20
+    assert proxy.call("SET", "k", value) == "OK"
+    proxy.socket.sendall(b"".join(encode(*words) for words in [("GET", "k"), ("WATCH", "k")] * 20))
+    time.sleep(3.5)
+    assert [proxy.read() for _ in range(40)] == [value, "OK"] * 20
+
+
+def test_sigterm_in_a_pipeline_ends_the_connection_in_good_order(cluster):
+    proxy, direct = connect_to_proxy(cluster, "--timeout-ms", 30_000), cluster.client()
+    backup = cluster[cluster.tablet(0)["backups"][0]]
+    backup.pause()
+    # The proxy reads only a part of this, and cannot go on while the first write waits.
+    proxy.socket.sendall(encode("INCR", key_in(0)) * 2000)
+    wait_until(lambda: int(cluster.connect("p1").call("INFO", "stats").split("processed:")[1].split()[0]) > 512,
+               "the proxy to read")
+    cluster["p1"].terminate()
+    backup.resume()
+    replies = []
+    # A reset would raise ConnectionResetError instead.
+    with pytest.raises(ConnectionError, match="the server closed the connection"):
+        while True:
+            replies.append(proxy.read())
+    assert replies == list(range(1, int(direct.call("GET", key_in(0))) + 1))
+    assert cluster["p1"].wait() == 0
