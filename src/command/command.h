@@ -69,6 +69,7 @@ struct NodeFacts {
   size_t memory_used = 0;
   // In the slots that this shard owns.
   size_t keys = 0;
+  size_t expiring_keys = 0;
   uint64_t commands = 0;
   // Background slices that overran, and the longest of all.
   uint64_t stalls = 0;

@@ -278,7 +278,9 @@ NodeFacts Shard::Facts() const {
   for (const Replica& replica : tablets_.replicas().All()) {
     if (!replica.IsOwner()) continue;
     for (const Slot slot : replica.ref().slots.Each()) {
-      facts.keys += tablets_.slots()[slot].copy->records->RecordCount();
+      const SlotStore& records = *tablets_.slots()[slot].copy->records;
+      facts.keys += records.RecordCount();
+      facts.expiring_keys += records.ExpiringRecordCount();
     }
   }
   return facts;

@@ -90,6 +90,8 @@ bool SlotStore::Apply(std::string_view run) {
     IndexEntry* entry = Lookup(record->key, hash);
     if (entry != nullptr && CanOverwrite(log_.Read(entry->Where()), *record) &&
         !account_.IsPinned()) {
+      Count(log_.Read(entry->Where()), -1);
+      Count(*record, +1);
       log_.Overwrite(entry->Where(), *record);
     } else {
       Merge(*record, hash, {.bytes = EncodedSize(*record) + run.size()}, entry);
@@ -178,6 +180,7 @@ void SlotStore::Count(const Record& record, int sign) {
   if (!IsUsers(record)) return;
   const auto times = static_cast<size_t>(sign);
   account_.Add(&Footprint::records, times);
+  if (record.expires_at != 0) expiring_records_ += times;
   key_value_bytes_ += times * (record.key.bytes.size() + record.value.size());
 }
 

@@ -114,6 +114,7 @@ class SlotStore {
 
   // Of users' keys, without tombstones.
   size_t RecordCount() const { return account_.Own().records; }
+  size_t ExpiringRecordCount() const { return expiring_records_; }
   size_t KeyValueBytes() const { return key_value_bytes_; }
   // With tombstones and ONCE records: what a copy of this slot should Expect().
   size_t IndexSize() const { return index_.Size(); }
@@ -158,6 +159,7 @@ class SlotStore {
   SlotLog log_;
 
   size_t key_value_bytes_ = 0;
+  size_t expiring_records_ = 0;
   Store* store_;      // Null once discarded.
   size_t place_ = 0;  // In the store's list.
 };

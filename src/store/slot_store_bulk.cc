@@ -107,6 +107,7 @@ void SlotStore::TakeAsSegment(BulkRun::Piece& piece, std::span<const BulkRun::En
   }
   const uint32_t segment = log_.AppendSegment(piece);
   account_.Add(&Footprint::records, piece.user_records);
+  expiring_records_ += piece.expiring_records;
   key_value_bytes_ += piece.key_value_bytes;
   store_->writes_ += entries.size();
   for (; !entries.empty(); entries = entries.subspan(1)) {

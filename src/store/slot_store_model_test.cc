@@ -167,6 +167,8 @@ class ModelledSlot {
     std::erase_if(expected, [](const auto& entry) { return !IsUsers(Decode(entry.second)); });
     EXPECT_TRUE(seen == expected);
     EXPECT_EQ(slot_->RecordCount(), expected.size());
+    std::erase_if(expected, [](const auto& entry) { return Decode(entry.second).expires_at == 0; });
+    EXPECT_EQ(slot_->ExpiringRecordCount(), expected.size());
   }
 
   void CheckExpiry() {

@@ -34,6 +34,15 @@ def test_scan_misses_nothing_in_slots_that_are_filling(filling):
     assert sorted(connection.scan()) == sorted(records.keys() - deleted)
 
 
+def test_info_counts_the_keys_that_expire(cluster):
+    owner = cluster.connect(cluster.tablet(SLOTS[0])["owner"])
+    tag = "{" + key_in(SLOTS[0]) + "}"
+    owner.pipeline([("SET", tag + "a", 1, "EX", 1000), ("SET", tag + "b", 1, "EX", 1000), ("SET", tag + "c", 1)])
+    assert "keys=3,expires=2," in owner.call("INFO", "keyspace")
+    owner.call("PERSIST", tag + "a")
+    assert "keys=3,expires=1," in owner.call("INFO", "keyspace")
+
+
 def test_dbsize_is_right_or_refused_in_slots_that_are_filling(new_cluster):
     cluster = new_cluster()
     records, proxy = load(cluster.client(), (10, 10), 10_000), Connection(cluster.add_proxy().port)

@@ -1,5 +1,7 @@
 #include "command/data/hash_value.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <cstdint>
 
@@ -69,6 +71,12 @@ std::string HashValue::Encode() const {
   std::string encoded;
   for (const Field& field : fields_) AppendField(field, encoded);
   return encoded;
+}
+
+bool HashValue::NamesAFieldTwice() const {
+  absl::flat_hash_set<std::string_view, KeyedHash> names;
+  return !std::ranges::all_of(fields_,
+                              [&](const Field& field) { return names.insert(field.name).second; });
 }
 
 std::optional<std::string_view> HashValue::FindIn(std::string_view encoded, std::string_view name) {

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/keyed_hash.h"
+#include "base/time.h"
 
 namespace gimbal {
 
@@ -17,6 +18,9 @@ namespace gimbal {
 // bytes and of the arguments given to Set(), which must outlive it.
 class HashValue {
  public:
+  // To list a field, and to index it or reply with it.
+  static constexpr Duration kWorkPerField = 50ns;
+
   struct Field {
     std::string_view name;
     std::string_view value;
@@ -32,6 +36,7 @@ class HashValue {
   bool Set(std::string_view name, std::string_view value);
 
   std::string Encode() const;
+  bool NamesAFieldTwice() const;
   // For one who wants a single field: it stops there, and allocates nothing.
   static std::optional<std::string_view> FindIn(std::string_view encoded, std::string_view name);
   static void AppendField(const Field& field, std::string& out);

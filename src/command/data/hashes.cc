@@ -15,8 +15,6 @@
 namespace gimbal::handlers {
 namespace {
 
-// To list a field, and to index it or reply with it.
-constexpr Duration kWorkPerField = 50ns;
 // To pass over fields, if they are short.
 constexpr Duration kWorkPerSearchedByte = 1ns;
 
@@ -29,7 +27,7 @@ class OpenHash {
         reply_(reply),
         found_(Find(args[1], ValueType::kHash, transaction, reply)),
         value_(found_.refused ? "" : found_.ValueOr(""), args.size() - 2) {
-    transaction.meter().Charge(std::ssize(value_.fields()) * kWorkPerField);
+    transaction.meter().Charge(std::ssize(value_.fields()) * HashValue::kWorkPerField);
   }
 
   // The key holds another type, and the error has been written.

@@ -4,6 +4,7 @@
 #include "base/slot.h"
 #include "command/arguments.h"
 #include "command/data/handlers.h"
+#include "command/data/hash_value.h"
 #include "command/scan_options.h"
 
 namespace gimbal::handlers {
@@ -27,10 +28,17 @@ std::optional<uint32_t> ParseCursor(std::string_view text) {
   return static_cast<uint32_t>(*cursor);
 }
 
-bool AreUsersRecordsOf(Slot slot, std::string_view run) {
+// No command makes a hash that is empty or has a field twice, and none could handle one.
+bool IsSoundHash(std::string_view encoded, WorkMeter& meter) {
+  const HashValue hash(encoded);
+  meter.Charge(std::ssize(hash.fields()) * HashValue::kWorkPerField);
+  return !encoded.empty() && !hash.NamesAFieldTwice() && hash.Encode() == encoded;
+}
+
+bool AreUsersRecordsOf(Slot slot, std::string_view run, WorkMeter& meter) {
   while (const std::optional<Record> record = TakeRecord(run)) {
     if (record->key.space != KeySpace::kUser || record->IsTombstone() ||
-        (record->type == ValueType::kHash && record->value.empty()) ||
+        (record->type == ValueType::kHash && !IsSoundHash(record->value, meter)) ||
         SlotOfKey(record->key.bytes) != slot) {
       return false;
     }
@@ -77,7 +85,7 @@ void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
   std::string joined;
   for (const std::string_view piece : args.subspan(3)) joined += piece;
   std::string_view run = joined;
-  if (!AreUsersRecordsOf(SlotOfKey(args[1]), run)) {
+  if (!AreUsersRecordsOf(SlotOfKey(args[1]), run, transaction.meter())) {
     return reply.Error("ERR the records are malformed, or not all of that slot");
   }
   if (keeps_newer && !AreOlderThan(transaction.WriteVersion(), run)) {

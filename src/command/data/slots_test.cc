@@ -43,5 +43,20 @@ TEST(Slots, ALoadThatKeepsNewerKeysReplacesOlderOnes) {
   EXPECT_EQ(node("mget {k}old {k}new"), "*2\r\n$5\r\nsaved\r\n$5\r\nlater\r\n");
 }
 
+TEST(Slots, AHashThatNoCommandCouldMakeIsNotLoaded) {
+  FakeNode node;
+  const auto load = [&](std::string_view fields) {
+    Record record{{"k"}, fields, Version{1}};
+    record.type = ValueType::kHash;
+    std::string run;
+    AppendRecord(record, run);
+    return node.Run(std::vector<std::string_view>{"slotload", "k", "replace", run});
+  };
+  EXPECT_THAT(load("\1f\1x\1f\1y"), testing::StartsWith("-ERR the records are malformed"));
+  EXPECT_THAT(load("\1f\7x"), testing::StartsWith("-ERR the records are malformed"));
+  EXPECT_EQ(load("\1f\1x\1g\1y"), ":1\r\n");
+  EXPECT_EQ(node("hlen k"), ":2\r\n");
+}
+
 }  // namespace
 }  // namespace gimbal

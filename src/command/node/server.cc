@@ -47,9 +47,10 @@ Settings InfoSections(const NodeCall& call) {
                             facts.longest_slice / 1us)},
       {"Replication", Replication(call) + "connected_slaves:0\r\nmaster_repl_offset:0\r\n"},
       {"Cluster", "cluster_enabled:1\r\n"},
-      {"Keyspace", facts.keys == 0 || call.AtBackup()
-                       ? ""
-                       : fmt::format("db0:keys={},expires=0,avg_ttl=0\r\n", facts.keys)},
+      {"Keyspace",
+       facts.keys == 0 || call.AtBackup()
+           ? ""
+           : fmt::format("db0:keys={},expires={},avg_ttl=0\r\n", facts.keys, facts.expiring_keys)},
   };
 }
 

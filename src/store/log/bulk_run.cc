@@ -47,6 +47,7 @@ BulkRun::Piece BulkRun::CutPiece(std::string_view run) {
     }
     if (!IsUsers(record)) continue;
     ++piece.user_records;
+    if (record.expires_at != 0) ++piece.expiring_records;
     piece.key_value_bytes += record.key.bytes.size() + record.value.size();
   }
   piece.bytes = run.substr(0, size);

@@ -34,6 +34,7 @@ class BulkRun {
     uint32_t tombstone_bytes = 0;
     // Of users' keys, without tombstones.
     uint32_t user_records = 0;
+    uint32_t expiring_records = 0;
     uint32_t key_value_bytes = 0;
     // Its entries are in the order of their hashes.
     bool sorted = false;
