@@ -151,6 +151,15 @@ def test_import_from_redis_says_what_it_left_out(new_cluster, new_redis):
     assert_filled(cluster)
 
 
+def test_a_slow_import_makes_no_key_live_longer(new_cluster, new_redis):
+    cluster, (address, source) = new_cluster(servers=3), new_redis()
+    keys, expiry = [f"k{i}" for i in range(150)], 4_000_000_000_000
+    source.pipeline([("SET", key, "v" * 60_000, "PXAT", expiry) for key in keys])
+    # The first 8 MiB take 4 s to store, while the answers about the other keys wait.
+    assert transfer(cluster, "import", "--redis", address, "--max-rate", "2M").returncode == 0
+    assert all(abs(at - expiry) < 2000 for at in cluster.client().pipeline([("PEXPIRETIME", key) for key in keys]))
+
+
 @pytest.mark.parametrize("clustered, exit_code", [("no", 0), ("yes", 1)])
 def test_import_does_not_take_one_node_for_a_whole_cluster(new_redis, clustered, exit_code):
     address, source = new_redis("--cluster-enabled", clustered)

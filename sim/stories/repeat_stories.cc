@@ -34,6 +34,20 @@ void AnOwnersWallClockEndsNoOutcome(Story& s) {
   s.See("ONCE 7 1 0 INCR k", ":1");
 }
 
+// No write follows the handover, so nothing tells the backups that their epoch has started.
+void IdleBackupsForgetOutcomes(Story& s) {
+  LetKeysExpire(s);
+  s.See("ONCE 7 1 0 SET k 1", "+OK");
+  s.RunFor(1s);
+  s.MoveTo(NumberOf(s.tablet().members[1]));
+  s.RunFor(76s + 2 * kRoundOfExpiry);
+  for (const NodeId member : s.tablet().members) {
+    const SlotStore& records =
+        *s.cluster.ShardOf(member).tablets().slots()[Story::kSlot].copy->records;
+    Expect(records.IndexSize() == records.RecordCount(), "{} still has outcomes", NumberOf(member));
+  }
+}
+
 // The write comes in time, but is then held for a key that has not arrived.
 void AWriteDoesNotRunPastItsDeadline(Story& s) {
   s.See("SET k 1", "+OK");
@@ -61,6 +75,7 @@ void AWriteDoesNotRunPastItsDeadline(Story& s) {
 std::vector<Script> RepeatStories() {
   return {{"a-backups-wall-clock-ends-no-outcome", ABackupsWallClockEndsNoOutcome},
           {"an-owners-wall-clock-ends-no-outcome", AnOwnersWallClockEndsNoOutcome},
+          {"idle-backups-forget-outcomes", IdleBackupsForgetOutcomes},
           {"a-write-does-not-run-past-its-deadline", AWriteDoesNotRunPastItsDeadline}};
 }
 

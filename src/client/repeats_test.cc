@@ -43,6 +43,18 @@ TEST_F(ClientTest, EveryAttemptAtAWriteHasADeadlineOnItsServersClock) {
   EXPECT_THAT(shards_[1].deadlines, ElementsAre(in_time));
 }
 
+TEST_F(ClientTest, AStampIsNotHeldToTheDeadlineOfAnEarlierWrite) {
+  SetMembers({0});
+  shards_[0].usual = ":5\r\n";
+  Connect();
+  Set();
+  seconds_suspended += 3600;
+  const Instant began = Reactor::Now();
+  Await(client_->Stamp("k", Keep()));
+  ASSERT_THAT(shards_[0].received, testing::Contains(testing::StartsWith("STAMP")));
+  EXPECT_GT(shards_[0].deadlines.back(), began);
+}
+
 TEST_F(ClientTest, AnOlderServerGetsWritesWithoutADeadlineButNoneThatHasEnded) {
   SetMembers({1});
   shards_[1].clock_ahead.reset();

@@ -18,7 +18,9 @@ void LogAges::Advance(Instant now, const Replicas& replicas) {
   if (notes_.size() > kIntervalsUntilOld) notes_.pop_front();
   std::vector<CommitPoint>& note = notes_.emplace_back();
   for (const Replica& replica : replicas.All()) {
-    note.push_back({replica.ref().slots, replica.commit()});
+    // A backup that has been sent no entry may never hear of a commit point in its epoch.
+    note.push_back(
+        {replica.ref().slots, replica.log().empty() ? replica.last() : replica.commit()});
   }
 }
 

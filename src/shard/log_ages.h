@@ -17,7 +17,7 @@ class LogAges {
  public:
   void Advance(Instant now, const Replicas& replicas);
 
-  // This shard has known for 72 s or more that the slot's entries up to here are committed.
+  // This shard has known for 72 s or more that the slot's log reaches up to here.
   Version OldThrough(Slot slot) const;
 
  private:

@@ -31,7 +31,7 @@ class Source {
  private:
   // Any error but WRONGTYPE is a failure.
   absl::StatusOr<const RespValue*> Receive();
-  absl::Status Copy(const std::string& key);
+  absl::Status Copy(const std::string& key, WallMs asked_at);
 
   Link link_;
   RecordSink& sink_;
@@ -68,12 +68,14 @@ absl::Status Source::CopySome() {
     // Asking both ways saves a round trip for the type.
     for (const char* name : {"GET", "HGETALL", "PTTL"}) AppendCommand({name, key.text}, commands);
   }
+  // The source answers at once, but storing one key can delay the reading of the next for seconds.
+  const WallMs asked_at = SystemClock().WallNow();
   absl::Status status = link_.Send(commands);
-  for (size_t i = 0; i < keys.size() && status.ok(); ++i) status = Copy(keys[i]);
+  for (size_t i = 0; i < keys.size() && status.ok(); ++i) status = Copy(keys[i], asked_at);
   return status;
 }
 
-absl::Status Source::Copy(const std::string& key) {
+absl::Status Source::Copy(const std::string& key, WallMs asked_at) {
   std::optional<ValueType> type;
   std::string value;
   auto reply = Receive();
@@ -103,7 +105,7 @@ absl::Status Source::Copy(const std::string& key) {
   return sink_.Add({.key = {key},
                     .value = value,
                     .type = *type,
-                    .expires_at = lives_for < 0 ? 0 : SystemClock().WallNow() + lives_for});
+                    .expires_at = lives_for < 0 ? 0 : asked_at + lives_for});
 }
 
 // Unlike CLUSTER and INFO, HELLO is allowed to every user.

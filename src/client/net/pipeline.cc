@@ -105,7 +105,10 @@ bool Pipeline::IsClogged() const {
 
 void Pipeline::Send(Request& request, Instant now) {
   Open();
-  if (!request.IsWrite() || !remote_.sets_deadlines() || lacks_clock_) {
+  // A server holds all that only an owner can answer to the connection's deadline, as it does a
+  // write.
+  const bool has_deadline = request.IsWrite() || request.verb == Verb::kAskOwner;
+  if (!has_deadline || !remote_.sets_deadlines() || lacks_clock_) {
     const bool is_timed = request.IsRead() && takes_ != Takes::kLarge;
     if (is_timed) remote_.speed().NoteReadSent(now);
     return Queue(&request, is_timed ? Kind::kRead : Kind::kOther, request.encoded, now);
