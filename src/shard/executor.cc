@@ -50,6 +50,11 @@ bool HasLostItsLog(const ClusterMap& map, const Tablet& tablet, Slot slot) {
          });
 }
 
+// A process that had this server's address is dead, though the map may not say so yet.
+bool IsPredecessor(const ServerInfo& other, const ServerInfo& self) {
+  return other.id != self.id && other.host == self.host && other.port == self.port;
+}
+
 WorkBudget Small(WorkBudget budget) {
   constexpr size_t kSmallReplyBytesMax = size_t{64} * 1024;
   budget.reply_bytes = std::min(budget.reply_bytes, kSmallReplyBytesMax);
@@ -258,6 +263,7 @@ Executor::Result Executor::Redirect(const Call& call, Reply& reply) {
 Executor::Result Executor::RedirectTo(NodeId owner, Slot slot, Reply& reply) const {
   if (!context_.map.IsLive(owner.server)) return Hold(slot);
   const ServerInfo& server = *context_.map.FindServer(owner.server);
+  if (IsPredecessor(server, self_)) return Hold(slot);
   reply.Error(fmt::format("MOVED {} {}:{}", slot, server.host, server.ClientPort(owner.shard)));
   return {};
 }

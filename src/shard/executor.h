@@ -14,8 +14,9 @@ namespace gimbal {
 // reply must wait for. The rules for linearizable reads and writes are all applied here.
 class Executor {
  public:
-  Executor(Context& context, Tablets& tablets, MapFollower& map_follower)
+  Executor(Context& context, const ServerInfo& self, Tablets& tablets, MapFollower& map_follower)
       : context_(context),
+        self_(self),
         tablets_(tablets),
         map_follower_(map_follower),
         transaction_(context.clock, tablets.slots()) {}
@@ -75,6 +76,7 @@ class Executor {
   Result RedirectTo(NodeId owner, Slot slot, Reply& reply) const;
 
   Context& context_;
+  const ServerInfo& self_;
   Tablets& tablets_;
   MapFollower& map_follower_;
   SlotTransaction transaction_;

@@ -36,7 +36,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
                 options.coordinators, options.kernel),
       expirer_(context_, tablets_),
       commands_(*this, options.users),
-      executor_(context_, tablets_, map_follower_),
+      executor_(context_, options_.server, tablets_, map_follower_),
       services_{context_.self,
                 clock,
                 map(),
