@@ -1,7 +1,7 @@
 # Clients that fetched the map prolonged a failover
 
 - Row: H2
-- State: fixed
+- State: partly fixed
 - Found by: the outside review of 3e19b13
 - Cost: `GIMBAL MAP <known>` may be answered with `TRYAGAIN`. A client with a large map learns of a change later, and meanwhile some of its requests take one more round trip. That cost was not measured
 
@@ -16,7 +16,7 @@ There are three changes.
 
 First maps and `CLUSTER SLOTS` are not limited: a client that has no map cannot work, and stock clients take a refusal for a failure. So a crowd of stock clients can still fill a slow link.
 
-The review's script could be run only on a machine with a load average of about 200. There writes were back after 5.6 and 6.3 s with ten clients, and after 5.3 s with none.
-So the clients add little now, but the 2 s were not seen to hold in that setting.
+The review's script could be run only on a machine with a load average of 100 to 200. There writes were back after 5.6, 6.3 and 14.0 s with ten clients, after 5.3 and 11.6 s with none,
+and after 8.1 s in one run without these changes. So the 2 s were not seen to hold in that setting, even without clients, and the script stays among the known issues.
 
 The tests are in `src/client/maps_test.cc`, with `AClusterThatPutsOffTheMapIsNotLeftForASeeds` and `MapsForClientsThatHaveOneAreHeldToARate`.
