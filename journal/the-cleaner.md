@@ -45,3 +45,4 @@ One slice for each write looked ample, since the average need is a fraction of t
 first fills, the cleaner joins many tiny segments, each leaves a hole too small to use, and for a while
 nine slices in ten go to compaction. An 8 MB pool ran out of room within 700 overwrites. So
 `WorkUrgently()` may take up to eight slices a write, and stops as soon as the work is not urgent.
+It takes [at most 128 in a turn](bug-the-cleaner-stalled-the-survivors-of-a-crash.md).

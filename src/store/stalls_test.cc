@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "store/memory/copy_reservation.h"
 #include "store/store_testing.h"
 
 namespace gimbal {
@@ -34,6 +35,27 @@ TEST(Stalls, ASlotIsFreedInSmallSteps) {
   }
   EXPECT_LE(before, 2 * kMiB);
   EXPECT_EQ(pool.Used(), 0U);
+}
+
+TEST(Stalls, AReservationOfAllTheRoomIsCleanedForInManyTurns) {
+  constexpr uint64_t kRecords = 200'000;
+  MemoryPool pool(64 * kMiB, Backing::kHeap);
+  NumberedRecords data(pool, 10);
+  data.Load(kRecords);
+  for (uint64_t number = 0; number < kRecords; number += 9) {
+    data.SlotOf(number)->Erase(data.KeyOf(number));
+  }
+  CopyReservation incoming(pool);
+  incoming.Resize(pool.Room());
+  incoming.TryToGrant(1, 1);
+  ASSERT_TRUE(data.store.HasUrgentWork());
+  const size_t at_first = pool.Used();
+  while (data.store.HasUrgentWork()) {
+    const size_t before = pool.Used();
+    data.store.WorkUrgently();
+    ASSERT_LE(before, pool.Used() + kMiB);
+  }
+  EXPECT_GT(at_first, pool.Used() + kMiB);
 }
 
 // The pager gives way to other threads, so on a busy machine this may take several attempts.

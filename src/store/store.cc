@@ -35,6 +35,8 @@ constexpr size_t kBloatedDescriptorsMin = 65536;
 
 // A bound that is rarely reached: on average a write needs a fraction of one.
 constexpr size_t kSlicesPerWriteMax = 8;
+// A few milliseconds. Millions of writes may have passed when a reservation takes the free room.
+constexpr size_t kSlicesPerTurnMax = 128;
 
 // What one slice may do.
 constexpr size_t kFreedBlocksMax = 48;
@@ -126,7 +128,7 @@ bool Store::HasUrgentWork() const {
 }
 
 void Store::WorkUrgently() {
-  size_t slices = std::exchange(writes_, 0) * kSlicesPerWriteMax;
+  size_t slices = std::min(std::exchange(writes_, 0) * kSlicesPerWriteMax, kSlicesPerTurnMax);
   if (!HasUrgentWork()) return;
   do {
     Work();

@@ -65,7 +65,7 @@ class Store {
 
   // For every turn of a shard: a slice if work is urgent. In a nearly full pool one slice makes
   // room for only a few writes, so there it takes more, in proportion to the writes since the last
-  // call.
+  // call, but never more than a few milliseconds' worth.
   void WorkUrgently();
 
   // Brings this shard's part of MemoryPool::Committed() up to date. Call it now and then.
@@ -77,6 +77,8 @@ class Store {
   size_t RecordCount() const { return usage_.records; }
   // Of their current records, as encoded.
   size_t LiveBytes() const { return usage_.log_bytes - usage_.dead_bytes; }
+  // Sum of their NeededBytes().
+  size_t NeededBytes() const { return usage_.held_bytes - usage_.GarbageBytes(); }
 
  private:
   friend class SlotStore;
