@@ -182,6 +182,7 @@ std::string Loader::LoadBlock(std::string_view payload) {
   loaded_.end = std::move(head);
   loaded_.end.position += payload.size();
   loaded_.ends_soundly = replay_.Take(items, items_at);
+  loaded_.peak_bytes = std::max(loaded_.peak_bytes, store_.NeededBytes());
   while (IsOverLimit(store_.pool()) && store_.HasWork()) store_.Work();
   loaded_.fits = !IsOverLimit(store_.pool());
   return loaded_.ends_soundly ? wrong : "is malformed";

@@ -25,6 +25,8 @@ struct Loaded {
   std::vector<ServerId> heir_of;
   // One for each damaged or foreign file.
   std::vector<std::string> complaints;
+  // The most that the store's slots needed during the load.
+  size_t peak_bytes = 0;
   // False if the data needs more memory than the server has. Then all the rest is empty.
   bool fits = true;
   // Why the server must not start on this folder: it cannot be read, or it is not this shard's.

@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kSliceBytes = 32 * 1024;
 constexpr size_t kImageBytes = 64;
+constexpr size_t kOverdueTimesHeld = 3;
 constexpr int64_t kCreditMax = 4 * 1024 * 1024;
 constexpr StreamPosition kNever = std::numeric_limits<StreamPosition>::max();
 
@@ -19,12 +20,14 @@ CopyName NameOf(const Copy& copy) { return {copy.slot, copy.id}; }
 }  // namespace
 
 Saver::Saver(Context& context, SlotTable& slots, StreamWriter& stream, const DiskLimits& limits,
-             const std::vector<Copy*>& images)
+             const std::vector<Copy*>& images, size_t peak_bytes)
     : context_(context),
       slots_(slots),
       stream_(stream),
       limits_(limits),
+      history_(context.pool, context.store),
       complete_from_(kSlotCount, kNever) {
+  history_.Note(peak_bytes, stream_.position());
   for (Copy* copy : images) {
     if (copy->saved.run != 0) copy->saved.run = stream_.run();
     images_.push_back({NameOf(*copy), copy->saved.image_at, copy->saved.run});
@@ -72,6 +75,7 @@ void Saver::OnApplied(const Copy& copy, const Entry& entry) {
   const StreamPosition before = stream_.position();
   stream_.Add(item::Applied{NameOf(copy), entry.version, entry.records});
   credit_ = std::min<int64_t>(credit_ + (stream_.position() - before), kCreditMax);
+  history_.Note(context_.store.NeededBytes(), stream_.position());
 }
 
 void Saver::OnAdvanced(const Copy& copy) {
@@ -101,22 +105,34 @@ bool Saver::WantsToSweep() const {
   // Even if the shard has no copy left, since only Work() takes dropped copies off this list.
   if (!completed_.empty()) return true;
   if (images_.empty()) return false;
-  if (sweep_ || IsCatchingUp()) return true;
+  if (sweep_ || IsCatchingUp() || HasTooMuchHistory()) return true;
   // Under steady writes the stream settles at twice what it holds. The second limit is for data
   // that has gone away.
-  const size_t held = context_.store.LiveBytes() + images_.size() * kImageBytes;
-  const size_t excess = StreamBytes() - std::min(StreamBytes(), limits_.slack_bytes);
-  return excess > (credit_ > 0 ? held + held / 4 : 3 * held);
+  const size_t held = HeldBytes();
+  return ExcessBytes() > (credit_ > 0 ? held + held / 4 : kOverdueTimesHeld * held);
+}
+
+size_t Saver::HeldBytes() const {
+  return context_.store.LiveBytes() + images_.size() * kImageBytes;
+}
+
+size_t Saver::ExcessBytes() const {
+  return StreamBytes() - std::min(StreamBytes(), limits_.slack_bytes);
 }
 
 // Sweeps leave most of the backlog for entries.
 bool Saver::HasWork() const {
-  return allowance_ > 0 && stream_.Backlog() <= limits_.backlog_bytes / 4 && WantsToSweep();
+  return (allowance_ > 0 || IsOwed()) && stream_.Backlog() <= limits_.backlog_bytes / 4 &&
+         WantsToSweep();
+}
+
+bool Saver::HasUrgentWork() const {
+  return IsOwed() && ExcessBytes() > kOverdueTimesHeld * HeldBytes() && HasWork();
 }
 
 void Saver::BeginSweep(const Copy& copy) {
   AddImage(copy, true);
-  sweep_ = {images_.back(), copy.since};
+  sweep_ = {images_.back(), copy.since, static_cast<int64_t>(copy.records->MemoryBytes())};
 }
 
 void Saver::Work() {
@@ -136,6 +152,8 @@ void Saver::Work() {
   const bool last = copy->records->Export(sweep_->cursor, kSliceBytes, {}, scratch_);
   stream_.Add(item::Swept{last, scratch_});
   const auto cost = static_cast<int64_t>(scratch_.size() + kImageBytes);
+  history_.Note(context_.store.NeededBytes(), stream_.position());
+  sweep_->bytes_left -= cost;
   allowance_ -= cost;
   credit_ = std::max(credit_ - cost, -kCreditMax);
   if (!last) return;
@@ -165,6 +183,7 @@ void Saver::ForgetReplacedImages() {
   while (!images_.empty() && IsReplaced(images_.front())) images_.pop_front();
   keeps_everything_ = keeps_everything_ && IsCatchingUp();
   if (!keeps_everything_) needed_from_ = images_.empty() ? stream_.position() : images_.front().at;
+  history_.ForgetThrough(needed_from_);
   stream_.SetNeededFrom(keeps_everything_ ? 0 : needed_from_);
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "disk/history.h"
 #include "disk/stream_writer.h"
 #include "tablet/slots/slot_table.h"
 #include "wire/disk_status.h"
@@ -15,9 +16,9 @@ namespace gimbal {
 // background slices, oldest image first, so that the start of the stream can go.
 class Saver final : public CopyWatcher {
  public:
-  // The table's copies are the loaded ones, in `images`' order.
+  // The table's copies are the loaded ones, in `images`' order. `peak_bytes` is that of the load.
   Saver(Context& context, SlotTable& slots, StreamWriter& stream, const DiskLimits& limits,
-        const std::vector<Copy*>& images);
+        const std::vector<Copy*>& images, size_t peak_bytes = 0);
 
   void OnStarted(Copy& copy) override;
   void OnApplied(const Copy& copy, const Entry& entry) override;
@@ -25,12 +26,19 @@ class Saver final : public CopyWatcher {
   void OnCompleted(const Copy& copy, bool by_pulling) override;
   void OnDropped(const Copy& copy) override;
 
-  // Lets the sweep go on for that many bytes.
+  // Lets the sweep go on for that many bytes. It keeps up with what is logged in any case.
   void Allow(size_t bytes);
   // Whether a sweep is due, allowed or not.
   bool WantsToSweep() const;
   bool HasWork() const;
+  // The stream is longer than it should ever be, so the work cannot wait for an idle turn.
+  bool HasUrgentWork() const;
   void Work();
+
+  // Lets the server's other shards know what a load of this stream needs. Call it now and then.
+  void PublishHistory() { history_.Publish(); }
+  // Data that has gone must be swept out of the stream, or the server might not start on it.
+  bool HasTooMuchHistory() const { return !images_.empty() && history_.IsTooLarge(); }
 
   // Blocks were lost, and with them perhaps the ends of sweeps that were counted on.
   void OnBlocksLost();
@@ -63,6 +71,8 @@ class Saver final : public CopyWatcher {
   struct Sweep {
     Image image;
     Version since;
+    // Once it has saved as much as the slot had at its start, it is chasing later writes.
+    int64_t bytes_left;
     LogCursor cursor{};
   };
 
@@ -74,6 +84,11 @@ class Saver final : public CopyWatcher {
   void FinishImage(Copy& copy, Image image);
   bool IsReplaced(const Image& image) const;
   void ForgetReplacedImages();
+  size_t HeldBytes() const;
+  // The stream's length beyond the slack.
+  size_t ExcessBytes() const;
+  // The sweep is behind the writes.
+  bool IsOwed() const { return credit_ > 0 || (sweep_ && sweep_->bytes_left < 0); }
 
   Context& context_;
   SlotTable& slots_;
@@ -85,6 +100,7 @@ class Saver final : public CopyWatcher {
   // Copies that have become complete since their image. Pulled records are not logged.
   std::deque<Completed> completed_;
   std::optional<Sweep> sweep_;
+  History history_;
   // By slot: where the stream first has a complete image of the newest copy.
   std::vector<StreamPosition> complete_from_;
   StreamPosition needed_from_ = 0;

@@ -13,10 +13,13 @@ namespace {
 constexpr Duration kFlushInterval = 100ms;
 
 // A sweep gets this much in each of its beats: 200 MB/s, or 25 while a move or repair needs the
-// core.
+// core. It takes more if more is logged.
 constexpr Duration kSweepBeat = 2ms;
 constexpr size_t kSweepBytesPerBeat = 400 * 1000;
 constexpr size_t kSweepBytesPerBeatWhileFilling = 50 * 1000;
+
+// About as much as a turn can read from a peer, and so log.
+constexpr int kUrgentSlicesMax = 32;
 
 // A disk without an alarm must lack no more than about the last second.
 constexpr Duration kUnsweptAlarm = 1500ms;
@@ -109,7 +112,7 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
               .heir_of = loaded.heir_of},
       stream_(context, setup.queue, setup.limits, loaded.end),
       saver_(context, tablets.slots(), stream_, setup.limits,
-             PutInTable(context, loaded, tablets.slots())),
+             PutInTable(context, loaded, tablets.slots()), loaded.peak_bytes),
       load_status_(StatusOf(loaded)),
       awaits_map_(!loaded.copies.empty() || !load_status_.ok()),
       next_beat_(context.clock.Now()),
@@ -149,7 +152,9 @@ void ShardDisk::Advance(Instant now) {
   } else if (stream_.done() > done) {
     progressed_at_ = now;
   }
-  if (closing_ && IsWriting() && saver_.IsExact()) WriteClosed();
+  saver_.PublishHistory();
+  if (closing_ && IsWriting() && saver_.IsExact() && (awaits_map_ || !saver_.HasTooMuchHistory()))
+    WriteClosed();
   if (IsWriting()) stream_.RetryIfFailing();
   if (now - flushed_at_ >= kFlushInterval || closing_) {
     stream_.Flush();
@@ -162,6 +167,11 @@ void ShardDisk::Advance(Instant now) {
   saver_.Allow(yields ? kSweepBytesPerBeatWhileFilling : kSweepBytesPerBeat);
   const bool busy = closing_ || (IsWriting() && saver_.WantsToSweep());
   next_beat_ = busy ? now + kSweepBeat : flushed_at_ + kFlushInterval;
+}
+
+void ShardDisk::Work() {
+  saver_.Work();
+  for (int slices = 1; slices < kUrgentSlicesMax && saver_.HasUrgentWork(); ++slices) saver_.Work();
 }
 
 void ShardDisk::Close() {

@@ -34,7 +34,8 @@ class ShardDisk {
   void Advance(Instant now);
   Instant NextDeadline() const { return next_beat_; }
   bool HasWork() const { return IsWriting() && saver_.HasWork(); }
-  void Work() { saver_.Work(); }
+  bool HasUrgentWork() const { return IsWriting() && saver_.HasUrgentWork(); }
+  void Work();
 
   // The shard has been sealed for good: saves what is missing, and marks the stream as exact.
   void Close();

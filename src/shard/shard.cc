@@ -75,7 +75,8 @@ void Shard::AddBackgroundTasks() {
   if (disk_ == nullptr) return;
   scheduler_.Add({.shares = 4,
                   .has_work = [this] { return disk_->HasWork(); },
-                  .run_slice = [this] { disk_->Work(); }});
+                  .run_slice = [this] { disk_->Work(); },
+                  .is_urgent = [this] { return disk_->HasUrgentWork(); }});
 }
 
 std::unique_ptr<Session> Shard::Connect(ClientLink& link, Role role) {

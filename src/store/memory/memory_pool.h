@@ -65,6 +65,10 @@ class MemoryPool {
   size_t ClientBytes() const { return client_bytes_.load(std::memory_order_relaxed); }
   void AddClientBytes(size_t change) { client_bytes_.fetch_add(change, std::memory_order_relaxed); }
 
+  // What a load of the shards' files would need beyond their present data; see disk/history.h.
+  size_t HistoryBytes() const { return history_.load(std::memory_order_relaxed); }
+  void AddHistoryBytes(size_t change) { history_.fetch_add(change, std::memory_order_relaxed); }
+
   // The allocator keeps freed pages for a second. If the process is well over its budget, this
   // gives them back at once, which can take milliseconds. Otherwise it costs one system call.
   void TrimHeapIfOverBudget() const;
@@ -94,6 +98,7 @@ class MemoryPool {
   std::atomic<size_t> awaited_ = 0;
   std::atomic<size_t> garbage_ = 0;
   std::atomic<size_t> client_bytes_ = 0;
+  std::atomic<size_t> history_ = 0;
   RegionList regions_;
   std::unique_ptr<Pager> pager_;
 };

@@ -1,0 +1,165 @@
+// The size of a shard's files, and the memory that it takes to load them.
+
+#include "disk/shard_disk.h"
+
+#include <gtest/gtest.h>
+
+#include "disk/memory_folder.h"
+#include "disk/scribe.h"
+
+namespace gimbal {
+namespace {
+
+constexpr size_t kValueBytes = 10'000;
+
+// One shard's disk with one slot, which the test writes as commits would.
+class SavingShard final : Clock, Outbox, TabletEvents {
+ public:
+  SavingShard(MemoryPool& pool, MemoryFolder& folder)
+      : store_(pool),
+        context_{{ServerId{1}}, *this, *this, pool, store_, map_, *this},
+        scribe_(folder, queue_, kMiB),
+        disk(context_, tablets_, "s1", {folder, queue_, {.slack_bytes = kMiB}}) {}
+
+  // A value of no bytes deletes the keys.
+  void Write(size_t first, size_t end, size_t value_bytes) {
+    if (tablets_.slots()[0].copy == nullptr) tablets_.slots().StartCopy(0, Version{});
+    Copy& copy = *tablets_.slots()[0].copy;
+    const ValueType type = value_bytes == 0 ? ValueType::kTombstone : ValueType::kString;
+    for (size_t key = first; key < end; ++key) {
+      Entry entry{0, Next(copy.through)};
+      AppendRecord({{std::to_string(key)}, std::string(value_bytes, 'v'), entry.version, type},
+                   entry.records);
+      copy.Apply(entry, *this);
+      copy.through = entry.version;
+    }
+  }
+
+  // A turn of a shard that is never idle.
+  void BusyTurn(Duration time) {
+    now_ += time;
+    while (store_.HasWork()) store_.Work();
+    store_.PublishGarbage();
+    disk.Advance(now_);
+    if (disk.HasUrgentWork()) disk.Work();
+    scribe_.WriteQueued();
+  }
+
+  void Idle(Duration time) {
+    for (const Instant end = now_ + time; now_ < end;) {
+      BusyTurn(2ms);
+      while (disk.HasWork()) disk.Work();
+    }
+  }
+
+  void Close() {
+    disk.Close();
+    for (int turn = 0; turn < 10'000 && !disk.IsClosed(); ++turn) Idle(2ms);
+    EXPECT_TRUE(disk.IsClosed());
+  }
+
+ private:
+  Instant Now() const override { return now_; }
+  WallMs WallNow() const override { return 1; }
+  void Send(NodeId, const Message&) override {}
+  void OnCommitted(Slot, Version) override {}
+  void OnKeyPulled(Slot, uint64_t) override {}
+  void OnChanged(SlotRange) override {}
+  void OnNews() override {}
+
+  Instant now_{1h};
+  Store store_;
+  ClusterMap map_;
+  Context context_;
+  Tablets tablets_{context_, 1, 64 * kKiB};
+  BlockQueue queue_;
+  Scribe scribe_;
+
+ public:
+  ShardDisk disk;
+};
+
+size_t BytesIn(const MemoryFolder& folder) {
+  size_t bytes = 0;
+  for (const auto& [name, file] : folder.files) bytes += file.bytes.size();
+  return bytes;
+}
+
+// One shard has deleted most of its data, and the other has then taken the room.
+class PeaksThatNeverMet : public testing::Test {
+ protected:
+  static constexpr size_t kBudget = 96 * kMiB;
+
+  PeaksThatNeverMet() {
+    Fill(first_, 7000);
+    first_.Write(2800, 7000, 0);
+    first_.Idle(1s);
+    Fill(second_, 6000);
+  }
+
+  static void Fill(SavingShard& shard, size_t keys) {
+    for (size_t key = 0; key < keys; key += 100) {
+      shard.Write(key, key + 100, kValueBytes);
+      shard.Idle(4ms);
+    }
+    shard.Idle(200ms);
+  }
+
+  // The worst that can come of loading them side by side.
+  bool FilesLoad() {
+    MemoryPool pool(kBudget, MemoryPool::Backing::kHeap);
+    Store first(pool);
+    Store second(pool);
+    const Loaded later = LoadFolder(second_folder_, {"s1"}, second);
+    const Loaded earlier = LoadFolder(first_folder_, {"s1"}, first);
+    return later.fits && earlier.fits && first.RecordCount() == 2800 &&
+           second.RecordCount() == 6000;
+  }
+
+  MemoryPool pool_{kBudget, MemoryPool::Backing::kHeap};
+  MemoryFolder first_folder_;
+  MemoryFolder second_folder_;
+  SavingShard first_{pool_, first_folder_};
+  SavingShard second_{pool_, second_folder_};
+};
+
+TEST_F(PeaksThatNeverMet, AreSweptAwayBeforeACleanStop) {
+  first_.Close();
+  second_.Close();
+  EXPECT_TRUE(FilesLoad());
+}
+
+TEST_F(PeaksThatNeverMet, AreSweptAwayWhileTheServerRuns) {
+  first_.Idle(2s);
+  EXPECT_TRUE(FilesLoad());
+}
+
+TEST(ShardDisk, FilesStayShortThoughNoTurnIsIdle) {
+  constexpr size_t kKeys = 200;
+  MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
+  MemoryFolder folder;
+  SavingShard shard(pool, folder);
+  for (size_t turn = 0; turn < 400; ++turn) {
+    // Each value has a new size, so it goes to the end of the log that the sweep follows.
+    const size_t first = turn * 20 % kKeys;
+    shard.Write(first, first + 20, kValueBytes + turn);
+    shard.BusyTurn(100ms);
+    ASSERT_LT(BytesIn(folder), 10 * kKeys * kValueBytes) << turn;
+  }
+}
+
+// A beat allows 400 KB, and here brings 2 MB of writes.
+TEST(ShardDisk, ASweepKeepsUpWithWritesBeyondItsAllowance) {
+  constexpr size_t kKeys = 200;
+  MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
+  MemoryFolder folder;
+  SavingShard shard(pool, folder);
+  for (size_t turn = 0; turn < 50; ++turn) {
+    shard.Write(0, kKeys, kValueBytes + turn);
+    shard.Idle(2ms);
+    ASSERT_LT(BytesIn(folder), 10 * kKeys * kValueBytes) << turn;
+  }
+}
+
+}  // namespace
+}  // namespace gimbal
