@@ -70,5 +70,5 @@ is built with a long run, it is rebuilt with one sampled hash for every 16 cells
 who keeps aiming at one place needs some hundreds of insertions for each further rebuild. Ordinary tables pay one predictable branch. In
 `store_benchmark` a move merged 39 to 45 M records a second before both changes, and 39 to 49 M after.
 
-**What is left.** Crowded keys still share one table, and a rebuild takes time in proportion to it. To double that table, a client
-must try about four times as many keys.
+Crowded keys at first still shared one table, whose rebuilds took time in proportion to it. Such a table is now
+[cut into pieces](bug-keys-in-scan-order-stalled-all-copies.md).

@@ -67,6 +67,7 @@ class IndexTable {
   void Free(Account& account) { account.Free(block_); }
 
   int Depth() const { return depth_; }
+  size_t Size() const { return size_; }
   bool IsFull() const { return size_ >= SizeMax(); }
   bool IsSparse() const;
   // Larger than if it were built now.

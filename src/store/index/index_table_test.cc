@@ -68,5 +68,48 @@ TEST_F(CrowdedHashes, MakeNoLongRunInAnyOrder) {
   }
 }
 
+// A table is rebuilt whole, so its size shows in the steps by which the index's memory changes.
+TEST_F(CrowdedHashes, MakeNoLargeTable) {
+  for (uint32_t i = 0; i < 40'000; ++i) {
+    const size_t before = total_.held_bytes;
+    index_.Insert(5'000'000 + i, {});
+    ASSERT_LE(total_.held_bytes, before + 16 * kKiB) << i;
+  }
+}
+
+// The crowds lie across the borders of tables, which split and join beneath them.
+TEST_F(CrowdedHashes, AreAllFoundInOrderWhileTheIndexGrowsAndShrinks) {
+  std::mt19937_64 random(1);
+  const auto any = [](Location) { return true; };
+  std::vector<uint32_t> hashes;
+  const auto check = [&] {
+    std::vector<uint32_t> scanned;
+    for (std::optional<uint32_t> from = 0; from;) {
+      from = index_.Scan(*from, 777, [&](const IndexEntry& one) { scanned.push_back(one.Hash()); });
+    }
+    std::ranges::sort(hashes);
+    return scanned == hashes;
+  };
+  for (int round = 0; round < 12; ++round) {
+    for (int crowd = 0; crowd < 4; ++crowd) {
+      const uint32_t step = 1U << random() % 20;
+      const auto first = static_cast<uint32_t>((random() << 28) - step * (random() % 6000));
+      for (uint32_t i = 0; i < 6000; ++i) {
+        const BulkRun::Entry entry{hashes.emplace_back(first + i * step), 0};
+        if (crowd == 0 || !index_.Append({&entry, 1}, 0).empty()) index_.Insert(entry.hash, {});
+      }
+      ASSERT_TRUE(check()) << round;
+    }
+    if (round % 2 == 0) std::ranges::shuffle(hashes, random);
+    for (const size_t kept = round % 3 * hashes.size() / 8; hashes.size() > kept;
+         hashes.pop_back()) {
+      IndexEntry* entry = index_.Find(hashes.back(), any);
+      ASSERT_NE(entry, nullptr) << round;
+      index_.Erase(entry);
+    }
+    ASSERT_TRUE(check()) << round;
+  }
+}
+
 }  // namespace
 }  // namespace gimbal

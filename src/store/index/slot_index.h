@@ -5,6 +5,8 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <optional>
 #include <span>
 
@@ -17,6 +19,9 @@ namespace gimbal {
 // Maps the top 32 bits of a key's hash to locations. It is linear hashing whose buckets are whole
 // tables: it grows and shrinks by one table of a few kilobytes at a time, whatever its size.
 // See journal/the-index.md.
+//
+// A client can pick keys that all fall into one table. The end of a table that grows too large is
+// cut off as a piece, which has the hashes from its first up to the next piece or table.
 class SlotIndex {
  public:
   explicit SlotIndex(Account& account) : account_(account) {}
@@ -28,7 +33,7 @@ class SlotIndex {
   template <typename Matches>
   IndexEntry* Find(uint32_t hash, Matches matches) const {
     if (tables_.Size() == 0) return nullptr;
-    return FindIn(tables_[TableOf(hash)].From(hash), hash, matches);
+    return FindIn(HolderOf(hash).From(hash), hash, matches);
   }
 
   // The same, but inserts an entry where that would return null.
@@ -51,7 +56,7 @@ class SlotIndex {
     if (tables_.Size() > 1) PrefetchObject(tables_[TableOf(hash)]);
   }
   void Prefetch(uint32_t hash) const {
-    if (tables_.Size() != 0) tables_[TableOf(hash)].Prefetch(hash);
+    if (tables_.Size() != 0) HolderOf(hash).Prefetch(hash);
   }
 
   void Insert(uint32_t hash, Location location) {
@@ -84,6 +89,11 @@ class SlotIndex {
   // On average. The next table to split holds twice this, and takes some 10 us to rebuild.
   static constexpr size_t kTableEntriesMax = 768;
   static constexpr size_t kTableEntriesMin = kTableEntriesMax / 4;
+  // No table of random hashes comes near this.
+  static constexpr size_t kCutAtEntries = 2048;
+
+  // By their first hash. None is empty, and their depth is 0.
+  using Pieces = std::map<uint32_t, IndexTable>;
 
   template <typename Matches>
   static IndexEntry* FindIn(IndexTable::Entries from, uint32_t hash, Matches matches) {
@@ -96,10 +106,28 @@ class SlotIndex {
 
   IndexTable& TableWithRoomFor(uint32_t hash) {
     if (size_ >= tables_.Size() * kTableEntriesMax) AddTable();
-    IndexTable& table = tables_[TableOf(hash)];
-    if (table.IsFull()) Replace(table, Build(table.Depth(), table.All()));
-    return table;
+    IndexTable* table = &HolderOf(hash);
+    if (table->Size() >= kCutAtEntries) [[unlikely]] {
+      CutInTwo(*table);
+      table = &HolderOf(hash);
+    }
+    if (table->IsFull()) Replace(*table, Build(table->Depth(), table->All()));
+    return *table;
   }
+
+  // The table or the piece.
+  const IndexTable& HolderOf(uint32_t hash) const {
+    const Pieces::value_type* piece = pieces_ == nullptr ? nullptr : PieceOf(hash);
+    return piece != nullptr ? piece->second : tables_[TableOf(hash)];
+  }
+  IndexTable& HolderOf(uint32_t hash) {
+    Pieces::value_type* piece = pieces_ == nullptr ? nullptr : PieceOf(hash);
+    return piece != nullptr ? piece->second : tables_[TableOf(hash)];
+  }
+  // Null if the hash belongs to the table itself.
+  Pieces::value_type* PieceOf(uint32_t hash) const;
+  // Where the next piece or table begins.
+  uint64_t EndOfHolder(uint32_t hash) const;
 
   // Tables are numbered by the top bits of the hash read backwards, so that splitting one only
   // ever adds a table at the end.
@@ -118,8 +146,14 @@ class SlotIndex {
   void Replace(IndexTable& table, IndexTable with);
   void AddTable();
   void JoinLast();
+  void CutInTwo(IndexTable& table);
+  // Gives the table that begins at `first_hash` its first piece back, if it has room for that.
+  void TakePieceBack(uint32_t first_hash);
+  void DropPiece(uint32_t first_hash);
 
   PagedVector<IndexTable> tables_;
+  // Null while there are none.
+  std::unique_ptr<Pieces> pieces_;
   Account& account_;
   size_t size_ = 0;
   size_t expected_ = 0;
