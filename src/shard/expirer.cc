@@ -32,14 +32,17 @@ void Expirer::Work() {
     const Slot slot = next_slot_;
     const SlotState& state = tablets_.slots()[slot];
     const bool looked = state.replica != nullptr && state.copy->records->MayHaveExpired(now);
-    if (looked && ExpireSome(slot, now)) return;
+    if (looked) {
+      ExpireSome(slot, now);
+      if (state.copy->records->InRoundOfExpiry()) return;
+    }
     next_slot_ = (slot + 1) % kSlotCount;
     --slots_due_;
     if (looked) return;
   }
 }
 
-bool Expirer::ExpireSome(Slot slot, WallMs now) {
+void Expirer::ExpireSome(Slot slot, WallMs now) {
   const SlotState& state = tablets_.slots()[slot];
   Owner* owner = tablets_.replicas().FindOwner(state.replica->ref());
   const bool may_log =
@@ -64,7 +67,6 @@ bool Expirer::ExpireSome(Slot slot, WallMs now) {
     owner->Order(transaction_.TakeEntry());
     tablets_.replicas().Touch(*owner);
   }
-  return transaction_.wrote() || !once_keys.empty();
 }
 
 }  // namespace gimbal

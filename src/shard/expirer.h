@@ -9,7 +9,8 @@
 namespace gimbal {
 
 // Gives back the memory of expired records that nobody reads. It goes round the slots in the
-// background; an owner logs the deletions, and every member forgets old ONCE records by itself.
+// background, and through the whole log of each before the next. An owner logs the deletions, and
+// every member forgets old ONCE records by itself.
 class Expirer {
  public:
   Expirer(Context& context, Tablets& tablets)
@@ -21,8 +22,7 @@ class Expirer {
   void Work();
 
  private:
-  // Returns whether it removed anything.
-  bool ExpireSome(Slot slot, WallMs now);
+  void ExpireSome(Slot slot, WallMs now);
 
   Context& context_;
   Tablets& tablets_;

@@ -111,6 +111,8 @@ class SlotStore {
   // all. Changes nothing visible: expiry is a deletion that the owner logs. `visit` must not
   // change the store.
   void VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> visit);
+  // Whether the last such call stopped short of the end of the log.
+  bool InRoundOfExpiry() const { return log_.InRoundOfExpiry(); }
 
   // Of users' keys, without tombstones.
   size_t RecordCount() const { return account_.Own().records; }

@@ -122,6 +122,7 @@ class SlotLog {
   // See SlotStore.
   bool Export(uint64_t& position, size_t bytes_max, VersionRange versions, std::string& out) const;
   WallMs EarliestExpiry() const { return earliest_expiry_; }
+  bool InRoundOfExpiry() const { return expiry_hand_ != 0; }
   void VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> visit);
 
   // The next segments to clean, on a pass from the oldest to the newest; possibly none.

@@ -1,6 +1,7 @@
 #include "tablet/slots/slot_transaction.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/marks.h"
@@ -14,6 +15,9 @@ constexpr size_t kScanKeyBytesMax = size_t{256} * 1024;
 // Behind more than these, a count waits. They take about 10 ms, so it is never refused as too
 // costly.
 constexpr size_t kCountedPendingRecordsMax = 50'000;
+
+// And a scan waits if it would take longer than this to pass them. The log is full by then.
+constexpr Duration kScannedPendingWorkMax = 18ms;
 
 constexpr Duration kWorkPerScannedKey = 100ns;
 // For any entry of the index, also a tombstone or a ONCE record, which yields no key.
@@ -131,7 +135,8 @@ std::optional<uint32_t> SlotTransaction::Scan(uint32_t hash_from, size_t count,
   std::optional<uint32_t> next = copy_->records->Scan(
       hash_from, count, [&](const Record& record) { keys.push_back(record.key); });
   if (const std::optional<uint32_t> cut = CutShort(*copy_->records, keys)) next = cut;
-  if (view_ == View::kLatest) AddPendingKeys(hash_from, next ? *next : uint64_t{1} << 32, keys);
+  if (view_ == View::kLatest) AddPendingKeys(hash_from, count, next, keys);
+  if (missed_slot_) return hash_from;
   meter().Charge(std::ssize(keys) * kWorkPerScannedKey);
   for (const Key& key : keys) {
     if (const std::optional<Record> record = Peek(key)) visit(*record);
@@ -183,23 +188,51 @@ void SlotTransaction::CountPendingKeys(SlotRange slots, size_t& keys) {
   }
 }
 
-void SlotTransaction::AddPendingKeys(uint64_t from, uint64_t end, std::vector<Key>& keys) {
+void SlotTransaction::AddPendingKeys(uint32_t from, size_t count, std::optional<uint32_t>& next,
+                                     std::vector<Key>& keys) {
+  struct Pending {
+    uint32_t hash;
+    Key key;
+    Version version;
+  };
+  std::vector<Pending> heap;
+  Duration work{};
   meter().Charge(std::ssize(replica_->log().entries()) * kWorkPerPendingEntry);
   for (const Entry& entry : replica_->log().entries()) {
     if (entry.slot != slot_) continue;
     std::string_view run = entry.records;
     while (const std::optional<Record> record = TakeRecord(run)) {
       const Key& key = record->key;
-      meter().Charge(kWorkPerScannedKey + std::ssize(key.bytes) * 1ns);
-      const uint64_t hash = ScanPositionOf(key);
-      if (key.space != KeySpace::kUser || hash < from || hash >= end) continue;
-      // The store's scan passes over a tombstone.
-      const std::optional<Record> stored = copy_->records->Find(key);
-      if ((!stored || stored->IsTombstone()) &&
-          replica_->log().Find(slot_, key)->version == record->version) {
-        keys.push_back(key);
+      const Duration cost = kWorkPerScannedKey + std::ssize(key.bytes) * 1ns;
+      meter().Charge(cost);
+      work += cost;
+      if (work > kScannedPendingWorkMax) {
+        missed_slot_ = slot_;
+        return;
       }
+      const uint32_t hash = ScanPositionOf(key);
+      if (key.space != KeySpace::kUser || hash < from || (next && hash >= *next)) continue;
+      heap.push_back({hash, key, record->version});
     }
+  }
+  std::ranges::make_heap(heap, std::greater(), &Pending::hash);
+  for (size_t taken = 1, bytes = 0; !heap.empty(); ++taken) {
+    std::ranges::pop_heap(heap, std::greater(), &Pending::hash);
+    const Pending first = heap.back();
+    heap.pop_back();
+    // The store's scan passes over a tombstone.
+    const std::optional<Record> stored = copy_->records->Find(first.key);
+    if ((!stored || stored->IsTombstone()) &&
+        replica_->log().Find(slot_, first.key)->version == first.version) {
+      keys.push_back(first.key);
+    }
+    bytes += first.key.bytes.size();
+    const bool is_enough = taken >= count || bytes >= kScanKeyBytesMax;
+    if (!is_enough || heap.empty() || heap.front().hash == first.hash) continue;
+    const uint32_t end = heap.front().hash;
+    std::erase_if(keys, [&](const Key& key) { return ScanPositionOf(key) >= end; });
+    next = end;
+    return;
   }
 }
 

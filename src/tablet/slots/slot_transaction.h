@@ -77,8 +77,10 @@ class SlotTransaction final : public Transaction {
   std::optional<Record> FindStored(const Key& key, Version since);
   // The key's live record before this transaction, if it is here.
   std::optional<Record> FindReplaced(const Key& key) const;
-  // Those that only pending entries have, with hashes from `from` up to `end`.
-  void AddPendingKeys(uint64_t from, uint64_t end, std::vector<Key>& keys);
+  // Those that only pending entries have, with hashes from `from` up to `next`. If they are more
+  // than about `count`, the step ends earlier: it lowers `next`, and drops the keys from there on.
+  void AddPendingKeys(uint32_t from, size_t count, std::optional<uint32_t>& next,
+                      std::vector<Key>& keys);
   // Changes `keys` by what the pending entries of these slots add and delete.
   void CountPendingKeys(SlotRange slots, size_t& keys);
   void Write(const Record& record);

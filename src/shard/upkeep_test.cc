@@ -1,0 +1,79 @@
+// What a shard's background work and its large writes mean for other requests.
+
+#include "shard/serving_testing.h"
+
+namespace gimbal {
+namespace {
+
+TEST_F(ServingTest, ExpiredKeysGoThoughManyRenewedOnesLieBeforeThem) {
+  constexpr size_t kSessions = 10'000;
+  for (const std::string_view seconds : {"10", "3600"}) {
+    std::string requests;
+    for (size_t i = 0; i < kSessions; ++i) {
+      requests += fmt::format("SET {{k}}{} v EX {}\r\n", i, seconds);
+    }
+    const Client& client = Connect(requests);
+    while (Count("+OK", client.output) < kSessions) Turn();
+  }
+  ASSERT_EQ(Ask("SET {k}page v EX 10\r\n"), "+OK\r\n");
+  ASSERT_EQ(Ask("DBSIZE\r\n"), fmt::format(":{}\r\n", kSessions + 2));
+  wall_ += 11'000;
+  Idle(10s);
+  EXPECT_EQ(Ask("DBSIZE\r\n"), fmt::format(":{}\r\n", kSessions + 1));
+}
+
+class PendingKeysTest : public ServingTest {
+ protected:
+  // One write of that many new keys, which stays uncommitted. Returns its client.
+  const Client& Load(size_t first, size_t count) {
+    backups_acknowledge_ = false;
+    std::vector<std::string> words{"SLOTLOAD", "k", "REPLACE"};
+    for (size_t i = 0; i < count; ++i) {
+      if (i % 20'000 == 0) words.emplace_back();
+      AppendRecord({{fmt::format("{{k}}{:05}", first + i)}, "", Version{1}}, words.back());
+    }
+    const Client& client = Connect(Encode(words));
+    Turns(5);
+    return client;
+  }
+
+  static std::string ScanFrom(uint64_t cursor) {
+    return fmt::format("GIMBAL SCAN {} COUNT 10\r\n", cursor);
+  }
+
+  const uint64_t start_ = (uint64_t{SlotOfKey("k")} << 32) + 1;
+};
+
+TEST_F(PendingKeysTest, AScanIsCutAtItsCountHoweverManyThereAre) {
+  const Client& writer = Load(0, 90'000);
+  const Client& reader = Connect(ScanFrom(start_));
+  Turns(5);
+  backups_acknowledge_ = true;
+  Turns(5);
+  ASSERT_THAT(writer.output, testing::StartsWith(":"));
+  EXPECT_THAT(reader.output.substr(0, 100), testing::StartsWith("*2"));
+  EXPECT_LE(Count("{k}", reader.output), 20);
+}
+
+TEST_F(PendingKeysTest, AScanThatIsCutShortGoesOnWithTheNextKey) {
+  Load(0, 30);
+  backups_acknowledge_ = true;
+  Turns(5);
+  Load(30, 300);
+  const Client& reader = Connect(ScanFrom(start_));
+  Turns(5);
+  backups_acknowledge_ = true;
+  Turns(5);
+  std::string all;
+  for (std::string page = reader.output;;) {
+    ASSERT_THAT(page, testing::StartsWith("*2\r\n$"));
+    all += page;
+    const uint64_t cursor = std::stoull(page.substr(page.find('\n', 4) + 1));
+    if (cursor == 0 || cursor >> 32 != start_ >> 32) break;
+    page = Ask(ScanFrom(cursor));
+  }
+  for (int i = 0; i < 330; ++i) EXPECT_EQ(Count(fmt::format("{{k}}{:05}", i), all), 1) << i;
+}
+
+}  // namespace
+}  // namespace gimbal
