@@ -117,6 +117,17 @@ def test_a_backup_outlasts_a_server_of_many_shards_that_goes_silent(new_cluster,
     assert json.loads(output)["records"] == count
 
 
+def test_a_backup_waits_for_a_slot_that_takes_long_to_arrive(new_cluster, tmp_path):
+    cluster, keys = new_cluster(servers=4), [key_in(16383, str(i)) for i in range(2500)]
+    cluster.client().pipeline([("SET", key, "v" * 1000) for key in keys])
+    [target] = cluster.outsiders(cluster.tablet(16383))
+    cluster.admin("move", "16383", "--to", target, "--max-rate", "100K", "--no-wait", "--ownership-first")
+    wait_until(lambda: cluster.tablet(16383)["owner"] == target, "the handover")
+    result = transfer(cluster, "backup", tmp_path / "backup")
+    assert result.returncode == 0, result.stderr
+    assert json.loads(result.stdout)["records"] == len(keys)
+
+
 def test_a_backup_replaces_no_pipe_or_device_and_is_restored_from_none(tmp_path):
     os.mkfifo(tmp_path / "pipe")
     for result, complaint in ((run_gimbal("backup", tmp_path / "pipe", *NOWHERE), "not an ordinary file"),

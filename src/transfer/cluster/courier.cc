@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "command/command.h"
 #include "io/system_clock.h"
 
 namespace gimbal::transfer {
@@ -45,12 +46,14 @@ absl::Status Courier::Deliver() {
   for (Instant progressed_at = clock.Now(); !jobs_.empty();) {
     const Instant began = clock.Now();
     done_bytes_ = 0;
+    awaits_fill_ = false;
     setback_ = owners_.empty() ? LearnOwners() : absl::OkStatus();
     if (absl::IsPermissionDenied(setback_)) return setback_;
     if (absl::Status ran = setback_.ok() ? RunRound() : absl::OkStatus(); !ran.ok()) return ran;
 
     const Instant now = clock.Now();
-    fruitless_rounds = done_bytes_ == 0 ? fruitless_rounds + 1 : 0;
+    const bool progresses = done_bytes_ > 0 || awaits_fill_;
+    fruitless_rounds = progresses ? 0 : fruitless_rounds + 1;
     if (fruitless_rounds > kFruitlessRoundsMax && now - progressed_at > kPatience) return setback_;
     Duration rest = setback_.ok() ? std::min(now - began, kRestMax) : kRetryInterval;
     if (options_.rate_max > 0) {
@@ -60,7 +63,7 @@ absl::Status Courier::Deliver() {
     if (!setback_.ok()) owners_.clear();
     std::this_thread::sleep_for(rest);
     // After the rest, which a low rate can make longer than the patience.
-    if (done_bytes_ > 0) progressed_at = clock.Now();
+    if (progresses) progressed_at = clock.Now();
   }
   return absl::OkStatus();
 }
@@ -115,6 +118,7 @@ absl::Status Courier::Collect(const Endpoint& from, const std::vector<Slot>& slo
       const std::string error =
           reply.ok() ? std::string((*reply)->text) : "UNCERTAIN " + std::string(sent.message());
       setback_ = absl::UnavailableError(fmt::format("slot {}: {}", slot, error));
+      awaits_fill_ |= error.find(kSlotIsFilling) != std::string::npos;
       if (WasNotRun(error) || (error.starts_with("UNCERTAIN") && queue.front().repeatable)) {
         continue;
       }

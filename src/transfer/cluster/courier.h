@@ -73,6 +73,8 @@ class Courier {
   // Of this round: the bytes of what was done, and why something was not.
   size_t done_bytes_ = 0;
   absl::Status setback_;
+  // An owner has said that a slot is on its way to it. That takes as long as the move does.
+  bool awaits_fill_ = false;
 };
 
 }  // namespace gimbal::transfer
