@@ -49,6 +49,22 @@ class ManyTabletsTest : public testing::Test, Clock, Outbox {
     return tablets;
   }
 
+  // The owner commits one large entry of the tablet with this number.
+  void Commit(size_t tablet) {
+    constexpr size_t kSize = kSlotCount / kTablets;
+    const SlotRange slots{static_cast<Slot>(tablet * kSize),
+                          static_cast<Slot>(tablet * kSize + kSize - 1)};
+    const Version version = Next(StartOf(Epoch{1}));
+    std::string record;
+    AppendRecord({{"k"}, std::string(kMiB, 'v'), version}, record);
+    shard_.OnMessage(
+        kOwner,
+        Append{{slots, Epoch{1}}, version, StartOf(Epoch{1}), {{slots.first, version, record}}});
+  }
+
+  size_t Records() const { return shard_.TakeVitals().records; }
+  bool WantsATurn() const { return shard_.NextDeadline() <= now_; }
+
  private:
   Instant Now() const override { return now_; }
   WallMs WallNow() const override { return 1; }
@@ -74,6 +90,17 @@ TEST_F(ManyTabletsTest, PingsGoOnButTheTabletsAreNotListedAgainUntilThePeerAnswe
 TEST_F(ManyTabletsTest, AListThatWasLostIsSentAgainWhenALaterPingIsAnswered) {
   Answer(Run(2 * kPingInterval).back());
   EXPECT_EQ(TabletsListed(Run(1ms)), kTablets);
+}
+
+TEST_F(ManyTabletsTest, LargeCommitsOfManyTabletsAreAppliedOverSeveralTurns) {
+  constexpr size_t kCommits = 40;
+  for (size_t tablet = 0; tablet < kCommits; ++tablet) Commit(tablet);
+  for (size_t before = 0; before < kCommits; before = Records()) {
+    ASSERT_TRUE(WantsATurn());
+    Run(1ms);
+    ASSERT_GT(Records(), before);
+    ASSERT_LE(Records(), before + 6);
+  }
 }
 
 }  // namespace

@@ -176,6 +176,7 @@ void Tablets::Flush() {
 }
 
 Instant Tablets::NextDeadline() const {
+  if (replicas_.HasUnflushed()) return context_.clock.Now();
   return std::min(
       {next_tick_, key_puller_.NextDeadline(), bulk_puller_.NextDeadline(), donor_.NextDeadline()});
 }

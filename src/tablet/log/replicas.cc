@@ -1,12 +1,25 @@
 #include "tablet/log/replicas.h"
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
 #include "base/marks.h"
 
 namespace gimbal {
+namespace {
+
+// In the smallest records, this takes about as long as the costliest request. Every tablet may have
+// as much pending, and when a slow member catches up they all commit at once.
+constexpr size_t kAppliedBytesMax = kPendingBytesMax;
+
+// Returns the bytes that it applied.
+size_t FlushAndCount(Replica& replica) {
+  const size_t pending = replica.log().bytes();
+  replica.Flush();
+  return pending - replica.log().bytes();
+}
+
+}  // namespace
 
 Replica* Replicas::Find(const TabletRef& tablet) const {
   Replica* replica = slots_[tablet.slots.first].replica;
@@ -71,21 +84,31 @@ void Replicas::Touch(Replica& replica) {
 
 // A tablet commits an entry or two in a turn, which is too few to wait for memory side by side.
 void Replicas::Flush() {
-  for (auto next = touched_.begin(); next != touched_.end();) {
-    Prefetcher prefetcher(slots_, SlotStore::Purpose::kMerge);
-    const auto first = next;
-    while (next != touched_.end() && !prefetcher.IsFull()) (*next++)->Foresee(prefetcher);
-    prefetcher.Fetch();
-    std::for_each(first, next, std::mem_fn(&Replica::Flush));
+  size_t applied = 0;
+  auto next = touched_.begin();
+  for (auto foreseen = next; next != touched_.end() && applied < kAppliedBytesMax; ++next) {
+    if (next == foreseen) {
+      Prefetcher prefetcher(slots_, SlotStore::Purpose::kMerge);
+      while (foreseen != touched_.end() && !prefetcher.IsFull()) (*foreseen++)->Foresee(prefetcher);
+      prefetcher.Fetch();
+    }
+    applied += FlushAndCount(**next);
   }
-  for (Replica* replica : touched_) replica->touched_ = false;
-  touched_.clear();
+  std::for_each(touched_.begin(), next, [](Replica* replica) { replica->touched_ = false; });
+  touched_.erase(touched_.begin(), next);
 }
 
 void Replicas::Tick(Instant now) {
+  size_t applied = 0;
   for (Replica& replica : All()) {
     replica.Tick(now);
-    replica.Flush();
+    if (applied < kAppliedBytesMax) {
+      applied += FlushAndCount(replica);
+    } else if (!replica.log().empty()) {
+      Touch(replica);
+    } else {
+      replica.Flush();
+    }
   }
 }
 

@@ -65,7 +65,9 @@ class Replicas {
 
   // The replica may have something to send at the end of this turn.
   void Touch(Replica& replica);
+  // After large commits it leaves the other replicas for the next turn, which must come at once.
   void Flush();
+  bool HasUnflushed() const { return !touched_.empty(); }
   void Tick(Instant now);
 
  private:
