@@ -11,6 +11,7 @@ namespace {
 // Beyond this many comparisons, building an index is cheaper than searching for each field.
 constexpr size_t kComparisonsMax = 4096;
 constexpr size_t kLookupsPerIndexBuild = 8;
+constexpr size_t kAbsent = SIZE_MAX;
 
 // Seven bits of the length a byte, lowest first; the top bit says that more follow.
 void AppendSized(std::string_view bytes, std::string& out) {
@@ -35,19 +36,29 @@ std::string_view TakeSized(std::string_view& encoded) {
 
 }  // namespace
 
-HashValue::HashValue(std::string_view encoded, size_t lookups) {
+HashValue::HashValue(std::string_view encoded) {
   while (!encoded.empty()) fields_.push_back({TakeSized(encoded), TakeSized(encoded)});
+}
+
+void HashValue::ExpectLookups(std::span<const std::string_view> words, size_t stride) {
+  const size_t lookups = words.size() / stride;
   if (lookups < kLookupsPerIndexBuild || lookups * (fields_.size() + lookups) <= kComparisonsMax) {
     return;
   }
-  index_.emplace(fields_.size());
-  for (size_t i = 0; i < fields_.size(); ++i) index_->emplace(fields_[i].name, i);
+  index_.emplace(lookups);
+  for (size_t i = 0; i < words.size(); i += stride) index_->emplace(words[i], kAbsent);
+  for (size_t i = 0; i < fields_.size(); ++i) {
+    const auto found = index_->find(fields_[i].name);
+    if (found != index_->end()) found->second = std::min(found->second, i);
+  }
 }
 
 size_t HashValue::PositionOf(std::string_view name) const {
-  if (!index_) return std::ranges::find(fields_, name, &Field::name) - fields_.begin();
-  const auto found = index_->find(name);
-  return found == index_->end() ? fields_.size() : found->second;
+  if (index_) {
+    const auto found = index_->find(name);
+    if (found != index_->end()) return std::min(found->second, fields_.size());
+  }
+  return std::ranges::find(fields_, name, &Field::name) - fields_.begin();
 }
 
 std::optional<std::string_view> HashValue::Find(std::string_view name) const {
@@ -63,7 +74,7 @@ bool HashValue::Set(std::string_view name, std::string_view value) {
     return false;
   }
   fields_.push_back({name, value});
-  if (index_) index_->emplace(name, position);
+  if (index_) index_->insert_or_assign(name, position);
   return true;
 }
 

@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -18,7 +19,7 @@ namespace gimbal {
 // bytes and of the arguments given to Set(), which must outlive it.
 class HashValue {
  public:
-  // To list a field, and to index it or reply with it.
+  // To list a field, and to look it up or reply with it.
   static constexpr Duration kWorkPerField = 50ns;
 
   struct Field {
@@ -27,8 +28,13 @@ class HashValue {
   };
   using Fields = absl::InlinedVector<Field, 32>;
 
-  // `lookups` is how many fields the caller will name; for many, an index is built.
-  explicit HashValue(std::string_view encoded, size_t lookups = 1);
+  explicit HashValue(std::string_view encoded);
+
+  // If the caller will name many fields, this finds them all in one pass. They are every `stride`th
+  // of the `words`. The index has only those, since one of a large hash's fields would take several
+  // times what the meter charges.
+  void ExpectLookups(std::span<const std::string_view> words, size_t stride);
+  size_t IndexSize() const { return index_ ? index_->size() : 0; }
 
   const Fields& fields() const { return fields_; }
   std::optional<std::string_view> Find(std::string_view name) const;

@@ -26,7 +26,7 @@ class OpenHash {
         transaction_(transaction),
         reply_(reply),
         found_(Find(args[1], ValueType::kHash, transaction, reply)),
-        value_(found_.refused ? "" : found_.ValueOr(""), args.size() - 2) {
+        value_(found_.refused ? "" : found_.ValueOr("")) {
     transaction.meter().Charge(std::ssize(value_.fields()) * HashValue::kWorkPerField);
   }
 
@@ -67,6 +67,7 @@ std::optional<int64_t> SetFields(std::string_view command, Args args, Transactio
   }
   OpenHash hash(args, transaction, reply);
   if (hash.refused()) return std::nullopt;
+  hash->ExpectLookups(args.subspan(2), 2);
   int64_t added = 0;
   for (size_t i = 2; i < args.size(); i += 2) added += hash->Set(args[i], args[i + 1]) ? 1 : 0;
   return hash.Save() ? std::optional(added) : std::nullopt;
@@ -174,6 +175,7 @@ void HGet(Args args, Transaction& transaction, Reply& reply) {
 void HMGet(Args args, Transaction& transaction, Reply& reply) {
   OpenHash hash(args, transaction, reply);
   if (hash.refused()) return;
+  hash->ExpectLookups(args.subspan(2), 1);
   reply.Array(args.size() - 2);
   for (const std::string_view name : args.subspan(2)) ReplyField(hash->Find(name), reply);
 }
