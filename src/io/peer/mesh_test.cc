@@ -331,5 +331,20 @@ TEST_F(MeshTest, ADamagedMessageIsNotDelivered) {
   EXPECT_THAT(b_->numbers, ElementsAre(1));
 }
 
+// A turn may hold a costly request, and pings wait in the socket behind whatever it leaves unread.
+TEST_F(GatheringTest, OneTurnReadsMoreThanOneBufferOfAnUrgentLink) {
+  const std::string records(1000, 'r');
+  const size_t buffer_entries = loop_.Scratch().size() / records.size();
+  size_t before = 0;
+  size_t sent = 0;
+  // The kernel's buffers grow with the traffic.
+  RunUntil([&] {
+    const size_t read = b_->entries - std::exchange(before, b_->entries);
+    for (; sent < b_->entries + 8 * buffer_entries; ++sent)
+      a_.mesh.Send(b_->id, Append{.previous = Version{sent}, .entries = {{.records = records}}});
+    return read > buffer_entries + 2;
+  });
+}
+
 }  // namespace
 }  // namespace gimbal
