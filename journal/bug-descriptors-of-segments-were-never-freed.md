@@ -12,4 +12,4 @@ The lowest free number is now used first, and the table shrinks from its end. De
 memory, and a new chore of the store joins tiny segments and moves those with high numbers. The abort at 33 million segments in a slot,
 which was found by reading, was not reproduced.
 
-The three `TinySegments` tests in `src/store/store_test.cc` show it, and two of them fail without the fix.
+The three `TinySegments` tests in `src/store/store_test.cc` show it, and the first fails when the table is no longer shrunk and counted.

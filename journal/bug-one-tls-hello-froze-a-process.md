@@ -11,4 +11,5 @@ lists of a hello with each other in quadratic time, and nothing bounded them.
 A callback now looks at the lengths of the lists before OpenSSL does anything with them. The groups are limited too, since the client
 chooses the group and a key in the largest is costly.
 
-`AHelloWithALongListIsRefused` and `ACostlyGroupIsRefused` in `src/crypto/tls_test.cc` fail without the fix.
+`AHelloWithALongListIsRefused` in `src/crypto/tls_test.cc` fails without the fix. `ACostlyGroupIsRefused` passed without it too,
+so the harm of a costly group is known only from reading.

@@ -12,22 +12,24 @@ namespace {
 
 constexpr size_t kValueBytes = 10'000;
 
-// One shard's disk with one slot, which the test writes as commits would.
+// One shard's disk, whose slots the test writes as commits would.
 class SavingShard final : Clock, Outbox, TabletEvents {
  public:
-  SavingShard(MemoryPool& pool, MemoryFolder& folder)
-      : store_(pool),
+  SavingShard(MemoryPool& pool, MemoryFolder& folder, size_t slots = 1)
+      : slots_(slots),
+        store_(pool),
         context_{{ServerId{1}}, *this, *this, pool, store_, map_, *this},
         scribe_(folder, queue_, kMiB),
         disk(context_, tablets_, "s1", {folder, queue_, {.slack_bytes = kMiB}}) {}
 
   // A value of no bytes deletes the keys.
   void Write(size_t first, size_t end, size_t value_bytes) {
-    if (tablets_.slots()[0].copy == nullptr) tablets_.slots().StartCopy(0, Version{});
-    Copy& copy = *tablets_.slots()[0].copy;
     const ValueType type = value_bytes == 0 ? ValueType::kTombstone : ValueType::kString;
     for (size_t key = first; key < end; ++key) {
-      Entry entry{0, Next(copy.through)};
+      const auto slot = static_cast<Slot>(key % slots_);
+      if (tablets_.slots()[slot].copy == nullptr) tablets_.slots().StartCopy(slot, Version{});
+      Copy& copy = *tablets_.slots()[slot].copy;
+      Entry entry{slot, Next(copy.through)};
       AppendRecord({{std::to_string(key)}, std::string(value_bytes, 'v'), entry.version, type},
                    entry.records);
       copy.Apply(entry, *this);
@@ -67,6 +69,7 @@ class SavingShard final : Clock, Outbox, TabletEvents {
   void OnChanged(SlotRange) override {}
   void OnNews() override {}
 
+  const size_t slots_;
   Instant now_{1h};
   Store store_;
   ClusterMap map_;
@@ -119,8 +122,8 @@ class PeaksThatNeverMet : public testing::Test {
   MemoryPool pool_{kBudget, MemoryPool::Backing::kHeap};
   MemoryFolder first_folder_;
   MemoryFolder second_folder_;
-  SavingShard first_{pool_, first_folder_};
-  SavingShard second_{pool_, second_folder_};
+  SavingShard first_{pool_, first_folder_, 100};
+  SavingShard second_{pool_, second_folder_, 100};
 };
 
 TEST_F(PeaksThatNeverMet, AreSweptAwayBeforeACleanStop) {
@@ -154,10 +157,12 @@ TEST(ShardDisk, ASweepKeepsUpWithWritesBeyondItsAllowance) {
   MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
   MemoryFolder folder;
   SavingShard shard(pool, folder);
-  for (size_t turn = 0; turn < 50; ++turn) {
+  for (size_t turn = 0; turn < 100; ++turn) {
     shard.Write(0, kKeys, kValueBytes + turn);
-    shard.Idle(2ms);
-    ASSERT_LT(BytesIn(folder), 10 * kKeys * kValueBytes) << turn;
+    shard.BusyTurn(100ms);
+    while (shard.disk.HasWork()) shard.disk.Work();
+    // Two rounds of three times the data, and the turns by which the files lag.
+    ASSERT_LT(BytesIn(folder), 15 * kKeys * kValueBytes) << turn;
   }
 }
 

@@ -111,6 +111,11 @@ TEST_F(ServingTest, ACrowdOfMultiplexedConnectionsHasOnlySoManyRequestsUnanswere
   EXPECT_GT(bytes / bytes_each, 30'000);
   EXPECT_LT(bytes / bytes_each, 70'000);
   EXPECT_TRUE(measured.MayBeRead());
+  // The rest have not been read. Had they been forwarded, the full waitlist would have refused
+  // them.
+  size_t refused = 0;
+  for (const Client* client : crowd) refused += Count("-TRYAGAIN", client->output);
+  EXPECT_LT(refused, 1000);
 }
 
 TEST_F(ServingTest, CostlyMultiplexedReadsRunOnlyAsTheirRepliesAreTaken) {

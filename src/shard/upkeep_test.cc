@@ -12,8 +12,12 @@ TEST_F(ServingTest, ExpiredKeysGoThoughManyRenewedOnesLieBeforeThem) {
     for (size_t i = 0; i < kSessions; ++i) {
       requests += fmt::format("SET {{k}}{} v EX {}\r\n", i, seconds);
     }
-    const Client& client = Connect(requests);
-    while (Count("+OK", client.output) < kSessions) Turn();
+    Client& client = Connect(requests);
+    for (int turn = 0; turn < 500; ++turn) {
+      Turn();
+      client.Send("");
+    }
+    ASSERT_EQ(Count("+OK", client.output), kSessions);
   }
   ASSERT_EQ(Ask("SET {k}page v EX 10\r\n"), "+OK\r\n");
   ASSERT_EQ(Ask("DBSIZE\r\n"), fmt::format(":{}\r\n", kSessions + 2));

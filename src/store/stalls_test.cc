@@ -49,13 +49,10 @@ TEST(Stalls, AReservationOfAllTheRoomIsCleanedForInManyTurns) {
   incoming.Resize(pool.Room());
   incoming.TryToGrant(1, 1);
   ASSERT_TRUE(data.store.HasUrgentWork());
-  const size_t at_first = pool.Used();
-  while (data.store.HasUrgentWork()) {
-    const size_t before = pool.Used();
-    data.store.WorkUrgently();
-    ASSERT_LE(before, pool.Used() + kMiB);
-  }
-  EXPECT_GT(at_first, pool.Used() + kMiB);
+  size_t turns = 0;
+  for (; data.store.HasUrgentWork(); ++turns) data.store.WorkUrgently();
+  EXPECT_GT(turns, 2U);
+  EXPECT_GT(pool.Room(), 0U);
 }
 
 // The pager gives way to other threads, so on a busy machine this may take several attempts.

@@ -333,7 +333,8 @@ TEST_F(MeshTest, ADamagedMessageIsNotDelivered) {
 
 // A turn may hold a costly request, and pings wait in the socket behind whatever it leaves unread.
 TEST_F(GatheringTest, OneTurnReadsMoreThanOneBufferOfAnUrgentLink) {
-  const std::string records(1000, 'r');
+  std::string records;
+  AppendRecord({.key = {"k"}, .value = std::string(1000, 'v')}, records);
   const size_t buffer_entries = loop_.Scratch().size() / records.size();
   size_t before = 0;
   size_t sent = 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <random>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -68,12 +69,18 @@ TEST_F(CrowdedHashes, MakeNoLongRunInAnyOrder) {
   }
 }
 
-// A table is rebuilt whole, so its size shows in the steps by which the index's memory changes.
+// A table is rebuilt whole, so its size shows in how many entries one insertion moves.
 TEST_F(CrowdedHashes, MakeNoLargeTable) {
-  for (uint32_t i = 0; i < 40'000; ++i) {
-    const size_t before = total_.held_bytes;
-    index_.Insert(5'000'000 + i, {});
-    ASSERT_LE(total_.held_bytes, before + 16 * kKiB) << i;
+  std::vector<std::pair<uint32_t, const IndexEntry*>> watched;
+  for (uint32_t hash = 5'000'000; hash < 5'020'000; ++hash) {
+    index_.Insert(hash, {});
+    if (hash % 1000 == 0) watched.emplace_back(hash, nullptr);
+    size_t moved = 0;
+    for (auto& [old_hash, place] : watched) {
+      const IndexEntry* now = index_.Find(old_hash, [](Location) { return true; });
+      moved += std::exchange(place, now) != now ? 1 : 0;
+    }
+    ASSERT_LE(moved, 5) << hash;
   }
 }
 
