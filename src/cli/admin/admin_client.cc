@@ -70,8 +70,11 @@ absl::StatusOr<Json> AdminClient::Attempt(const std::string& path, const Json* b
   http.set_write_timeout(timeout);
   http.set_connection_timeout(std::min(timeout, kQueryTimeout));
   http.set_read_timeout(timeout);
-  const httplib::Result result =
-      body != nullptr ? http.Post(path, TextOf(*body), "application/json") : http.Get(path);
+  HostAddresses& addresses = addresses_.try_emplace(at, at.host).first->second;
+  httplib::Result result(nullptr, httplib::Error::Connection);
+  if (addresses.Direct(http, std::min(timeout, kQueryTimeout))) {
+    result = body != nullptr ? http.Post(path, TextOf(*body), "application/json") : http.Get(path);
+  }
   if (result.error() == httplib::Error::SSLServerVerification) {
     last_refusal_ = fmt::format("{}: {}", at.ToString(), WhyNoAnswer(result.error()));
   }
@@ -82,6 +85,7 @@ absl::StatusOr<Json> AdminClient::Attempt(const std::string& path, const Json* b
   if (status == kHttpOk) return reply;
   if (found_active_) return absl::FailedPreconditionError(reply.value("error", "refused"));
 
+  addresses.NoteFailure();
   current_ = (current_ + 1) % known_.size();
   if (reply.is_object()) {
     last_refusal_ = reply.value("error", "");

@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "base/time.h"
 #include "cli/credential_flags.h"
 #include "io/net/address.h"
+#include "io/net/host_addresses.h"
 #include "node/coordinator/admin_json.h"
 
 namespace gimbal {
@@ -33,6 +35,7 @@ class AdminClient {
   void TurnTo(const std::string& address);
 
   std::vector<Endpoint> known_;
+  std::map<Endpoint, HostAddresses> addresses_;
   AdminLogin login_;
   size_t current_ = 0;
   // The current one answered the last call as the active coordinator.

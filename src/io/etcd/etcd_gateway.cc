@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "io/etcd/etcd_replies.h"
 #include "io/net/http_client.h"
@@ -20,6 +21,8 @@ constexpr Duration kTimeoutMax = 2s;
 constexpr int kFailuresPerDoubling = 4;
 constexpr int kDoublingsMax = 5;
 constexpr Duration kTimePerByte = 200ns;
+// A standby writes nothing for days, and its next claim must not wait as long as its last had to.
+constexpr Duration kPaceKeptFor = 10s;
 
 // Fewer are an election, which is no news.
 constexpr int kFailuresToWarn = 8;
@@ -43,7 +46,10 @@ absl::StatusOr<EtcdCluster> EtcdCluster::Parse(const std::string& urls, const Tl
   return EtcdCluster{*members, encrypted ? std::optional(files) : std::nullopt};
 }
 
-EtcdGateway::EtcdGateway(const EtcdCluster& cluster) : cluster_(cluster) { MakeClients(); }
+EtcdGateway::EtcdGateway(const EtcdCluster& cluster) : cluster_(cluster) {
+  for (const Endpoint& member : cluster_.members) addresses_.emplace_back(member.host);
+  MakeClients();
+}
 
 void EtcdGateway::MakeClients() {
   tls_version_ = *cluster_.tls_version;
@@ -61,16 +67,20 @@ absl::StatusOr<nlohmann::json> EtcdGateway::Call(const std::string& path,
   if (tls_version_ != *cluster_.tls_version) MakeClients();
   const Instant start = SystemClock().Now();
   const std::string body = request.dump();
-  auto reply = Post(path, body, Timeout(body.size() + reply_bytes));
+  Pace& pace = paces_[path];
+  if (start - std::exchange(pace.called_at, start) > kPaceKeptFor) pace = {.called_at = start};
+  auto reply = Post(path, body, pace.Timeout(body.size() + reply_bytes));
+  pace.failures_in_a_row = reply.ok() ? 0 : pace.failures_in_a_row + 1;
   if (reply.ok()) {
     if (failures_in_a_row_ >= kFailuresToWarn) spdlog::info("etcd answers again");
     failures_in_a_row_ = 0;
-    recent_latency_ = std::max(SystemClock().Now() - start, recent_latency_ * 3 / 4);
+    pace.latency = std::max(SystemClock().Now() - start, pace.latency * 3 / 4);
   } else {
     if (++failures_in_a_row_ == kFailuresToWarn) {
       spdlog::error("cannot use etcd, and will keep trying; the last attempt, at {}: {}",
                     cluster_.members[current_].ToString(), std::string(reply.status().message()));
     }
+    addresses_[current_].NoteFailure();
     current_ = (current_ + 1) % clients_.size();
   }
   return reply;
@@ -79,6 +89,9 @@ absl::StatusOr<nlohmann::json> EtcdGateway::Call(const std::string& path,
 absl::StatusOr<nlohmann::json> EtcdGateway::Post(const std::string& path, const std::string& body,
                                                  Duration timeout) {
   httplib::ClientImpl& client = *clients_[current_];
+  if (!addresses_[current_].Direct(client, timeout)) {
+    return absl::UnavailableError("its name does not resolve");
+  }
   client.set_connection_timeout(timeout);
   client.set_write_timeout(timeout);
   client.set_read_timeout(timeout);
@@ -91,9 +104,9 @@ absl::StatusOr<nlohmann::json> EtcdGateway::Post(const std::string& path, const 
   return *std::move(reply);
 }
 
-Duration EtcdGateway::Timeout(size_t bytes) const {
-  const int doublings = std::min(failures_in_a_row_ / kFailuresPerDoubling, kDoublingsMax);
-  const Duration usual = std::max(kTimeoutMin * (1 << doublings), 3 * recent_latency_);
+Duration EtcdGateway::Pace::Timeout(size_t bytes) const {
+  const int doublings = std::min(failures_in_a_row / kFailuresPerDoubling, kDoublingsMax);
+  const Duration usual = std::max(kTimeoutMin * (1 << doublings), 3 * latency);
   return std::min(usual, kTimeoutMax) + kTimePerByte * static_cast<int64_t>(bytes);
 }
 

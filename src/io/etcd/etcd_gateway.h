@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -13,6 +14,7 @@
 #include "base/time.h"
 #include "crypto/tls.h"
 #include "io/net/address.h"
+#include "io/net/host_addresses.h"
 
 namespace httplib {
 class ClientImpl;
@@ -42,17 +44,27 @@ class EtcdGateway {
                                       size_t reply_bytes = 0);
 
  private:
+  // How one kind of call has fared lately. Writes wait for disks, so reads say nothing of them.
+  struct Pace {
+    Duration Timeout(size_t bytes) const;
+
+    int failures_in_a_row = 0;
+    Duration latency{};
+    Instant called_at;
+  };
+
   void MakeClients();
   absl::StatusOr<nlohmann::json> Post(const std::string& path, const std::string& body,
                                       Duration timeout);
-  Duration Timeout(size_t bytes) const;
 
   const EtcdCluster cluster_;
   uint32_t tls_version_ = 0;
   std::vector<std::unique_ptr<httplib::ClientImpl>> clients_;
+  std::vector<HostAddresses> addresses_;
   size_t current_ = 0;
   int failures_in_a_row_ = 0;
-  Duration recent_latency_{};
+  // By path.
+  std::map<std::string, Pace> paces_;
 };
 
 }  // namespace gimbal

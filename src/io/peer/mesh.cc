@@ -13,17 +13,31 @@ namespace {
 // Keeps a stream of messages for a dead peer from becoming a stream of connection attempts.
 constexpr Duration kRedialGap = 10ms;
 constexpr Duration kCheckInterval = 25ms;
+// A coordinator may be far away. But a patient dial is also slow to notice that a cut has healed,
+// so most are not.
+constexpr int kOverdueDialsBeforePatience = 3;
 
 // Of connections that have yet to prove the secret. Each can hold 200 KB in a TLS handshake. Every
 // shard of the cluster may dial a coordinator at once, but only a few dozen dial one shard.
 constexpr size_t kUnprovenAtServerMax = 128;
 constexpr size_t kUnprovenAtCoordinatorMax = 4096;
 
+// Strangers must leave a coordinator the descriptors for its servers and for etcd.
+size_t UnprovenMax(NodeId self) {
+  return self.IsCoordinator() ? std::min(kUnprovenAtCoordinatorMax, DescriptorLimit() / 4)
+                              : kUnprovenAtServerMax;
+}
+
 }  // namespace
 
 Mesh::Mesh(EventLoop& loop, NodeId self, std::optional<Socket> listener, Node& node,
            PeerSecurity security, Lane lane)
-    : loop_(loop), self_(self), lane_(lane), security_(std::move(security)), node_(node) {
+    : loop_(loop),
+      self_(self),
+      lane_(lane),
+      security_(std::move(security)),
+      unproven_max_(UnprovenMax(self)),
+      node_(node) {
   if (!listener) return;
   acceptor_.emplace(loop, *std::move(listener), [this](Socket socket) {
     AddLink(std::move(socket), std::nullopt);
@@ -39,10 +53,9 @@ void Mesh::Adopt(Stream stream) {
 
 // The oldest goes, so that a crowd of strangers cannot keep a peer out.
 void Mesh::LimitUnproven() {
-  const size_t limit = self_.IsCoordinator() ? kUnprovenAtCoordinatorMax : kUnprovenAtServerMax;
-  if (links_.size() <= limit) return;
+  if (links_.size() <= unproven_max_) return;
   const auto is_unproven = [](const auto& link) { return !link->introduced() && !link->closed(); };
-  if (std::cmp_less_equal(std::ranges::count_if(links_, is_unproven), limit)) return;
+  if (std::cmp_less_equal(std::ranges::count_if(links_, is_unproven), unproven_max_)) return;
   (*std::ranges::find_if(links_, is_unproven))->Close();
 }
 
@@ -71,6 +84,10 @@ PeerLink* Mesh::LinkTo(NodeId peer) {
   auto socket = Socket::Connect(*address);
   if (!socket.ok()) return nullptr;
   route.dialled = &AddLink(*std::move(socket), Hello{.from = self_, .to = peer, .lane = lane_});
+  if (peer.IsCoordinator() && overdue_dials_[peer] >= kOverdueDialsBeforePatience) {
+    overdue_dials_[peer] = 0;
+    route.dialled->BePatient();
+  }
   return route.in_use = route.dialled;
 }
 
@@ -107,6 +124,10 @@ void Mesh::OnMessage(PeerLink& link, const Message& message) {
 void Mesh::OnClosed(PeerLink& link) {
   any_closed_ = true;
   if (!link.introduced()) return;
+  if (link.peer().IsCoordinator()) {
+    int& overdue = overdue_dials_[link.peer()];
+    overdue = link.IsOverdue(loop_.Now()) ? overdue + 1 : 0;
+  }
   Route& route = routes_.at(link.peer());
   (route.dialled == &link ? route.dialled : route.accepted) = nullptr;
   route.in_use = route.dialled != nullptr ? route.dialled : route.accepted;

@@ -82,9 +82,12 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   const NodeId self_;
   const Lane lane_;
   const PeerSecurity security_;
+  const size_t unproven_max_;
   Node& node_;
   std::vector<std::unique_ptr<PeerLink>> links_;
   absl::flat_hash_map<NodeId, Route> routes_;
+  // For each coordinator, how many dials in a row have run out of time.
+  absl::flat_hash_map<NodeId, int> overdue_dials_;
   std::vector<PeerLink*> unflushed_;
   std::vector<std::string> own_;
   bool any_closed_ = false;

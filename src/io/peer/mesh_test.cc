@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <thread>
 
@@ -281,6 +282,47 @@ TEST_F(MeshTest, DialsAgainAfterTheConnectionBreaks) {
       return !b_->numbers.empty();
     });
   }
+}
+
+// Its loop runs so seldom that each step of the handshake takes longer than most dials may.
+TEST_F(MeshTest, ADistantCoordinatorIsReachedInTheEnd) {
+  EventLoop far;
+  Socket listener = *Socket::Listen({"127.0.0.1", 0});
+  a_.dials = *Address::FromNumeric({"127.0.0.1", listener.LocalPort()});
+  Mesh server(loop_, a_.id, std::nullopt, a_, {.secret = "secret"});
+  Mesh coordinator(far, NodeId::Coordinator(0), std::move(listener), *b_, {.secret = "secret"});
+  Instant next_turn;
+  RunUntil([&] {
+    server.Send(NodeId::Coordinator(0), MapWanted{1});
+    server.Flush();
+    server.Tidy();
+    if (loop_.Now() >= next_turn) {
+      next_turn = loop_.Now() + 500ms;
+      coordinator.Flush();
+      coordinator.Tidy();
+      far.Poll(far.Now());
+    }
+    return !b_->numbers.empty();
+  });
+}
+
+TEST_F(MeshTest, StrangersGetOnlySomeOfACoordinatorsDescriptors) {
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit few{128, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &few), 0);
+  const Address address = b_.emplace(loop_, NodeId::Coordinator(0)).address;
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &usual), 0);
+
+  std::vector<Socket> strangers;
+  while (strangers.size() < 128) strangers.push_back(*Socket::Connect(address));
+  const auto count_open = [&] {
+    std::array<char, 1> byte{};
+    return std::ranges::count_if(strangers, [&](Socket& one) { return one.Receive(byte) == 0; });
+  };
+  RunUntil([&] { return count_open() <= 32; });
+  // Otherwise they have only run out of time.
+  EXPECT_EQ(count_open(), 32);
 }
 
 TEST_F(MeshTest, RefusesAnotherIncarnationsMessagesAndAnotherFormat) {

@@ -16,6 +16,9 @@ constexpr Duration kConnectMax = 300ms;
 constexpr Duration kUrgentSilenceMax = 600ms;
 constexpr Duration kBulkSilenceMax = 1500ms;
 
+// A patient dial allows each of its round trips as long as an open link would.
+constexpr int kRoundTripsToOpenMax = 4;
+
 constexpr Duration kHelloWaitMax = 5s;
 constexpr size_t kHandshakeReadBytesMax = 4096;
 // In one turn. Turns grow with the shard's tablets and requests, and a link that was read only once
@@ -63,8 +66,8 @@ PeerLink::PeerLink(EventLoop& loop, Socket socket, Owner& owner, const PeerSecur
               Priority::kOrdinary, kSpareBytes),
       handshake_(hello ? Handshake(security.secret, *hello, stream_.Output())
                        : Handshake(security.secret, std::bind_front(&Owner::IsForUs, &owner))),
-      opened_at_(loop.Now()),
-      open_by_(opened_at_ + (hello ? kConnectMax + SilenceMax(hello->lane) : kHelloWaitMax)),
+      connect_by_(loop.Now() + kConnectMax),
+      open_by_(loop.Now() + (hello ? kConnectMax + SilenceMax(hello->lane) : kHelloWaitMax)),
       connecting_(hello.has_value()) {
   if (!hello) return;
   Introduce(hello->to, hello->lane);
@@ -76,8 +79,7 @@ PeerLink::PeerLink(EventLoop& loop, Stream stream, Owner& owner, const PeerSecur
       owner_(owner),
       stream_(std::move(stream)),
       handshake_(security.secret, std::bind_front(&Owner::IsForUs, &owner)),
-      opened_at_(loop.Now()),
-      open_by_(opened_at_ + kHelloWaitMax) {
+      open_by_(loop.Now() + kHelloWaitMax) {
   stream_.PassTo(*this, kSpareBytes);
 }
 
@@ -204,9 +206,18 @@ bool PeerLink::IsOpen() const {
   return handshake_.MaySend() && (stream_.tls() == nullptr || stream_.tls()->Established());
 }
 
+void PeerLink::BePatient() {
+  connect_by_ = loop_.Now() + kUrgentSilenceMax;
+  open_by_ = loop_.Now() + kRoundTripsToOpenMax * kUrgentSilenceMax;
+}
+
+bool PeerLink::IsOverdue(Instant now) const {
+  return (!IsOpen() && now > open_by_) || (connecting_ && now > connect_by_);
+}
+
 void PeerLink::CheckProgress(Instant now) {
   if (!IsOpen() && now > open_by_) Close();
-  if (connecting_ && now > opened_at_ + kConnectMax) {
+  if (connecting_ && now > connect_by_) {
     Flush();  // It may have connected while this thread was kept from running.
     if (connecting_) Close();
   }

@@ -49,6 +49,9 @@ class PeerLink final : private Watcher {
   bool MayGather(Instant now) const;
   // Closes it if it has taken too long to connect, or to shake hands.
   void CheckProgress(Instant now);
+  bool IsOverdue(Instant now) const;
+  // Gives a dial that has just begun the time to reach a distant peer.
+  void BePatient();
   void Close();
 
   // Both ends are known. True from the start for the side that dialled.
@@ -81,7 +84,7 @@ class PeerLink final : private Watcher {
   // The pieces that have come of a long message.
   std::string joined_;
   TcpCounts counted_;
-  const Instant opened_at_;
+  Instant connect_by_;
   Instant open_by_;
   Instant flushed_at_;
   NodeId peer_;
