@@ -20,6 +20,8 @@ limits, so it rises from 16.
 **What we gave up.** When ten or more servers come back together from a cut in which they were not declared down, the network now counts as congested for 2.5 s. And two silent machines together with one silent link now get 1.3 s, not 0.7.
 **The runs with 60 and 1,000 real servers were not repeated.**
 
+A silent machine or zone has since come to [count as one fault](bug-lost-machines-passed-for-congestion.md).
+
 ## Limping
 
 **Problem.** A write needs all three members, so a server with 20 ms of delay slows every write that it backs up. It answers its pings, so it kept its tablets for ever.

@@ -72,3 +72,13 @@ def test_losing_a_zone_loses_nothing_and_copies_part_again_when_it_returns(new_c
         server.start()
     cluster.wait_for(apart, "three zones again")
     assert_holds(cluster.client("s3"), records)
+
+
+def test_a_server_that_announces_a_wrong_address_is_given_no_slots(cluster):
+    cluster.add_server("--host", "127.0.0.2", "--bind", "127.0.0.1")
+    cluster.wait_for(lambda status: [s["name"] for s in status["servers"] if s["unreachable"]] == ["s6"],
+                     "the address to be found wrong")
+    assert "unreachable" in cluster.gimbal("status").stdout
+    assert "cannot be reached" in cluster.gimbal("move", "0-99", "--to", "s6").stderr
+    cluster.admin("rebalance")
+    assert cluster.server_status("s6")["copies"] == 0

@@ -48,6 +48,8 @@ struct ServerStatus {
   bool limping = false;
   // It has stopped reporting, but has not been declared down.
   bool silent = false;
+  // It reports, but cannot be reached at the address that it announces.
+  bool unreachable = false;
   // Every copy held.
   uint64_t records = 0;
   uint64_t memory_used = 0;

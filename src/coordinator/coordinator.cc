@@ -137,6 +137,11 @@ void Coordinator::OnHangUp(NodeId from) {
   parts_->senses.reports.NoteHangUp(from);
 }
 
+void Coordinator::OnDialled(ServerId id, bool reached) {
+  parts_->senses.clock.Advance();
+  parts_->senses.detector.TakeDial(id, reached);
+}
+
 void Coordinator::EndTurn() {
   Parts& parts = *parts_;
   parts.senses.clock.Advance();

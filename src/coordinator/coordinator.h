@@ -49,6 +49,8 @@ class Coordinator {
   void OnMessage(NodeId from, const Message& message);
   // The other end has closed the connection, as happens when its process ends. It need not be told.
   void OnHangUp(NodeId from);
+  // It has dialled the address that the server announces, and got through or not.
+  void OnDialled(ServerId id, bool reached);
   void EndTurn();
   Instant NextDeadline() const;
 

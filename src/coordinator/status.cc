@@ -122,6 +122,7 @@ ServerStatus DescribeServer(const Context& context, const ServerInfo& info) {
   if (heard != nullptr) status.disk = DescribeDisk(info, *heard);
   if (heard == nullptr || status.info.state == ServerState::kDown) return status;
   status.silent = IsInDoubt(context, {info.id});
+  status.unreachable = context.detector.IsUnreachable(info.id);
   status.limping = context.detector.IsLimping(info.id);
   status.memory_used = heard->memory_used;
   for (const Reports::Shard& shard : heard->shards) status.records += shard.report.records;

@@ -68,7 +68,7 @@ void Term::Decide() {
 
   if (context_.clock.Now() < next_upkeep_) return;
   next_upkeep_ = context_.clock.Now() + kUpkeepInterval;
-  RenewWornTablets(context_);
+  RenewWornTablets(context_, moves_);
   MergeTablets(context_);
   NoteUnavailable();
   NoteSharedMachines();
@@ -118,6 +118,7 @@ void Term::ReviewAmnesia() {
 void Term::Record(size_t heard) {
   ledger_.Advance();
   if (!ledger_.Idle()) return;
+  moves_.WriteNotes();
   const bool has_batch = draft_.HasBatch() && amnesia_.empty();
   if (!has_batch && !ledger_.BeatDue()) return;
   // When most servers take nothing from this coordinator, a standby may do better.

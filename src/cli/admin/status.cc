@@ -23,6 +23,7 @@ std::string ShowServers(const Json& servers) {
     std::string state = server["state"];
     if (server.value("limping", false)) state += ", limping";
     if (server.value("silent", false)) state += ", silent";
+    if (server.value("unreachable", false)) state += ", unreachable";
     rows.push_back({server["name"], server["address"], state, ShowCount(server["slots_owned"]),
                     ShowCount(server["records"]),
                     ShowBytes(server["memory_used"]) + " of " + ShowBytes(server["memory_budget"]),

@@ -274,6 +274,8 @@ void PlanSeparation(Plan& plan) {
     for (const NodeId leaver : old | std::views::reverse) {
       const std::optional<Nodes> members = Replace(plan, stock, {leaver});
       if (!members || Crowding(context, *members) >= crowding) continue;
+      // The repair would take the copy off it again at once.
+      if (context.AnyLimps(NotIn(old, *members))) continue;
       if (plan.MayCopy(stock, stock.slots, *members, /*urgent=*/false)) {
         plan.Step(stock, stock.slots, *members, "copies share a zone or a host");
       }

@@ -12,6 +12,8 @@ namespace {
 
 // Requests a second. Below this on every shard, rates are mostly chance, and hurt nobody.
 constexpr double kBusyFrom = 200;
+// Evening out slots stops short of making a shard busy, or the two goals would undo each other.
+constexpr double kNearlyBusyFrom = 0.75 * kBusyFrom;
 // Standard deviations of a second's count of random arrivals.
 constexpr double kNoiseDeviations = 3;
 // A shard whose requests are this much for one slot cannot be helped by any move.
@@ -142,11 +144,17 @@ class Relief {
            memory_.Tolerates(NotIn(members, old), NotIn(old, members), weight);
   }
 
+  bool WouldBeNearlyBusy(NodeId taker, SlotRange slots) const {
+    const double more = context_.load.Of(slots).recurring_requests;
+    const double own = plan_.census().Of(taker.server).shards[taker.shard].requests;
+    return more > 0 && own + more >= kNearlyBusyFrom;
+  }
+
   void Consider(Plan::Stock& stock, NodeId owner) {
     const Tablet& tablet = *stock.tablet;
     const auto cut = levels_.FindCut(concern_, giver_, owner, stock.slots,
                                      [&](SlotRange slots) { return Amount(slots); });
-    if (!cut) return;
+    if (!cut || (!busy_ && WouldBeNearlyBusy(owner, cut->slots))) return;
     const auto worth_of = [&](size_t copies) {
       // A split has its price: a larger map, and a pause for the remainder too.
       return cut->amount * (cut->slots == stock.slots ? 2 : 1) *

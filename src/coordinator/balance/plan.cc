@@ -31,7 +31,7 @@ Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pa
   std::erase_if(willing_,
                 [&](const ServerInfo* server) { return context.detector.IsLimping(server->id); });
   for (const Tablet& tablet : context.map().tablets()) {
-    if (context.IsCopying(tablet)) ++copying_;
+    if (context.IsCopying(tablet) && !IsCapped(tablet)) ++copying_;
     if (!context.IsAtRest(tablet)) continue;
     const auto overlaps = [&](SlotRange slots) { return slots.Overlaps(tablet.slots); };
     stocks_.push_back({&tablet, tablet.slots, std::ranges::any_of(pinned, overlaps)});

@@ -54,12 +54,12 @@ void Census::Count(const Tablet& tablet, int sign) {
     Share& share = shares_.at(member.server);
     share.weight += weight;
     share.shards[member.shard].weight += weight;
-    if (Includes(tablet.filling, member)) share.tablets_filling += sign;
+    if (Includes(tablet.filling, member) && !IsCapped(tablet)) share.tablets_filling += sign;
     for (const NodeId peer : members) {
       if (peer != member && (share.peers[peer.server] += sign) == 0) share.peers.erase(peer.server);
     }
   }
-  if (!tablet.filling.empty()) {
+  if (!tablet.filling.empty() && !IsCapped(tablet)) {
     for (const NodeId member : tablet.members) {
       shares_.at(member.server).shards[member.shard].copying += sign;
     }

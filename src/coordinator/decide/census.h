@@ -15,6 +15,7 @@ namespace gimbal::coordination {
 struct Share {
   // Of the tablets that it is a member of: see Census::Weight().
   double weight = 0;
+  // Here and in `copying`, capped moves do not count, since they leave the server time to spare.
   int tablets_filling = 0;
   // Of the tablets that it owns.
   double requests = 0;

@@ -38,6 +38,10 @@ Nodes Context::Live(const Nodes& nodes) const {
 
 bool Context::AllLive(const Nodes& nodes) const { return Live(nodes).size() == nodes.size(); }
 
+bool Context::AnyLimps(const Nodes& nodes) const {
+  return std::ranges::any_of(nodes, [&](NodeId node) { return detector.IsLimping(node.server); });
+}
+
 bool Context::IsRunning(ServerId id) const {
   return map().IsLive(id) && Server(id).state != ServerState::kStopping &&
          (reports.Hears(id) || !reports.HasHeardRival(Server(id)));
@@ -51,7 +55,7 @@ bool Context::IsLeaving(ServerId id) const {
 }
 
 bool Context::IsWilling(ServerId id) const {
-  return Server(id).state == ServerState::kUp && reports.Hears(id);
+  return Server(id).state == ServerState::kUp && reports.Hears(id) && !detector.IsUnreachable(id);
 }
 
 std::vector<const ServerInfo*> Context::Willing() const {

@@ -38,11 +38,12 @@ struct Context {
 
   Nodes Live(const Nodes& nodes) const;
   bool AllLive(const Nodes& nodes) const;
+  bool AnyLimps(const Nodes& nodes) const;
   // Live, not told to stop, and not known to have been restarted.
   bool IsRunning(ServerId id) const;
   // Live, and has asked to be taken out of its tablets because it is about to stop.
   bool IsLeaving(ServerId id) const;
-  // Up, not draining, and heard: fit to be given new work.
+  // Up, not draining, heard and reachable: fit to be given new work.
   bool IsWilling(ServerId id) const;
   std::vector<const ServerInfo*> Willing() const;
 

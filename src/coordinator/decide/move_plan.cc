@@ -21,6 +21,9 @@ absl::Status CheckTarget(const Context& context, const MoveRequest& request) {
     return Refusal("{} is {}", request.to, NameOf(target->state));
   }
   if (context.detector.IsLimping(target->id)) return Refusal("{} is limping", request.to);
+  if (context.detector.IsUnreachable(target->id)) {
+    return Refusal("{} cannot be reached at its address", request.to);
+  }
   if (!context.reports.Hears(target->id)) {
     return absl::UnavailableError(request.to + " is not answering");
   }
@@ -100,6 +103,10 @@ class Planner {
     if (!members) return Refusal("no two other servers can take copies of {}", Describe(slots));
     if (IsOnFewerMachines(context_, *members, old.members)) {
       return Refusal("copies of {} would share a machine, on {}", Describe(slots),
+                     context_.List(*members));
+    }
+    if (context_.AnyLimps(NotIn(old.members, *members))) {
+      return Refusal("copies of {} would go to {}, of which one is limping", Describe(slots),
                      context_.List(*members));
     }
     if (!Includes(old.members, owner)) {

@@ -430,6 +430,7 @@ void Moves::ForgetTheOld() {
     if (entry->second.status.state == MoveState::kRunning) continue;
     if (records_.size() <= kRecordsMax && IsPinned(entry->second)) return;
     context_.draft.PutNote(NoteName(entry->first), "");
+    unsaved_.erase(entry->first);
     records_.erase(entry);
   }
 }
@@ -453,8 +454,11 @@ Moves::Record* Moves::FindRunning(MoveId id) {
   return running ? &found->second : nullptr;
 }
 
-void Moves::Save(const Record& record) {
-  context_.draft.PutNote(NoteName(record.status.id), ToStored(record));
+void Moves::WriteNotes() {
+  for (const MoveId id : std::exchange(unsaved_, {})) {
+    Mark("coordinator.saved_a_move");
+    context_.draft.PutNote(NoteName(id), ToStored(records_.at(id)));
+  }
 }
 
 }  // namespace gimbal::coordination

@@ -35,6 +35,8 @@ class Moves {
 
   // `recorded` is the version of the map that is in the store.
   void Review(MapVersion recorded);
+  // Puts the records that have changed in the draft. Call it before a batch is taken.
+  void WriteNotes();
   // The term is over.
   void AbandonWaiting();
 
@@ -120,10 +122,12 @@ class Moves {
   void AddCounts(const Tablet& tablet, MoveStatus& status) const;
   Record* FindRunning(MoveId id);
   bool IsPinned(const Record& record) const;
-  void Save(const Record& record);
+  void Save(const Record& record) { unsaved_.insert(record.status.id); }
 
   const Context& context_;
   std::map<MoveId, Record> records_;
+  // A record has a leg for each tablet, and may change with each. So it is encoded once a batch.
+  std::set<MoveId> unsaved_;
   std::deque<Waiting> waiting_;
   // No more than there are tablets.
   std::vector<BalancerStep> balancer_steps_;

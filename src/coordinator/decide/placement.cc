@@ -108,7 +108,8 @@ std::optional<ServerId> Placement::Recruit(const Tablet& old, SlotRange slots, c
       return !draining && context_.map().CountMachines(joined) > machines_used &&
              (overflow == 0 || would_accept());
     };
-    const Rank rank{.unheard = !context_.reports.Hears(id) || context_.detector.IsAccused(id),
+    const Rank rank{.unheard = !context_.reports.Hears(id) || context_.detector.IsAccused(id) ||
+                               context_.detector.IsUnreachable(id),
                     .shaky = context_.detector.IsShaky(id),
                     .adds_no_machine = machines_matter && !adds_a_machine(),
                     .overflow = overflow / std::max<double>(1, context_.Server(id).memory_budget),

@@ -6,20 +6,6 @@
 #include "base/marks.h"
 
 namespace gimbal::coordination {
-namespace {
-
-Tablet CarryOn(const Tablet& old, SlotRange slots) {
-  Tablet next = Propose(old, slots, old.members);
-  next.move = old.move;
-  next.next_members = old.next_members;
-  if (old.rate_max > 0) {
-    next.rate_max =
-        static_cast<uint64_t>(std::max(1.0, 1.0 * old.rate_max * slots.Size() / old.slots.Size()));
-  }
-  return next;
-}
-
-}  // namespace
 
 std::optional<NodeId> NodeOn(const Nodes& nodes, ServerId server) {
   const auto found = std::ranges::find(nodes, server, &NodeId::server);
@@ -76,6 +62,17 @@ Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members) {
   }
   for (const NodeId absentee : old.absentees) {
     if (!Includes(members, absentee)) next.absentees.push_back(absentee);
+  }
+  return next;
+}
+
+Tablet CarryOn(const Tablet& old, SlotRange slots) {
+  Tablet next = Propose(old, slots, old.members);
+  next.move = old.move;
+  next.next_members = old.next_members;
+  if (old.rate_max > 0) {
+    next.rate_max =
+        static_cast<uint64_t>(std::max(1.0, 1.0 * old.rate_max * slots.Size() / old.slots.Size()));
   }
   return next;
 }

@@ -29,6 +29,11 @@ inline const Nodes& FinalMembers(const Tablet& tablet) {
   return tablet.next_members.empty() ? tablet.members : tablet.next_members;
 }
 
+// An operator's --max-rate holds its copying back, which may then last for days.
+inline bool IsCapped(const Tablet& tablet) {
+  return tablet.move != MoveId{} && tablet.rate_max > 0;
+}
+
 // Part `index` of `count` nearly equal ones; there must be that many slots.
 SlotRange PartOf(SlotRange slots, size_t index, size_t count);
 
@@ -37,6 +42,9 @@ inline bool HasEpochsLeft(const Tablet& tablet) { return tablet.epoch < kEpochMa
 
 // The next epoch of some or all of `old`'s slots. It belongs to no move.
 Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members);
+
+// The same, with the members, the move and the share of the cap that those slots had.
+Tablet CarryOn(const Tablet& old, SlotRange slots);
 
 // Makes a proposal, whose members and donors are final, accept the loss of whatever they lack.
 void BeginRecovery(const ClusterMap& map, Tablet& proposal);

@@ -16,13 +16,16 @@ constexpr size_t kMergesAtOnceMax = 4;
 
 }  // namespace
 
-void RenewWornTablets(const Context& context) {
+void RenewWornTablets(const Context& context, Moves& moves) {
   std::vector<Tablet> renewed;
   for (const Tablet& tablet : context.map().tablets()) {
     const ReplicaStatus* status = context.reports.StatusOf(tablet.Owner(), tablet);
-    if (status == nullptr || !status->worn || !context.IsAtRest(tablet)) continue;
+    if (status == nullptr || !status->worn) continue;
+    // It cannot wait for the tablet to settle, since a capped move may last for days.
+    if (!context.IsSound(tablet) || !HasEpochsLeft(tablet) || tablet.NeedsItsDecider()) continue;
     Mark("coordinator.renewed_epoch");
-    renewed.push_back(Propose(tablet, tablet.slots, tablet.members));
+    moves.CloseEpoch(tablet);
+    renewed.push_back(CarryOn(tablet, tablet.slots));
   }
   if (!renewed.empty()) context.draft.PutTablets(std::move(renewed));
 }

@@ -1,13 +1,14 @@
 #pragma once
 
 #include "coordinator/decide/context.h"
+#include "coordinator/decide/moves.h"
 
 namespace gimbal::coordination {
 
 // New epochs that move nothing.
 
 // For tablets that are running out of sequence numbers.
-void RenewWornTablets(const Context& context);
+void RenewWornTablets(const Context& context, Moves& moves);
 
 // Joins neighbours that have come to rest on the same shards.
 void MergeTablets(const Context& context);

@@ -49,7 +49,11 @@ bool Ledger::Confirmed() const { return !ended() && clock_.Now() - confirmed_at_
 void Ledger::Write(Batch batch, size_t reach) {
   CHECK(Idle());
   MetaTxn last;
-  if (batch.update) AddUpdate(*batch.update, last);
+  size_t note_bytes = 0;
+  for (const auto& [name, value] : batch.notes) note_bytes += value.size();
+  // The record of a very wide move takes some of the map's room.
+  const size_t excess = note_bytes - std::min(note_bytes, Batch::kNoteBytesMax);
+  if (batch.update) AddUpdate(*batch.update, kMapBytesMax - std::min(excess, kMapBytesMax), last);
   for (const auto& [name, value] : batch.notes) {
     const std::string key = keys_.NoteKey(name);
     if (value.empty()) {
@@ -84,23 +88,23 @@ void Ledger::Resign() {
   Write({}, 0);
 }
 
-void Ledger::AddUpdate(const MapUpdate& update, MetaTxn& last) {
+void Ledger::AddUpdate(const MapUpdate& update, size_t room, MetaTxn& last) {
   update_bytes_stored_ += EncodedBytes(update);
   // The updates from before a rebuild have another cluster's number, so they must go.
-  if (++updates_stored_ <= kUpdatesStoredMax && update_bytes_stored_ <= kMapBytesMax &&
+  if (++updates_stored_ <= kUpdatesStoredMax && update_bytes_stored_ <= room &&
       update.former_cluster == 0) {
     last.puts.push_back({keys_.MapKey(update.to), ToStored(update)});
     return;
   }
   ClusterMap next = map_;
   CHECK(next.Apply(update));
-  AddSnapshot(next.Snapshot(), last);
+  AddSnapshot(next.Snapshot(), room, last);
 }
 
-void Ledger::AddSnapshot(const MapUpdate& snapshot, MetaTxn& last) {
+void Ledger::AddSnapshot(const MapUpdate& snapshot, size_t room, MetaTxn& last) {
   Mark("coordinator.wrote_snapshot");
   std::string value = ToStored(snapshot);
-  if (value.size() > kMapBytesMax) {
+  if (value.size() > room) {
     uint32_t parts = 0;
     for (size_t at = 0; at < value.size(); at += kPartBytes) {
       later_txns_.push_back(

@@ -15,7 +15,8 @@ namespace gimbal::coordination {
 
 // Decisions that are recorded together.
 struct Batch {
-  // The notes must fit in one transaction with the update, whose size has no limit.
+  // The notes must fit in one transaction with the update, whose size has no limit. A single note
+  // may be longer, up to a whole transaction; that of the widest move has a third of one.
   static constexpr size_t kNotesMax = 100;
   static constexpr size_t kNoteBytesMax = size_t{300} * 1024;
 
@@ -61,8 +62,9 @@ class Ledger {
   static void Abandon(const Batch& batch);
 
  private:
-  void AddUpdate(const MapUpdate& update, MetaTxn& last);
-  void AddSnapshot(const MapUpdate& snapshot, MetaTxn& last);
+  // `room` is how many bytes of the map the last transaction may carry.
+  void AddUpdate(const MapUpdate& update, size_t room, MetaTxn& last);
+  void AddSnapshot(const MapUpdate& snapshot, size_t room, MetaTxn& last);
   void BeginNextTxn();
   void Call();
   void OnOutcome(TxnOutcome outcome);

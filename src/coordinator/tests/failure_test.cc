@@ -11,14 +11,6 @@ using namespace testing;
 
 class Failure : public Rig {
  protected:
-  bool ServesWithout(const std::vector<std::string>& names) {
-    return Active() != nullptr && std::ranges::all_of(map().tablets(), [&](const Tablet& tablet) {
-             return tablet.started && std::ranges::none_of(tablet.members, [&](NodeId member) {
-                      return std::ranges::count(names, servers_.at(member.server).info.name) > 0;
-                    });
-           });
-  }
-
   void ExpectNoChangeFor(Duration duration) {
     const MapVersion version = map().version();
     Run(duration);

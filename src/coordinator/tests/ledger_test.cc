@@ -137,6 +137,21 @@ TEST_F(LargeDecisions, MayHaveManyNotesAndLongOnes) {
   EXPECT_EQ(TakeOver().notes.size(), 1000);
 }
 
+TEST_F(LargeDecisions, MayHaveANoteThatLeavesTooLittleRoomForTheMap) {
+  std::vector<Tablet> tablets;
+  for (Slot slot = 0; slot < kSlotCount; slot += 2) {
+    tablets.push_back({{slot, static_cast<Slot>(slot + 1)}, Epoch{1}, Nodes(kCopies), true});
+  }
+  draft_->PutTablets(std::move(tablets));
+  const size_t map_bytes = ToStored(draft_->map().tablets()).size();
+  ASSERT_LT(map_bytes, size_t{1200} * 1024);
+  draft_->PutNote("wide", std::string(kTxnBytesMax - map_bytes, 'n'));
+  ASSERT_TRUE(Record());
+  const Recorded recorded = TakeOver();
+  EXPECT_EQ(recorded.notes.size(), 1);
+  EXPECT_EQ(recorded.map.tablets().size(), kSlotCount / 2);
+}
+
 TEST_F(LargeDecisions, AreNotConfirmedBeforeTheirLastNoteIsRecorded) {
   for (int note = 0; note < 250; ++note) draft_->PutNote(std::to_string(note), "n");
   bool confirmed = false;

@@ -35,6 +35,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     bool freeing = false;
     bool worn = false;
     bool scanned = false;
+    // Its pings take a hundred times as long as the others'. It takes `pings_` to show that.
+    bool limps = false;
     // Of each shard, apart from the reads of `clients_`.
     double load = 0;
     Duration read_latency = 100us;
@@ -87,6 +89,7 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   Admin& admin() { return **Active()->coordinator->admin(); }
   const ClusterMap& map() { return Active()->coordinator->map(); }
   bool Healthy();
+  bool ServesWithout(const std::vector<std::string>& names);
   TabletStatus TabletAt(Slot slot);
   ServerStatus StatusOf(const std::string& name);
   // A server that has no copy of the slot.
@@ -112,6 +115,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   std::map<std::string, std::string> hosts_;
   uint64_t memory_budget_ = uint64_t{1} << 30;
 
+  // Whether servers report the round trips of their links.
+  bool pings_ = false;
   uint64_t bytes_per_slot_ = 1000;
   // A slot has all its bytes once it has kRecordsPerSlot records. Adding one takes a write.
   static constexpr uint32_t kRecordsPerSlot = 1000;
@@ -143,6 +148,7 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   void Step();
   void SendReports(Server& server);
   void SendLatency(Server& server);
+  void SendLinks(const Server& server);
   void Deliver(const Server& server, uint16_t shard, const Message& message);
   void Describe(const Server& server, const Tablet& tablet, NodeId node, Report& report);
   bool Reaches(const Server& from, ServerId to, Duration within);

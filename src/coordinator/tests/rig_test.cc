@@ -172,6 +172,16 @@ void Rig::SendReports(Server& server) {
     reports[shard].memory_used = memory;
     Deliver(server, shard, reports[shard]);
   }
+  if (pings_) SendLinks(server);
+}
+
+void Rig::SendLinks(const Server& server) {
+  LinkReport report;
+  for (const auto& [id, peer] : servers_) {
+    report.links.push_back(
+        {id, {.pings = 1, .ping_us = server.limps || peer.limps ? 20'000U : 200U}});
+  }
+  Deliver(server, 0, report);
 }
 
 void Rig::SendLatency(Server& server) {
@@ -250,6 +260,14 @@ Rig::Process* Rig::Active() {
 bool Rig::Healthy() {
   return Active() != nullptr && admin().Status().healthy &&
          std::ranges::all_of(map().tablets(), &Tablet::IsSettled);
+}
+
+bool Rig::ServesWithout(const std::vector<std::string>& names) {
+  return Active() != nullptr && std::ranges::all_of(map().tablets(), [&](const Tablet& tablet) {
+           return tablet.started && std::ranges::none_of(tablet.members, [&](NodeId member) {
+                    return std::ranges::count(names, servers_.at(member.server).info.name) > 0;
+                  });
+         });
 }
 
 TabletStatus Rig::TabletAt(Slot slot) {

@@ -36,6 +36,12 @@ std::set<ServerId> AwaitedByRepairs(const ClusterMap& map) {
   return awaited;
 }
 
+// For how long something has been so, if it is.
+std::optional<Duration> Track(std::optional<Instant>& since, bool is_so, Instant now) {
+  since = is_so ? std::optional(since.value_or(now)) : std::nullopt;
+  return is_so ? std::optional(now - *since) : std::nullopt;
+}
+
 }  // namespace
 
 void FailureDetector::Take(NodeId from, const Report& report) {
@@ -79,6 +85,7 @@ void FailureDetector::Review(const ClusterMap& map) {
   ReviewNetwork(map, servers, links);
   ReviewServers(std::move(servers));
   ReviewLinks(map, std::move(links));
+  ReviewAddresses(map);
   if (clock_.Now() >= period_ends_at_) ReviewSpeeds();
 }
 
@@ -109,6 +116,7 @@ FailureDetector::SilentServers FailureDetector::FindSilentServers(const ClusterM
     silent[id] = {.unheard = unheard,
                   .accused = IsAccused(id),
                   .has_witness = false,
+                  .holds_nothing = !map.tablets().empty(),
                   .hung_up = reports_.HasHungUp(id)};
   }
   if (silent.empty()) return silent;
@@ -118,6 +126,11 @@ FailureDetector::SilentServers FailureDetector::FindSilentServers(const ClusterM
       const auto found = silent.find(member.server);
       if (found == silent.end() || found->second.has_witness) continue;
       found->second.has_witness = std::ranges::any_of(tablet.members, is_heard);
+      found->second.holds_nothing = false;
+    }
+    for (const NodeId donor : tablet.donors) {
+      const auto found = silent.find(donor.server);
+      if (found != silent.end()) found->second.holds_nothing = false;
     }
   }
   return silent;
@@ -168,6 +181,27 @@ size_t FailureDetector::CountLongSilences() {
   return long_silence_at_.size();
 }
 
+// Servers that have just been declared down count here too. One that has long been unheard counts
+// only if it has copies and no peer vouches for it.
+bool FailureDetector::IsSilenceConfined(const ClusterMap& map, const SilentServers& servers) const {
+  std::vector<const ServerInfo*> silent;
+  std::vector<const ServerInfo*> heard;
+  for (const auto& [id, server] : map.servers()) {
+    if (reports_.Hears(id)) {
+      heard.push_back(&server);
+      continue;
+    }
+    const auto found = servers.find(id);
+    const bool is_live = found != servers.end();
+    if (reports_.HasHungUp(id) || (is_live && found->second.holds_nothing)) continue;
+    const bool is_recent = reports_.Unheard(id) < kLongSilence + kLongSilenceCountsFor;
+    if (is_recent || (is_live && (found->second.accused || !found->second.has_witness))) {
+      silent.push_back(&server);
+    }
+  }
+  return IsConfined(silent, heard);
+}
+
 void FailureDetector::ReviewNetwork(const ClusterMap& map, const SilentServers& servers,
                                     const SilentLinks& links) {
   const Instant now = clock_.Now();
@@ -176,40 +210,48 @@ void FailureDetector::ReviewNetwork(const ClusterMap& map, const SilentServers& 
     held_up_longest_ = {};
     events_.Add("network", "the network has been steady for {} minutes", kHeldUpCountsFor / 1min);
   }
+  const bool was_congested = network_.state == NetworkState::kCongested;
   NetworkEvidence evidence{.faults = CountFaults(servers, links),
                            .long_silences = CountLongSilences(),
-                           .held_up_messages = held_up_at_.has_value()};
+                           .held_up_messages = held_up_at_.has_value(),
+                           .confined = IsSilenceConfined(map, servers),
+                           .was_congested = was_congested};
   for (const auto& [id, server] : map.servers()) {
     if (server.state == ServerState::kDown) continue;
     ++evidence.servers;
     if (reports_.Hears(id)) ++evidence.heard;
   }
+  network_.servers = evidence.servers;
+  // Nobody misses a server that holds nothing, and one that has ended says nothing of congestion.
+  size_t ended = 0;
   for (const auto& [id, server] : servers) {
     if (!server.hung_up && server.unheard < kHeldUpMax) ++evidence.late;
+    if (reports_.Hears(id)) continue;
+    if (server.holds_nothing) {
+      --evidence.servers;
+    } else if (server.hung_up) {
+      ++ended;
+    }
   }
+  network_.hears_most_for = Track(hears_most_since_, 2 * evidence.heard > evidence.servers, now);
+  network_.confined_for = Track(confined_since_, evidence.confined, now);
+  evidence.servers -= ended;
 
-  if (2 * evidence.heard <= evidence.servers) {
-    hears_most_since_.reset();
-  } else if (!hears_most_since_) {
-    hears_most_since_ = now;
-  }
-  network_.hears_most_for =
-      hears_most_since_ ? std::optional(now - *hears_most_since_) : std::nullopt;
-  network_.servers = evidence.servers;
-
-  const bool was_congested = network_.state == NetworkState::kCongested;
   network_.state = JudgeNetwork(evidence);
   if (was_congested == (network_.state == NetworkState::kCongested)) return;
   events_.Add("network", "{}",
-              was_congested ? "the network is no longer congested"
-                            : "the network is congested, so silent servers are not replaced");
+              was_congested
+                  ? "the network is no longer congested"
+                  : "the network is congested, so servers that are silent in a crowd are not "
+                    "replaced");
 }
 
 void FailureDetector::ReviewServers(SilentServers servers) {
   for (auto& [id, evidence] : servers) {
     const auto before = silent_servers_.find(id);
-    evidence.in_disruption = network_.state >= NetworkState::kDisrupted ||
-                             (before != silent_servers_.end() && before->second.in_disruption);
+    evidence.in_disruption =
+        (network_.state >= NetworkState::kDisrupted && !network_.confined_for) ||
+        (before != silent_servers_.end() && before->second.in_disruption);
   }
   silent_servers_ = std::move(servers);
 }
@@ -231,6 +273,26 @@ void FailureDetector::ReviewLinks(const ClusterMap& map, SilentLinks links) {
     broken_.insert(link);
     broken_at_[link.first] = broken_at_[link.second] = now;
   }
+}
+
+// Unless most dials get through, it is more likely that a firewall keeps the coordinator out.
+void FailureDetector::ReviewAddresses(const ClusterMap& map) {
+  std::erase_if(dialled_, [&](const auto& entry) { return reports_.Find(entry.first) == nullptr; });
+  std::set<ServerId> failed;
+  size_t reached = 0;
+  for (const auto& [id, got_through] : dialled_) {
+    if (!map.IsLive(id)) continue;
+    if (got_through) ++reached;
+    if (!got_through && reports_.Hears(id)) failed.insert(id);
+  }
+  if (reached <= 2 * failed.size()) failed.clear();
+  for (const ServerId id : failed) {
+    if (IsUnreachable(id)) continue;
+    const ServerInfo& server = reports_.Find(id)->info;
+    events_.Add("server", "{} is given no tablets: it cannot be reached at {}:{}; check its --host",
+                server.name, server.host, server.PeerPort(0));
+  }
+  unreachable_ = std::move(failed);
 }
 
 void FailureDetector::ReviewSpeeds() {

@@ -28,6 +28,7 @@ class FailureDetector {
   // Call it with each report that Reports has taken.
   void Take(NodeId from, const Report& report);
   void Take(NodeId from, const LinkReport& report) { link_quality_.Take(from.server, report); }
+  void TakeDial(ServerId id, bool reached) { dialled_[id] = reached; }
   void Review(const ClusterMap& map);
 
   NetworkState network() const { return network_.state; }
@@ -39,6 +40,8 @@ class FailureDetector {
   bool IsAnyLimping() const { return !limping_.empty(); }
   // Its round trips were slow in the latest period, which may be no more than a hiccup.
   bool AnswersSlowly(ServerId id) const { return answering_slowly_.contains(id); }
+  // It reports, but nothing answers at the address that it announces, so clients could not use it.
+  bool IsUnreachable(ServerId id) const { return unreachable_.contains(id); }
   // It has, or lately had, a broken link, so it may well have others that nobody has tried.
   bool IsShaky(ServerId id) const { return broken_at_.contains(id); }
 
@@ -72,9 +75,11 @@ class FailureDetector {
   SilentLinks FindSilentLinks() const;
   size_t CountFaults(const SilentServers& servers, const SilentLinks& links) const;
   size_t CountLongSilences();
+  bool IsSilenceConfined(const ClusterMap& map, const SilentServers& servers) const;
   void ReviewNetwork(const ClusterMap& map, const SilentServers& servers, const SilentLinks& links);
   void ReviewServers(SilentServers servers);
   void ReviewLinks(const ClusterMap& map, SilentLinks links);
+  void ReviewAddresses(const ClusterMap& map);
   void ReviewSpeeds();
   void ReviewLimp(ServerId id, const SpeedEvidence& latest, size_t suspects, size_t servers);
 
@@ -90,9 +95,12 @@ class FailureDetector {
   // When each server's latest long silence began or ended.
   std::map<ServerId, Instant> long_silence_at_;
   std::optional<Instant> hears_most_since_;
+  std::optional<Instant> confined_since_;
   // Those that were silent at the last review.
   SilentServers silent_servers_;
   std::set<Link> links_in_disruption_;
+  // Whether the latest dial of each server's address got through.
+  std::map<ServerId, bool> dialled_;
   LinkQuality link_quality_;
   Instant period_ends_at_;
   std::map<ServerId, SpeedHistory> speeds_;
@@ -102,6 +110,7 @@ class FailureDetector {
   std::map<ServerId, Instant> broken_at_;
   std::set<ServerId> answering_slowly_;
   std::set<ServerId> limping_;
+  std::set<ServerId> unreachable_;
 };
 
 }  // namespace gimbal::coordination

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
+#include <string_view>
 
 #include "coordinator/watch/reports.h"
 
@@ -10,7 +12,7 @@ namespace {
 
 // The promises are made for this many faults at once.
 constexpr size_t kFaultsMax = kCopies - 1;
-// So many silent servers are a lost zone, or a network that is full.
+// So many silent servers, unless they fail together, are a network that is full.
 constexpr size_t kCrowd = 10;
 constexpr Duration kCongestionGrace = 30s;
 
@@ -47,9 +49,20 @@ constexpr int kRelapsesCountedMax = 4;
 constexpr size_t kServersPerLimper = 4;
 
 Duration ServerGrace(bool in_disruption, const Network& network) {
-  if (network.state == NetworkState::kCongested) return kCongestionGrace;
-  if (in_disruption) return kDisruptionGrace;
-  return network.state == NetworkState::kSteady ? 0ms : kUnsteadyGrace;
+  if (!in_disruption) return network.state == NetworkState::kSteady ? 0ms : kUnsteadyGrace;
+  // The last of a crowd to come back are confined too, so they get the time to reconnect.
+  const bool has_company = network.confined_for < kDisruptionGrace;
+  return network.state == NetworkState::kCongested && has_company ? kCongestionGrace
+                                                                  : kDisruptionGrace;
+}
+
+// It counts only those outside the zone, if one is named.
+size_t CountMachines(std::span<const ServerInfo* const> servers, std::string_view zone = {}) {
+  std::set<std::string_view> hosts;
+  for (const ServerInfo* server : servers) {
+    if (zone.empty() || server->zone != zone) hosts.insert(server->host);
+  }
+  return hosts.size();
 }
 
 Duration LinkGrace(const Network& network) {
@@ -63,12 +76,30 @@ Duration LinkGrace(const Network& network) {
 
 }  // namespace
 
+bool IsConfined(std::span<const ServerInfo* const> silent,
+                std::span<const ServerInfo* const> heard) {
+  if (silent.size() <= kFaultsMax) return true;
+  // A place explains a silence only if servers elsewhere are heard.
+  const auto is_elsewhere = [&](const ServerInfo* one) {
+    return std::ranges::find(silent, one->host, &ServerInfo::host) == silent.end();
+  };
+  if (CountMachines(silent) <= kFaultsMax && std::ranges::any_of(heard, is_elsewhere)) return true;
+
+  std::set<std::string_view> zones;
+  for (const ServerInfo* server : silent) zones.insert(server->zone);
+  if (zones.size() > kFaultsMax || silent.size() > heard.size()) return false;
+  return std::ranges::any_of(zones, [&](std::string_view zone) {
+    return !zone.empty() && CountMachines(silent, zone) < kFaultsMax &&
+           CountMachines(heard, zone) > 0;
+  });
+}
+
 NetworkState JudgeNetwork(const NetworkEvidence& evidence) {
   // If most servers are unheard, the rest could not take their place anyway.
   const size_t unheard = evidence.servers - evidence.heard;
-  if (evidence.long_silences >= kCrowd || unheard >= std::max(kCrowd, evidence.heard)) {
-    return NetworkState::kCongested;
-  }
+  const bool crowd =
+      evidence.long_silences >= kCrowd || unheard >= std::max(kCrowd, evidence.heard);
+  if (crowd && (!evidence.confined || evidence.was_congested)) return NetworkState::kCongested;
   if (evidence.faults > kFaultsMax) return NetworkState::kDisrupted;
   if (evidence.late > kFaultsMax || evidence.held_up_messages) return NetworkState::kUnsteady;
   return NetworkState::kSteady;

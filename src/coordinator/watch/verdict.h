@@ -4,13 +4,16 @@
 // verdict. FailureDetector gathers what they need. See journal/one-failure-detector.md.
 //
 // Timeouts do not add up: the longest that applies is used. Whatever two faults can explain gets at
-// most kUnsteadyGrace, which keeps a recovery within 2 s in a cluster of any size.
+// most kUnsteadyGrace, which keeps a recovery within 2 s in a cluster of any size. A fault may take
+// a machine with all its servers, and one of the two may take a zone.
 
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "base/time.h"
+#include "wire/cluster_map.h"
 
 namespace gimbal::coordination {
 
@@ -31,8 +34,12 @@ enum class NetworkState : uint8_t {
   kCongested,
 };
 
+// Whether two faults explain that those servers are silent while these are heard.
+bool IsConfined(std::span<const ServerInfo* const> silent,
+                std::span<const ServerInfo* const> heard);
+
 struct NetworkEvidence {
-  // The servers that are not down, and how many of them the coordinator hears.
+  // The servers that should be heard, and how many of them the coordinator hears.
   size_t servers = 0;
   size_t heard = 0;
   // Those whose reports have just become late, though their processes have not ended.
@@ -43,6 +50,9 @@ struct NetworkEvidence {
   size_t long_silences = 0;
   // In the last few minutes a running server's messages were held up, and then arrived.
   bool held_up_messages = false;
+  // A silence that is confined does not begin a congestion, however many servers it takes.
+  bool confined = false;
+  bool was_congested = false;
 };
 
 NetworkState JudgeNetwork(const NetworkEvidence& evidence);
@@ -55,6 +65,8 @@ struct Network {
   std::optional<Duration> hears_most_for;
   // The operator's --grace-ms.
   Duration grace_min{};
+  // For how long the servers' silence has been confined, if it is.
+  std::optional<Duration> confined_for;
 };
 
 struct ServerEvidence {
@@ -63,9 +75,12 @@ struct ServerEvidence {
   bool accused = false;
   // It shares a tablet with a server that is heard, and that would accuse it if it were down.
   bool has_witness = true;
+  // It is neither a member nor a donor of any tablet, as after a drain.
+  bool holds_nothing = false;
   // Its kernel has closed its connections, which no network does.
   bool hung_up = false;
-  // The network has been disrupted or congested at some time in this silence.
+  // At some time in this silence the network was disrupted or congested, and the silence was not
+  // confined.
   bool in_disruption = false;
 };
 

@@ -42,6 +42,7 @@ void to_json(Json& json, const ServerStatus& server) {
           {"state", NameOf(info.state)},
           {"limping", server.limping},
           {"silent", server.silent},
+          {"unreachable", server.unreachable},
           {"zone", info.zone},
           {"threads", info.shards},
           {"records", server.records},

@@ -26,6 +26,7 @@ void CoordinatorThread::Run() {
   uint64_t logged = 0;
   while (!stopping_) {
     loop_.Poll(coordinator_.NextDeadline());
+    addresses_.Advance(coordinator_, clock_.Now());
     coordinator_.EndTurn();
     mesh_.Flush();
     mesh_.Tidy();

@@ -8,6 +8,7 @@
 #include "coordinator/coordinator.h"
 #include "io/etcd/etcd_store.h"
 #include "io/peer/mesh.h"
+#include "node/coordinator/address_check.h"
 
 namespace gimbal {
 
@@ -37,6 +38,7 @@ class CoordinatorThread final : private Mesh::Node {
   Mesh mesh_;
   EtcdStore store_;
   Coordinator coordinator_;
+  AddressCheck addresses_;
   std::atomic<bool> has_resigned_ = false;
   bool stopping_ = false;
   std::thread thread_;

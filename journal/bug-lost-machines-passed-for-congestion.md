@@ -1,0 +1,17 @@
+# Lost machines and zones passed for congestion
+
+- Row: H3, P2
+- State: fixed
+- Found by: the outside review of 3e19b13
+- Cost: a machine or a zone that is silent for over 0.7 s is now replaced, where ten servers used to get 3.1 s or more, so a long blip causes a repair; unmeasured on a congested network and with 1,000 servers
+
+When two of four machines with ten servers each lost power, their tablets took no write for 30 s. A lost zone of ten cost 3.2 s, and one crash just after a stall of ten servers 2.3 s or more.
+The detector counted silent servers and not what they had in common, and in congestion it made every silent server wait, even one that was alone.
+
+`IsConfined` now asks whether two faults explain all that is silent: two machines, or one zone and one machine. Such a silence begins no congestion, and gets at most 0.4 s of grace in any state.
+Three rules keep real congestion from taking servers one by one. A place explains nothing unless servers elsewhere are heard. Servers that have just been declared down still count as silent.
+And the last of a crowd to come back get a second more, since they look confined as soon as the others have returned.
+
+A server that crashes while three or more other machines are silent is still waited for, since nothing tells it from them. That is more than two faults.
+
+The tests are in `src/coordinator/tests/crowd_test.cc`.

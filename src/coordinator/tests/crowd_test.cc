@@ -1,0 +1,113 @@
+// Many servers that fall silent at once.
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "coordinator/tests/rig.h"
+
+namespace gimbal::coordination {
+namespace {
+
+class Crowd : public Rig {
+ protected:
+  using Names = std::vector<std::string>;
+
+  // s1 and up, of which `each` in a row are on one machine.
+  void FormOnMachines(size_t machines, size_t each) {
+    for (size_t i = 0; i < machines * each; ++i) {
+      hosts_[fmt::format("s{}", i + 1)] = fmt::format("m{}", i / each);
+    }
+    Form(machines * each);
+  }
+
+  static Names Range(size_t first, size_t last, size_t step = 1) {
+    Names names;
+    for (size_t i = first; i <= last; i += step) names.push_back(fmt::format("s{}", i));
+    return names;
+  }
+
+  void SetRunning(const Names& names, bool running) {
+    for (const std::string& name : names) server(name).running = running;
+  }
+
+  void ExpectReplacedWithin(const Names& names, Duration limit) {
+    SetRunning(names, false);
+    EXPECT_TRUE(RunUntil([&] { return ServesWithout(names); }, limit));
+  }
+
+  void ExpectWaitedFor(const Names& names, Duration duration) {
+    const MapVersion version = map().version();
+    SetRunning(names, false);
+    Run(duration);
+    EXPECT_EQ(map().version(), version);
+  }
+};
+
+TEST_F(Crowd, TwoMachinesAreTwoFaults) {
+  FormOnMachines(6, 10);
+  ExpectReplacedWithin(Range(1, 20), 800ms);
+}
+
+TEST_F(Crowd, EvenIfTheyHaveMostOfTheServers) {
+  FormOnMachines(3, 10);
+  ExpectReplacedWithin(Range(1, 20), 1100ms);
+}
+
+TEST_F(Crowd, AZoneIsOneFault) {
+  zones_ = 3;
+  Form(30);
+  Names lost = Range(1, 30, 3);
+  lost.push_back("s2");
+  ExpectReplacedWithin(lost, 800ms);
+}
+
+TEST_F(Crowd, ThreeMachinesAreWaitedFor) {
+  FormOnMachines(6, 10);
+  ExpectWaitedFor(Range(1, 30), 10s);
+}
+
+TEST_F(Crowd, TheOnlyMachineExplainsNothing) {
+  FormOnMachines(1, 20);
+  ExpectWaitedFor(Range(1, 12), 10s);
+}
+
+TEST_F(Crowd, ACrashJustAfterAStallIsNotWaitedFor) {
+  Form(12);
+  ExpectWaitedFor(Range(1, 10), 700ms);
+  SetRunning(Range(1, 10), true);
+  Run(100ms);
+  ExpectReplacedWithin({"s12"}, 800ms);
+}
+
+TEST_F(Crowd, TheLastToComeBackGetASecondMore) {
+  Form(20);
+  ExpectWaitedFor(Range(1, 12), 1500ms);
+  SetRunning(Range(1, 10), true);
+  ExpectWaitedFor({"s11", "s12"}, 900ms);
+  ExpectReplacedWithin({"s11", "s12"}, 300ms);
+}
+
+class ScaleIn : public Crowd, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(ProcessesEnd, ScaleIn, testing::Bool());
+
+TEST_P(ScaleIn, ByHalfLeavesFailoversAndDrainsAsTheyWere) {
+  Form(20);
+  const auto drain = [&](const Names& names) {
+    for (const std::string& name : names) {
+      ASSERT_TRUE(Call([&](auto done) { admin().Drain(name, /*force=*/false, done); }).ok());
+    }
+    ASSERT_TRUE(RunUntil([&] { return ServesWithout(names) && Healthy(); }, 30s));
+  };
+  drain(Range(11, 20));
+  SetRunning(Range(11, 20), false);
+  if (GetParam()) std::ranges::for_each(Range(11, 20), [&](const auto& name) { Kill(name); });
+  Run(5s);
+  EXPECT_EQ(StatusOf("s20").info.state, ServerState::kDown);
+  drain({"s3"});
+  ExpectReplacedWithin({"s2"}, 400ms);
+}
+
+}  // namespace
+}  // namespace gimbal::coordination

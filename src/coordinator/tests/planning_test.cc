@@ -1,0 +1,173 @@
+// Decisions that get in each other's way.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
+
+#include "coordinator/ledger/schema.h"
+#include "coordinator/tests/rig.h"
+
+namespace gimbal::coordination {
+namespace {
+
+using namespace testing;
+
+class Planning : public Rig {
+ protected:
+  void SwitchOn() {
+    ASSERT_TRUE(Call([&](auto done) { admin().SetBalancer(true, done); }).ok());
+  }
+  void Drain(const std::string& name) {
+    ASSERT_TRUE(Call([&](auto done) { admin().Drain(name, /*force=*/false, done); }).ok());
+  }
+  void Limp(const std::string& name) {
+    pings_ = server(name).limps = true;
+    ASSERT_TRUE(RunUntil([&] { return StatusOf(name).limping && StatusOf(name).copies == 0; }));
+  }
+  // The coordinator has dialled every server, and got through to all but these.
+  void Dial(const std::set<std::string>& in_vain) {
+    for (const auto& [id, server] : servers_) {
+      Active()->coordinator->OnDialled(id, !in_vain.contains(server.info.name));
+    }
+    Run(100ms);
+  }
+};
+
+TEST_F(Planning, ADrainLeavesATabletThatAnotherGoalHasTakenInThatRound) {
+  hosts_ = {{"s1", "a"}, {"s2", "a"}, {"s3", "b"}, {"s4", "b"}};
+  Form(4);
+  AddServer("s5").fills = false;
+  Run(1s);
+  Drain("s1");
+  const auto steps =
+      *Ask<std::vector<PlannedMove>>([&](auto reply) { admin().Rebalance(true, reply); });
+  ASSERT_THAT(steps, Contains(Field(&PlannedMove::reason, "copies share a host")));
+  for (size_t i = 0; i < steps.size(); ++i) {
+    for (size_t j = 0; j < i; ++j) ASSERT_FALSE(steps[i].slots.Overlaps(steps[j].slots));
+  }
+}
+
+TEST_F(Planning, AMovesRecordIsNotSavedOnceForEachTablet) {
+  shards_ = 16;
+  Form(4);
+  AddServer("new");
+  Run(1s);
+  ASSERT_GE(map().tablets().size(), 256);
+  const MoveId id = *StartMove({.slots = kAllSlots, .to = "new", .way = Way::kCopyFirst});
+  EXPECT_EQ(EndOf(id).state, MoveState::kDone);
+  EXPECT_THAT(marks_.count("coordinator.saved_a_move"), AllOf(Gt(0), Lt(10)));
+}
+
+TEST_F(Planning, CappedMovesDoNotHoldUpADrain) {
+  Form(5);
+  size_t moves = 0;
+  for (const TabletStatus& tablet : admin().Status().tablets) {
+    if (tablet.owner == "s1" || std::ranges::count(tablet.backups, "s1") > 0) continue;
+    // It is a server of its own, so that its fill never ends.
+    const std::string target = "slow" + std::to_string(++moves);
+    AddServer(target).never_fills = tablet.slots.first;
+    Run(200ms);
+    ASSERT_TRUE(StartMove({.slots = tablet.slots, .to = target, .rate_max = 1000}).ok());
+  }
+  ASSERT_GE(moves, 3);
+  Drain("s1");
+  EXPECT_TRUE(RunUntil([&] { return StatusOf("s1").copies == 0; }, 30s));
+}
+
+TEST_F(Planning, ALimpingServerIsNotSeatedForTheSakeOfItsZone) {
+  zones_ = 3;
+  Form(4);
+  SwitchOn();
+  Limp("s3");
+  slots_copied_ = 0;
+  Run(12s);
+  EXPECT_EQ(slots_copied_, 0);
+}
+
+TEST_F(Planning, NorAsANewBackup) {
+  Form(6);
+  Limp("s6");
+  EXPECT_THAT(
+      StartMove({.slots = {0, 9}, .to = Outsider(0), .new_backups = true}).status().ToString(),
+      HasSubstr("limping"));
+}
+
+TEST_F(Planning, AServerThatCannotBeDialledIsGivenNothingUntilItCan) {
+  Form(5);
+  SwitchOn();
+  AddServer("s6");
+  Run(1s);
+  Dial({"s6"});
+  EXPECT_TRUE(StatusOf("s6").unreachable);
+  EXPECT_THAT(StartMove({{0, 9}, "s6"}).status().ToString(), HasSubstr("cannot be reached"));
+  Kill("s1");
+  Run(20s);
+  EXPECT_TRUE(Healthy());
+  EXPECT_EQ(StatusOf("s6").copies, 0);
+  Dial({});
+  EXPECT_TRUE(RunUntil([&] { return StatusOf("s6").copies > 0; }));
+}
+
+TEST_F(Planning, ACoordinatorThatCanDialFewServersBlamesNone) {
+  Form(6);
+  Dial({"s3", "s4", "s5", "s6"});
+  EXPECT_THAT(admin().Status().servers, Each(Field(&ServerStatus::unreachable, false)));
+}
+
+TEST_F(Planning, AWornEpochIsRenewedInAMoveWhichGoesOn) {
+  Form(4);
+  Server& target = AddServer("new");
+  target.fills = false;
+  Run(1s);
+  const MoveId id = *StartMove(
+      {.slots = TabletAt(0).slots, .to = "new", .way = Way::kCopyFirst, .rate_max = 1000});
+  Run(1s);
+  const Tablet before = *map().FindTablet(0);
+  Server& owner = server(TabletAt(0).owner);
+  owner.worn = true;
+  ASSERT_TRUE(RunUntil([&] { return map().FindTablet(0)->epoch > before.epoch; }));
+  owner.worn = false;
+  EXPECT_EQ(map().FindTablet(0)->members, before.members);
+  EXPECT_EQ(map().FindTablet(0)->rate_max, before.rate_max);
+  target.fills = true;
+  EXPECT_EQ(EndOf(id).state, MoveState::kDone);
+  EXPECT_EQ(TabletAt(0).owner, "new");
+}
+
+class LightLoad : public Planning, public WithParamInterface<std::tuple<size_t, size_t>> {};
+INSTANTIATE_TEST_SUITE_P(OnTablet, LightLoad, Combine(Values(0, 9), Values(220, 300, 380, 700)));
+
+// One shard is busy with it, and none once it is spread.
+TEST_P(LightLoad, IsNotHandedBackAndForth) {
+  Form(4);
+  const SlotRange warm = map().tablets()[std::get<0>(GetParam())].slots;
+  const size_t rate = std::get<1>(GetParam());
+  requests_ = [=](Slot slot) {
+    return warm.Contains(slot) && slot * rate % warm.Size() < rate ? 1 : 0;
+  };
+  SwitchOn();
+  Run(60s);
+  const MapVersion version = map().version();
+  Run(30s);
+  EXPECT_EQ(map().version(), version);
+}
+
+// A known issue: see journal/bug-a-slot-runs-out-of-epochs.md.
+TEST_F(Planning, ATabletInItsLastEpochIsExpectedToFailToBeRepaired) {
+  Form(4);
+  MapUpdate snapshot = map().Snapshot();
+  for (Tablet& tablet : snapshot.tablets) tablet.epoch = tablet.settled = kEpochMax;
+  Active()->running = false;
+  const Keys keys{CoordinatorConfig().key_prefix};
+  std::erase_if(stored_,
+                [&](const auto& pair) { return pair.first.starts_with(keys.MapPrefix()); });
+  stored_[keys.MapKey(snapshot.to)] = ToStored(snapshot);
+  AddCoordinator();
+  ASSERT_TRUE(Heals());
+  Kill("s1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); })), "");
+}
+
+}  // namespace
+}  // namespace gimbal::coordination
