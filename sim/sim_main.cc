@@ -39,7 +39,8 @@ std::vector<Case> AllCases() {
   all.push_back(SwarmCase("swarm-sigterm-memory", {.memory = true, .sigterms = true}));
   all.push_back(SwarmCase("swarm-limping", {.limps = true}));
   all.push_back({"swarm-of-restarts", RunRestartSwarm});
-  all.push_back({"swarm-of-losses", RunLossSwarm});
+  all.push_back({"swarm-of-losses", [](World& w) { return RunLossSwarm(w, Loss::kOfServers); }});
+  all.push_back({"swarm-of-recoveries", [](World& w) { return RunLossSwarm(w, Loss::kOfPower); }});
   std::ranges::move(AimedCrashes(), std::back_inserter(all));
   all.push_back({.name = "large", .run = RunLargeCluster, .seconds_max = 600});
   return all;

@@ -128,7 +128,7 @@ def test_etcds_history_is_compacted(new_cluster):
     cluster["etcd1"].kill()
     shutil.rmtree(cluster.folder / "etcd1")
     cluster["etcd1"].start()
-    wait_until(lambda: "emptied" in cluster.gimbal("status").stderr, "the coordinator to notice")
+    wait_until(lambda: "emptied" in cluster["c1"].log(), "the coordinator to notice")
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(etcd, ["put"] * (2000 - revision())))
     wait_until(lambda: b"compacted" in etcd("range", revision=2), "the compaction")

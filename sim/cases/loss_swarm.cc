@@ -18,14 +18,16 @@ constexpr size_t kKeys = 48;
 
 // The checker's workload begins only after the loss, and must then lose nothing. The keys from
 // before it may have any value that they once had, but only one from each acceptance to the next.
+// After a loss of power they must have their last value, and `recover` must never refuse.
 class LossSwarm {
  public:
-  explicit LossSwarm(World& world)
-      : random_(world.random),
+  LossSwarm(World& world, Loss loss)
+      : loss_(loss),
+        random_(world.random),
         scenario_(world,
                   {.servers = random_.OneOf<size_t>({7, 10}),
                    .chunk_bytes = random_.OneOf<size_t>({64, 256, 2048}),
-                   .disks = random_.Chance(0.5)},
+                   .disks = loss == Loss::kOfPower || random_.Chance(0.5)},
                   {.workload = {.seed = random_.Next(), .slots = kSlots, .cold_keys_max = 30}}),
         cluster_(scenario_.cluster),
         nemesis_(scenario_, kSlots) {}
@@ -33,9 +35,9 @@ class LossSwarm {
   Tally Run() {
     WriteSome(2 * kKeys);
     scenario_.world.network.weather.bulk_delay = random_.Scale(1ms, 60ms);
-    LoseEveryCopy();
+    loss_ == Loss::kOfPower ? CutPower() : LoseEveryCopy();
     scenario_.RunFor(kRecoveryBound);
-    if (IsUnavailable()) Accept();
+    if (loss_ == Loss::kOfPower || IsUnavailable()) Accept();
     scenario_.traffic.Start();
     for (int64_t steps = random_.Between(3, 10); steps > 0; --steps) {
       Step();
@@ -65,7 +67,11 @@ class LossSwarm {
       const std::string key = AnyKey();
       const std::string value = fmt::format("{}{}", random_.Next(), std::string(100, '.'));
       pasts_[key].insert(value);
-      scenario_.Ask(random_.Chance(0.2) ? Command{"DEL", key} : Command{"SET", key, value});
+      const bool deletes = random_.Chance(0.2);
+      const std::string reply =
+          scenario_.Ask(deletes ? Command{"DEL", key} : Command{"SET", key, value});
+      Expect(loss_ != Loss::kOfPower || !reply.starts_with('-'), "a write got {}", Describe(reply));
+      latest_[key] = deletes ? "" : value;
     }
   }
 
@@ -85,6 +91,8 @@ class LossSwarm {
       ReadResp(**reply, found);
       const std::string value(found.text);
       Expect(value.empty() || pasts_[key].contains(value), "{} never was {}", key, Describe(value));
+      Expect(loss_ != Loss::kOfPower || value == latest_[key], "{} was saved as {}, and is {}", key,
+             Describe(latest_[key]), Describe(value));
       const std::string& first = seen.emplace(key, value).first->second;
       Expect(first == value, "{} was both {} and {}", key, Describe(first), Describe(value));
     }
@@ -127,6 +135,23 @@ class LossSwarm {
     }
   }
 
+  // Perhaps in a move, and perhaps etcd is emptied too.
+  void CutPower() {
+    scenario_.RunFor(2s);
+    if (random_.Chance(0.5)) {
+      scenario_.OrderMove(DrawMove());
+      scenario_.RunFor(random_.Scale(5ms, 1s));
+    }
+    scenario_.faults.CrashEveryServer();
+    if (random_.Chance(0.6)) {
+      scenario_.faults.CrashEveryCoordinator();
+      scenario_.RunFor(20ms);
+      if (random_.Chance(0.5)) cluster_.etcd().values.clear();
+    }
+    scenario_.faults.EndAll();
+    scenario_.RunFor(kRecoveryBound);
+  }
+
   bool IsUnavailable() {
     CoordinatorProcess* active = cluster_.ActiveCoordinator();
     return active != nullptr &&
@@ -139,7 +164,9 @@ class LossSwarm {
     const absl::Status recovered = scenario_.Insist([](Admin& admin, Admin::Done done) {
       admin.Recover([done](const auto& ranges) { done(ranges.status()); });
     });
-    if (!recovered.ok()) scenario_.AcceptLoss();
+    if (recovered.ok()) return;
+    Expect(loss_ != Loss::kOfPower, "the recovery was refused: {}", recovered.ToString());
+    scenario_.AcceptLoss();
   }
 
   void Step() {
@@ -185,16 +212,18 @@ class LossSwarm {
     scenario_.AwaitSettled();
   }
 
+  const Loss loss_;
   Random& random_;
   Scenario scenario_;
   Cluster& cluster_;
   Nemesis nemesis_;
   std::map<std::string, std::set<std::string>> pasts_;
+  std::map<std::string, std::string> latest_;
   std::vector<std::pair<std::string, Awaited>> reads_;
 };
 
 }  // namespace
 
-Tally RunLossSwarm(World& world) { return LossSwarm(world).Run(); }
+Tally RunLossSwarm(World& world, Loss loss) { return LossSwarm(world, loss).Run(); }
 
 }  // namespace gimbal::sim

@@ -50,7 +50,9 @@ ServerProcess& Nemesis::DrawServer() {
   if (random_.Chance(0.15)) return cluster.server(random_.Below(cluster.shape().servers));
   const Tablet& tablet = cluster.TabletOf(random_.Between(hot_.first, hot_.last));
   if (!tablet.donors.empty() && random_.Chance(0.3)) {
-    return scenario_.ServerOf(random_.Pick(tablet.donors));
+    // A rebuilt map has a donor that never was a server.
+    const NodeId donor = random_.Pick(tablet.donors);
+    if (NumberOf(donor) < cluster.shape().servers) return scenario_.ServerOf(donor);
   }
   return scenario_.ServerOf(random_.Chance(0.3) ? tablet.Owner() : random_.Pick(tablet.members));
 }

@@ -27,7 +27,8 @@ Tally RunSwarm(World& world, SwarmOptions options);
 Tally RunRestartSwarm(World& world);
 
 // The same for the time during and after a recovery from the loss of every copy of a tablet.
-Tally RunLossSwarm(World& world);
+enum class Loss : uint8_t { kOfServers, kOfPower };
+Tally RunLossSwarm(World& world, Loss loss);
 
 // Every single and every pair of crashes, at every step of every kind of move and of a recovery.
 std::vector<Case> AimedCrashes();

@@ -14,7 +14,8 @@
  * last step has the members of OWNERSHIP_FIRST.
  *
  * -DLOSS checks an accepted loss: epoch 2 goes on without epoch 1, whose members may come back at
- * any time, and epoch 3 is a move or a failover. Nothing is promised of what epoch 1 does.
+ * any time, and epoch 3 is a move or a failover. Nothing is promised of what epoch 1 does. It stands
+ * for `gimbal recover` too: a server that restarts is a new one, and its disk answers no seal.
  *
  * -DBUG=... switches one rule off; check.sh demands that each is caught.
  */
@@ -238,6 +239,11 @@ init {
 #elif defined(LOSS)
     Propose(2, 3, 4, 5);
     if
+#ifdef WIDE
+    :: Propose(3, 3, 4, 0) /* A backup failed. */
+    :: Propose(3, 0, 4, 5) /* A move to a server that has returned. */
+    :: Propose(3, 3, 4, 5); members[3] = members[3] | BIT(0) /* The same, copying first. */
+#endif
     :: Propose(3, 0, 1, 2) /* A move with new backups, to the servers that have returned. */
     :: Propose(3, 4, 5, 0) /* The owner failed. */
     fi;

@@ -96,6 +96,20 @@ void ALeaverStaysUntilItsDiskHasTheLastCopy(Story& s) {
   s.See("GET k", "precious");
 }
 
+// Its disk is never mended.
+void ALeaverThatCannotSaveHandsOnTheLastCopy(Story& s) {
+  s.See("SET k precious", "+OK");
+  const Nodes members = s.tablet().members;
+  const ServerProcess& leaver = s.ServerOf(members[0]);
+  FailTheDiskOfALeaver(s, members[0]);
+  s.Crash(members[1]);
+  s.Crash(members[2]);
+  s.faults.EndAll();
+  AwaitExit(s, leaver);
+  s.See("GET k", "precious");
+  SetHealth(s.cluster.disk(NumberOf(members[0])), FakeFolder::Health::kSound);
+}
+
 void ALeaverThatCannotSaveExitsOnceItIsReplaced(Story& s) {
   s.See("SET k precious", "+OK");
   const NodeId owner = s.tablet().Owner();
@@ -201,6 +215,9 @@ std::vector<Script> DepartureStories() {
            WithoutDisksNoServerLeavesAStoppingCluster},
           {"with-disks-a-whole-cluster-stops-on-sigterm",
            WithDisksAWholeClusterStopsOnSigterm,
+           {.disks = true}},
+          {"a-leaver-that-cannot-save-hands-on-the-last-copy",
+           ALeaverThatCannotSaveHandsOnTheLastCopy,
            {.disks = true}},
           {"a-leaver-stays-until-its-disk-has-the-last-copy",
            ALeaverStaysUntilItsDiskHasTheLastCopy,

@@ -6,8 +6,8 @@ std::vector<Case> Stories() {
   std::vector<Case> cases;
   for (const auto& scripts :
        {FillingStories(), HandoverStories(), CoordinatorStories(), LossStories(), DiskStories(),
-        RebuildStories(), MemoryStories(), ReturnStories(), CompoundStories(), CostStories(),
-        WayStories(), LimpStories(), DepartureStories(), RepeatStories()}) {
+        RebuildStories(), RecoveryStories(), MemoryStories(), ReturnStories(), CompoundStories(),
+        CostStories(), WayStories(), LimpStories(), DepartureStories(), RepeatStories()}) {
     for (const Script& script : scripts) {
       cases.push_back({fmt::format("story/{}", script.name), [script](World& world) {
                          Story story(world, script.shape);

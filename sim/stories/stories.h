@@ -21,6 +21,7 @@ std::vector<Script> CoordinatorStories();
 std::vector<Script> CompoundStories();
 std::vector<Script> CostStories();
 std::vector<Script> LossStories();
+std::vector<Script> RecoveryStories();
 std::vector<Script> DiskStories();
 std::vector<Script> RebuildStories();
 std::vector<Script> MemoryStories();

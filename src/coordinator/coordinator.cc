@@ -3,8 +3,10 @@
 #include <optional>
 #include <utility>
 
+#include "base/marks.h"
 #include "coordinator/ledger/election.h"
 #include "coordinator/term.h"
+#include "coordinator/watch/amnesia.h"
 #include "coordinator/watch/senses.h"
 
 namespace gimbal {
@@ -15,6 +17,10 @@ using namespace coordination;
 // News is acted on at once; but a round of decisions looks at every tablet, so in a large cluster
 // the rounds are spaced to leave most of the core for reports.
 constexpr Duration kRestPerTablet = 4us;
+
+// The reports that show a map to be the newest must have been made after the store was found empty,
+// and after the last that any other coordinator sent has arrived.
+constexpr Duration kWriteBackAfter = 500ms;
 
 }  // namespace
 
@@ -84,16 +90,37 @@ class Coordinator::Parts {
 
   void StepDown() {
     senses.events.Add("election", "{} steps down: {}", config.name, term->ledger().why_ended());
-    last_map = term->ledger().map();
+    if (term->ledger().map().version() > 0) {
+      last_map = term->ledger().map();
+      last_notes = term->ledger().notes();
+    }
     std::exchange(term, nullptr)->Abandon();
   }
 
   void StandBy() {
-    const std::optional<Recorded> won = election.Advance(heard);
+    const std::optional<Recorded> won =
+        election.Advance(heard, election.found_no_map() && IsTheNewest(senses.reports, last_map));
     if (!won) return;
     senses.events.Add("election", "{} is active in term {}", config.name, won->head.term);
     term = std::make_unique<Term>(config, senses, outbox, store, *won);
+    term_began = senses.clock.Now();
     Round();
+  }
+
+  // Into a store that has been emptied.
+  void MaybeWriteTheMapBack() {
+    const Ledger& ledger = term->ledger();
+    if (ledger.map().version() > 0 || !ledger.Idle() || !ledger.Confirmed() ||
+        senses.clock.Now() - term_began < kWriteBackAfter ||
+        !IsTheNewest(senses.reports, last_map)) {
+      return;
+    }
+    Mark("coordinator.wrote_the_map_back");
+    senses.events.Add("election", "etcd has been emptied; {} writes its map back", config.name);
+    const Recorded remembered{.head = ledger.head(), .map = last_map, .notes = last_notes};
+    term->Abandon();
+    term = std::make_unique<Term>(config, senses, outbox, store, remembered);
+    term->WriteBack();
   }
 
   const CoordinatorConfig config;
@@ -102,8 +129,10 @@ class Coordinator::Parts {
   Senses senses;
   Election election;
   std::unique_ptr<Term> term;
-  // From its last term.
+  // From its last term that had a map.
   ClusterMap last_map;
+  Notes last_notes;
+  Instant term_began;
   size_t heard = 0;
   bool resigning = false;
   // On the real clock.
@@ -152,6 +181,7 @@ void Coordinator::EndTurn() {
     return;
   }
   if (!parts.term) parts.StandBy();
+  if (parts.term) parts.MaybeWriteTheMapBack();
   if (parts.term) parts.term->Record(parts.heard);
 }
 

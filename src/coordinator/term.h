@@ -29,6 +29,8 @@ class Term : public Admin {
   const ClusterMap& draft_map() const { return draft_.map(); }
   Publisher& publisher() { return publisher_; }
 
+  // The term began from a coordinator's memory, and the store has none of it.
+  void WriteBack() { draft_.RecordAgain(ledger_.notes()); }
   void Decide();
   // `heard` is how many servers this coordinator hears.
   void Record(size_t heard);

@@ -108,7 +108,8 @@ void Reporter::SendReport(Instant now) {
                 .interval = now - std::exchange(reported_at_, now),
                 .scanned = now < scanned_until_,
                 .memory_committed = context_.pool.Committed(),
-                .copy_sizes = tablets_.CopySizes()};
+                .copy_sizes = tablets_.CopySizes(),
+                .ahead_of_its_map = tablets_.IsAheadOfItsMap()};
   if (disk_ != nullptr) {
     report.disk = disk_->Status();
     for (ReplicaStatus& replica : report.replicas) {

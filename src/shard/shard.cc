@@ -14,6 +14,15 @@ bool IsOnBehalfOfAClient(const Message& message) {
   return append != nullptr ? !append->entries.empty() : std::holds_alternative<KeyPull>(message);
 }
 
+// A ping that lists tablets is meant for a member. It goes unanswered, so that a shard which is
+// only a donor is found silent and replaced.
+bool IsForADonor(const Message& message) {
+  if (const auto* ping = std::get_if<Ping>(&message)) return ping->tablets.empty();
+  return std::holds_alternative<Seal>(message) || std::holds_alternative<KeyPull>(message) ||
+         std::holds_alternative<SlotPull>(message) || std::holds_alternative<Probe>(message) ||
+         std::holds_alternative<SizeQuery>(message);
+}
+
 }  // namespace
 
 Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPool& pool,
@@ -66,9 +75,10 @@ void Shard::AddBackgroundTasks() {
                         store_.Work();
                       },
                   .is_urgent = [this] { return store_.HasUrgentWork(); }});
-  scheduler_.Add({.shares = 4,
-                  .has_work = [this] { return !stopped_ && tablets_.donor().HasWork(); },
-                  .run_slice = [this] { tablets_.donor().Work(); }});
+  scheduler_.Add(
+      {.shares = 4,
+       .has_work = [this] { return (!stopped_ || CannotSave()) && tablets_.donor().HasWork(); },
+       .run_slice = [this] { tablets_.donor().Work(); }});
   scheduler_.Add({.shares = 2,
                   .has_work = [this] { return expirer_.HasWork(); },
                   .run_slice = [this] { expirer_.Work(); }});
@@ -83,16 +93,19 @@ std::unique_ptr<Session> Shard::Connect(ClientLink& link, Role role) {
   return std::make_unique<Session>(services_, link, role);
 }
 
-// A stopped shard needs the map only to learn that the copies which it cannot save are replaced.
-bool Shard::FollowsTheMap() const {
-  return !stopped_ || (departure_ && departure_->stage() == Departure::Stage::kCannotSave);
+bool Shard::CannotSave() const {
+  return departure_ && departure_->stage() == Departure::Stage::kCannotSave;
 }
+
+// A stopped shard needs the map only to learn that the copies which it cannot save are replaced.
+bool Shard::FollowsTheMap() const { return !stopped_ || CannotSave(); }
 
 void Shard::OnMessage(NodeId from, const Message& message) {
   const auto lock = Lock();
   const bool heeds = TakesPart() || std::holds_alternative<StopAnyway>(message) ||
                      (FollowsTheMap() && std::holds_alternative<MapUpdate>(message));
-  if (!heeds) return;
+  const bool donates = CannotSave() && IsForADonor(message) && !Planted("departure.gives_nothing");
+  if (!heeds && !donates) return;
   served_a_peer_ |= IsOnBehalfOfAClient(message);
   std::visit(
       [this, from](const auto& body) {
@@ -147,6 +160,7 @@ void Shard::On(NodeId from, const Ping& ping) {
 }
 
 void Shard::On(NodeId from, const Seal& seal) {
+  if (stopped_) return tablets_.AnswerAfterSealingAll(from, seal);
   commands_.sweep_guard().OnSeal(seal, context_.clock.Now());
   tablets_.On(from, seal);
 }

@@ -111,6 +111,8 @@ class Shard : private TabletEvents, private NodeView {
  private:
   bool IsReady() const;
   bool TakesPart() const { return !stopped_ && (disk_ == nullptr || !disk_->AwaitsMap()); }
+  // It has stopped for good, but its disk has failed. Others may still copy from it.
+  bool CannotSave() const;
   bool FollowsTheMap() const;
   [[nodiscard]] std::lock_guard<ShardLock> Lock() const {
     return std::lock_guard(group_->lock(options_.index));

@@ -16,6 +16,11 @@ constexpr Duration kBusyTickInterval = 10ms;
 constexpr Duration kTickIntervalPerReplica = 10us;
 constexpr Duration kWarmingTickInterval = 1ms;
 
+bool HasReached(const ClusterMap& map, const TabletRef& proposal) {
+  const Tablet* known = map.FindTablet(proposal.slots.first);
+  return known != nullptr && known->epoch >= proposal.epoch;
+}
+
 }  // namespace
 
 Tablets::Tablets(Context& context, int shards, size_t chunk_bytes)
@@ -33,6 +38,7 @@ Tablets::Tablets(Context& context, int shards, size_t chunk_bytes)
 
 void Tablets::OnMapChanged(std::span<const Tablet> changed) {
   std::erase_if(handovers_, [&](const auto& at) { return slots_.IsSuperseded(at.first); });
+  std::erase_if(seals_ahead_, [&](const TabletRef& ref) { return HasReached(context_.map, ref); });
   for (const Tablet& tablet : changed) {
     const TabletRef ref{tablet.slots, tablet.epoch};
     // For a member that the seal never reached. A mere proposal leaves the old epoch serving.
@@ -79,6 +85,15 @@ void Tablets::On(NodeId from, const Seal& seal) {
   // A shard that has moved on may have freed its copy, and would seem never to have been installed.
   if (!replicas_.MayInstall(seal.proposal)) return;
   SealBefore(seal.proposal);
+  if (!HasReached(context_.map, seal.proposal)) seals_ahead_.insert(seal.proposal);
+  context_.outbox.Send(from, Sealed{seal.proposal, slots_.Tails(seal.proposal.slots)});
+}
+
+// The fence no longer tells which proposals are out of date, so only the map's own is answered.
+void Tablets::AnswerAfterSealingAll(NodeId from, const Seal& seal) {
+  const Tablet* known = context_.map.FindTablet(seal.proposal.slots.first);
+  if (known == nullptr || known->started || TabletRef{known->slots, known->epoch} != seal.proposal)
+    return;
   context_.outbox.Send(from, Sealed{seal.proposal, slots_.Tails(seal.proposal.slots)});
 }
 

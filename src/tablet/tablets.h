@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -30,6 +31,7 @@ class Tablets {
 
   // Ends every membership, for good.
   void SealAll() { SealBefore({kAllSlots, Next(kEpochMax)}); }
+  void AnswerAfterSealingAll(NodeId from, const Seal& seal);
 
   void On(NodeId from, const Append& append);
   void On(NodeId from, const Ack& ack);
@@ -55,6 +57,7 @@ class Tablets {
   Instant NextDeadline() const;
 
   std::vector<ReplicaStatus> UnsettledReplicas() const;
+  bool IsAheadOfItsMap() const { return !seals_ahead_.empty(); }
   std::vector<CopySize> CopySizes() const { return reservations_.CopySizes(); }
 
   SlotTable& slots() { return slots_; }
@@ -80,6 +83,8 @@ class Tablets {
   Replicas replicas_;
   Peers peers_;
   std::map<TabletRef, Handover> handovers_;
+  // The proposals that have sealed this shard, and are not in its map yet.
+  std::set<TabletRef> seals_ahead_;
   // The tablets that the shard owns, and that had not started at the last tick.
   std::vector<TabletRef> starting_;
   Fills fills_;

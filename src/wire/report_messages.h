@@ -90,8 +90,12 @@ struct Report {
   // Of the whole server: MemoryPool::Committed().
   uint64_t memory_committed = 0;
   std::vector<CopySize> copy_sizes;
+  // It has been sealed for an epoch that its map does not have yet.
+  bool ahead_of_its_map = false;
   GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
-                freeing, disk, leaving, interval, scanned, memory_committed, copy_sizes)
+                freeing, disk, leaving, interval, scanned, memory_committed, copy_sizes,
+                ahead_of_its_map)
+  static constexpr size_t kFieldsAdded = 1;
 };
 
 struct SlotLoad {

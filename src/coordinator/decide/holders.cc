@@ -1,6 +1,7 @@
 #include "coordinator/decide/holders.h"
 
 #include <algorithm>
+#include <span>
 #include <tuple>
 
 #include "coordinator/decide/proposal.h"
@@ -18,8 +19,11 @@ void AddHolders(const Context& context, ServerId id, SlotRange slots,
   for (uint16_t shard = 0; shard < server->shards.size(); ++shard) {
     const DiskStatus& disk = server->shards[shard].report.disk;
     if (disk.cluster != context.map().cluster() && !context.map().tablets().empty()) continue;
-    for (Holding holding : disk.holdings) {
-      if (!holding.slots.Overlaps(slots)) continue;
+    // There may be thousands, in slot order, and this is asked for each of thousands of tablets.
+    const auto first = std::ranges::partition_point(
+        disk.holdings, [&](const Holding& held) { return held.slots.last < slots.first; });
+    for (Holding holding : std::span(first, disk.holdings.end())) {
+      if (!holding.slots.Overlaps(slots)) break;
       holding.slots = holding.slots.Intersect(slots);
       holders.push_back({{id, shard}, holding, disk.saved_at, !disk.heir_of.empty()});
     }
@@ -59,7 +63,7 @@ void AddAsDonors(const std::vector<Holder>& holders, Tablet& tablet) {
   }
 }
 
-bool HoldAll(const std::vector<Holder>& holders, SlotRange slots, Epoch epoch) {
+size_t CountUnheld(const std::vector<Holder>& holders, SlotRange slots, Epoch epoch) {
   std::vector<bool> held(slots.Size());
   for (const Holder& holder : holders) {
     const uint32_t lag = holder.stopped_cleanly ? 0 : kEpochsUnsavedMax;
@@ -69,7 +73,7 @@ bool HoldAll(const std::vector<Holder>& holders, SlotRange slots, Epoch epoch) {
     }
     for (const Slot slot : holder.holding.slots.Each()) held[slot - slots.first] = true;
   }
-  return std::ranges::all_of(held, std::identity());
+  return std::ranges::count(held, false);
 }
 
 }  // namespace gimbal::coordination

@@ -29,7 +29,10 @@ Nodes WithHolders(const Context& context, Nodes members, const std::vector<Holde
 
 void AddAsDonors(const std::vector<Holder>& holders, Tablet& tablet);
 
-// Whether each slot has a complete copy that may be of that epoch or a later one.
-bool HoldAll(const std::vector<Holder>& holders, SlotRange slots, Epoch epoch);
+// The slots that have no complete copy that may be of that epoch or a later one.
+size_t CountUnheld(const std::vector<Holder>& holders, SlotRange slots, Epoch epoch);
+inline bool HoldAll(const std::vector<Holder>& holders, SlotRange slots, Epoch epoch) {
+  return CountUnheld(holders, slots, epoch) == 0;
+}
 
 }  // namespace gimbal::coordination

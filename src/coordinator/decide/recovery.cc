@@ -16,19 +16,62 @@ namespace {
 constexpr uint32_t kEpochsSkipped = 1000;
 constexpr size_t kRebuiltTabletsPerServer = 4;
 
-absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet) {
-  Nodes last_holders = tablet.members;
+// Those whose disks may have the newest state. The donors are among them until some disk has the
+// whole of the last epoch that is known to have started.
+Nodes LastHolders(const Tablet& tablet, std::vector<Holder> holders) {
+  Nodes last = tablet.members;
   for (const Membership& earlier : tablet.history) {
-    last_holders.insert(last_holders.end(), earlier.members.begin(), earlier.members.end());
+    last.insert(last.end(), earlier.members.begin(), earlier.members.end());
   }
-  for (const std::string& name : context.Names(last_holders)) {
+  const Epoch started = tablet.history.empty() ? tablet.epoch : tablet.history.back().epoch;
+  std::erase_if(holders, [&](const Holder& holder) { return holder.holding.epoch < started; });
+  if (HoldAll(holders, tablet.slots, started) || Planted("recover.awaits_no_donors")) return last;
+  const Nodes donors = NotIn(tablet.recovery ? tablet.recovery->given_up : Nodes(), tablet.donors);
+  last.insert(last.end(), donors.begin(), donors.end());
+  return last;
+}
+
+// A server that has restarted has another id, so only its name tells that it is the same.
+bool IsNamesakeOfAny(const Context& context, NodeId node, const Nodes& nodes) {
+  return std::ranges::any_of(nodes, [&](NodeId other) {
+    return context.Server(other.server).name == context.Server(node.server).name;
+  });
+}
+
+// A member's disk may lag behind the map. But an epoch settles without a server only when another
+// disk has the slots, so the disk of one that was replaced is known to be old.
+bool IsOfAReplacedServer(const Context& context, const Tablet& tablet, const Holder& holder) {
+  return holder.holding.epoch < tablet.settled &&
+         !IsNamesakeOfAny(context, holder.node, tablet.members) &&
+         !IsNamesakeOfAny(context, holder.node, tablet.donors) &&
+         !Planted("recover.trusts_a_replaced_server");
+}
+
+// The slots that an interrupted recovery has finished are no longer listed as loaded. Members
+// report only how many they have.
+size_t CountRecovered(const Context& context, const Tablet& tablet) {
+  if (!tablet.recovery || Planted("recover.cannot_resume")) return 0;
+  size_t most = 0;
+  for (const NodeId member : context.Live(tablet.members)) {
+    const ReplicaStatus* status = context.reports.StatusOf(member, tablet);
+    if (status != nullptr) most = std::max(most, tablet.slots.Size() - status->slots_incomplete);
+  }
+  return most;
+}
+
+absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet) {
+  std::vector<Holder> holders = HoldersOf(context, tablet.slots);
+  for (const NodeId node : LastHolders(tablet, holders)) {
+    const std::string& name = context.Server(node.server).name;
     if (context.reports.Hears(context.FindByName(name)->id)) continue;
     return Refusal(
         "{} is not back, and its disk may have the newest state of {}. Start it, or go on without "
         "it by `gimbal accept-loss`",
         name, Describe(tablet.slots));
   }
-  if (HoldAll(HoldersOf(context, tablet.slots), tablet.slots, tablet.settled)) {
+  std::erase_if(holders,
+                [&](const Holder& one) { return IsOfAReplacedServer(context, tablet, one); });
+  if (CountUnheld(holders, tablet.slots, tablet.settled) <= CountRecovered(context, tablet)) {
     return absl::OkStatus();
   }
   return Refusal(

@@ -85,6 +85,17 @@ std::vector<Tablet> RelieveOfMemory(const Context& context, Placement& placement
   return {Propose(tablet, tablet.slots, OwnedBy(heir, ServingMembers(tablet)))};
 }
 
+// A member or a donor that is heard again, and is about to be admitted.
+std::optional<NodeId> FindReturningHolder(const Context& context, const Tablet& tablet) {
+  if (Planted("loss.accepted_as_its_holder_returns")) return std::nullopt;
+  for (const Nodes* nodes : {&tablet.members, &tablet.donors}) {
+    for (const NodeId node : *nodes) {
+      if (!context.map().IsLive(node.server) && context.reports.Hears(node.server)) return node;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void Repair::Review() {
@@ -207,6 +218,13 @@ absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLoss(SlotRange slots) {
   }
   if (lost.empty()) {
     return Refusal("none of {} is unavailable", Describe(slots));
+  }
+  for (const Tablet& tablet : lost) {
+    if (const std::optional<NodeId> holder = FindReturningHolder(context_, tablet)) {
+      return absl::UnavailableError(fmt::format("{} is coming back, and may have {}",
+                                                context_.Server(holder->server).name,
+                                                Describe(tablet.slots)));
+    }
   }
 
   Placement placement(context_);

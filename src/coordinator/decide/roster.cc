@@ -29,6 +29,25 @@ std::set<ServerId> IdsIn(const Notes& notes, const std::string& name) {
   return ids ? std::set(ids->begin(), ids->end()) : std::set<ServerId>();
 }
 
+// It has, in memory or from its disk, a copy of some slot that is unavailable.
+bool MayEndALoss(const Context& context, const Reports::Server& server) {
+  const auto needs_it = [&](const Tablet& tablet) {
+    const ServerId id = server.info.id;
+    return (NodeOn(tablet.members, id) || NodeOn(tablet.donors, id)) &&
+           context.IsUnavailable(tablet);
+  };
+  if (std::ranges::any_of(context.map().tablets(), needs_it)) return true;
+  for (const Reports::Shard& shard : server.shards) {
+    if (shard.report.disk.cluster != context.map().cluster()) continue;
+    for (const Holding& holding : shard.report.disk.holdings) {
+      for (const Tablet& tablet : context.map().Overlapping(holding.slots)) {
+        if (context.IsUnavailable(tablet)) return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 Roster::Roster(const Context& context, const Notes& notes)
@@ -121,7 +140,8 @@ void Roster::Eject(ServerId id, std::string_view why) {
   if (!lapsed.empty()) context_.draft.PutTablets(std::move(lapsed));
 }
 
-// Of two live processes with one name, the one that has it keeps it.
+// Of two live processes with one name, the one that has it keeps it. The other is shut out, unless
+// it may have the only copy of some slots.
 void Roster::AdmitTheHeard() {
   std::erase_if(refused_, [&](ServerId id) { return context_.reports.Find(id) == nullptr; });
   for (const auto& [id, server] : context_.reports.servers()) {
@@ -136,14 +156,30 @@ void Roster::AdmitTheHeard() {
     const ServerInfo* holder = context_.FindByName(server.info.name);
     if (holder == nullptr || holder->state == ServerState::kDown) {
       Admit(server.info);
-    } else if (context_.reports.HeardAt(holder->id) > server.steady_since + kUnheard &&
-               refused_.insert(id).second) {
+    } else if (context_.reports.HeardAt(holder->id) <= server.steady_since + kUnheard) {
+      continue;  // It may be the holder's next incarnation.
+    } else if (MayEndALoss(context_, server) && !Planted("roster.refuses_the_only_copies")) {
+      AdmitToGiveUpItsCopies(server.info);
+    } else if (refused_.insert(id).second) {
       Mark("coordinator.name_taken");
       context_.events.Add("server", "{}:{} is not admitted: {}:{} is running under the name {}",
                           server.info.host, server.info.port, holder->host, holder->port,
                           holder->name);
     }
   }
+}
+
+void Roster::AdmitToGiveUpItsCopies(ServerInfo server) {
+  server.name = fmt::format("{}@{}:{}", server.name, server.host, server.port);
+  const ServerInfo* earlier = context_.FindByName(server.name);
+  if (earlier != nullptr && earlier->state != ServerState::kDown) return;
+  Mark("coordinator.admitted_under_another_name");
+  context_.events.Add(
+      "server",
+      "{} is admitted to be drained: its name is taken, but it has slots that are unavailable",
+      server.name);
+  SetDraining(server.id, true);
+  Admit(server);
 }
 
 void Roster::Admit(const ServerInfo& server) {

@@ -34,6 +34,8 @@ class Roster {
   void Eject(ServerId id, std::string_view why);
   void AdmitTheHeard();
   void Admit(const ServerInfo& server);
+  // As NAME@HOST:PORT, and draining.
+  void AdmitToGiveUpItsCopies(ServerInfo server);
   void DrainTheLeaving();
   void RemoveTheForgotten();
 

@@ -54,6 +54,12 @@ void Draft::ContinueCluster(uint64_t cluster, MapVersion seen) {
   CHECK(map_.Apply(snapshot));
   changes_.Add(snapshot);
   next_version_ = std::max(next_version_, seen) + kSkippedByARebuild;
+  takes_a_snapshot_ = is_rebuilt_ = true;
+}
+
+void Draft::RecordAgain(const Notes& notes) {
+  notes_.insert(notes.begin(), notes.end());
+  changes_.Add(map_.Snapshot());
   takes_a_snapshot_ = true;
 }
 
@@ -73,7 +79,9 @@ Batch Draft::TakeBatch() {
     if (std::exchange(takes_a_snapshot_, false)) {
       batch.update = map_.Snapshot();
       batch.update->to = next_version_;
-    } else if (next_version_ > taken_version_ + 1) {
+    }
+    // The versions that a rebuild passes over are those of the disks.
+    if (next_version_ > taken_version_ + 1 && !std::exchange(is_rebuilt_, false)) {
       batch.update->skipped.push_back({taken_version_, next_version_});
     }
     taken_version_ = next_version_++;

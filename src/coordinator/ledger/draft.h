@@ -34,6 +34,8 @@ class Draft {
   // The map, which has no tablets yet, goes on as that of a cluster which etcd has forgotten. Its
   // next version will be far above `seen`.
   void ContinueCluster(uint64_t cluster, MapVersion seen);
+  // The store has lost the map and the notes, so the next batch has them whole.
+  void RecordAgain(const Notes& notes);
   // An empty value deletes the note.
   void PutNote(const std::string& name, std::string value) { notes_[name] = std::move(value); }
   void WhenRecorded(Admin::Done done) { waiters_.push_back(std::move(done)); }
@@ -50,6 +52,7 @@ class Draft {
   MapVersion taken_version_;
   MapVersion next_version_;
   bool takes_a_snapshot_ = false;
+  bool is_rebuilt_ = false;
   // By first slot.
   std::map<Slot, Instant> proposed_at_;
 

@@ -63,8 +63,9 @@ Election::Election(const CoordinatorConfig& config, const Clock& clock, MetaStor
                    EventLog& events)
     : config_(config), keys_{config.key_prefix}, clock_(clock), store_(store), events_(events) {}
 
-std::optional<Recorded> Election::Advance(size_t reach) {
+std::optional<Recorded> Election::Advance(size_t reach, bool has_the_map) {
   reach_ = reach;
+  has_the_map_ = has_the_map;
   if (won_) return std::exchange(won_, std::nullopt);
   if (calling_ || clock_.Now() < next_read_) return std::nullopt;
 
@@ -106,6 +107,7 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
   unchanged_for_ = bytes == head_bytes_ ? unchanged_for_ + watched : 0ms;
   const bool outreached = head->term == head_.term && ReachesFarther(reach_, head->reach);
   outreached_for_ = outreached ? outreached_for_ + watched : 0ms;
+  mapless_for_ = head->term == head_.term && head->map_version == 0 ? mapless_for_ + watched : 0ms;
   head_bytes_ = bytes;
   head_ = *head;
 
@@ -119,6 +121,8 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
     Claim(head_.name + " has resigned");
   } else if (unchanged_for_ >= kTakeOverAfter) {
     Claim(head_.term == 0 ? "it is the first" : head_.name + " has stopped beating");
+  } else if (has_the_map_ && mapless_for_ >= kTakeOverAfter) {
+    Claim(head_.name + " has no map");
   } else if (watched_for_ >= kTakeOverAfter && outreached_for_ >= outreach_patience) {
     Mark("coordinator.took_over_from_a_deaf_one");
     Claim(fmt::format("{} reaches {} servers and it hears {}", head_.name, head_.reach, reach_));

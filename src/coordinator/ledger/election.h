@@ -19,8 +19,11 @@ class Election {
   Election(const CoordinatorConfig& config, const Clock& clock, MetaStore& store, EventLog& events);
 
   // Returns the recorded state once this coordinator has won a term; the store is then idle, and
-  // stays so until the next call. `reach` is how many servers it hears.
-  std::optional<Recorded> Advance(size_t reach);
+  // stays so until the next call. `reach` is how many servers it hears. One that `has_the_map`
+  // takes over from a holder that has none.
+  std::optional<Recorded> Advance(size_t reach, bool has_the_map);
+  // The head that was last read belongs to no map.
+  bool found_no_map() const { return read_at_ && head_.map_version == 0; }
 
   // Another coordinator that was lately seen beating.
   Leader rival() const;
@@ -43,6 +46,7 @@ class Election {
 
   bool calling_ = false;
   size_t reach_ = 0;
+  bool has_the_map_ = false;
   Instant next_read_;
   // Of the last read, if that succeeded.
   std::optional<Instant> read_at_;
@@ -51,6 +55,7 @@ class Election {
   Duration watched_for_{};
   Duration unchanged_for_{};
   Duration outreached_for_{};
+  Duration mapless_for_{};
   uint64_t last_term_led_ = 0;
   std::optional<Recorded> won_;
   std::string obstacle_;

@@ -34,6 +34,7 @@ Ledger::Ledger(Keys keys, const Clock& clock, MetaStore& store, const Recorded& 
       on_recorded_(std::move(on_recorded)),
       head_(recorded.head),
       map_(recorded.map),
+      notes_(recorded.notes),
       updates_stored_(recorded.updates.size()),
       written_at_(clock.Now() - kBeatInterval),
       confirmed_at_(clock.Now()) {
@@ -160,6 +161,13 @@ void Ledger::OnCommitted() {
   confirmed_at_ = called_at_;
   if (!later_txns_.empty()) return BeginNextTxn();
   const Batch batch = *std::exchange(batch_, std::nullopt);
+  for (const auto& [name, value] : batch.notes) {
+    if (value.empty()) {
+      notes_.erase(name);
+    } else {
+      notes_[name] = value;
+    }
+  }
   if (batch.update) {
     CHECK(map_.Apply(*batch.update));
     on_recorded_(*batch.update);

@@ -37,6 +37,9 @@ class Ledger {
 
   // Only what is known to be recorded.
   const ClusterMap& map() const { return map_; }
+  const Notes& notes() const { return notes_; }
+  // Must be idle.
+  const Head& head() const { return head_; }
 
   bool Idle() const { return !batch_ && !ended(); }
   bool BeatDue() const;
@@ -81,6 +84,7 @@ class Ledger {
   // As the transaction in flight will leave it.
   Head head_;
   ClusterMap map_;
+  Notes notes_;
   size_t updates_stored_;
   // Of those after the last snapshot.
   size_t update_bytes_stored_ = 0;

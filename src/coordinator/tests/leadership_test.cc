@@ -118,8 +118,31 @@ TEST_F(Leadership, TheStoreStaysSmallAndALaggardCatchesUp) {
   EXPECT_EQ(server("s1").map.version(), version);
 }
 
-TEST_F(Leadership, RefusesEverythingWithAnEmptiedStore) {
+TEST_F(Leadership, WritesItsMapAndItsNotesBackIntoAnEmptiedStore) {
+  Form(5, 2);
+  const MoveId move = EndOf(*StartMove({{0, 99}, Outsider(0)})).id;
+  const ClusterMap before = map();
+  Process* first = Active();
+  // The standby is the first to find the store empty.
+  first->reaches_store = false;
+  stored_.clear();
+  Run(3s);
+  first->reaches_store = true;
+  Run(2s);
+  ASSERT_EQ(Active(), first);
+  first->running = false;
+  server("s1").running = false;
+  Run(2s);
+  ASSERT_TRUE(Heals());
+  EXPECT_EQ(map().cluster(), before.cluster());
+  EXPECT_TRUE(map().DescendsFrom(before.version()));
+  EXPECT_FALSE(map().DescendsFrom(before.version() + 1));
+  EXPECT_TRUE(admin().MoveProgress(move).ok());
+}
+
+TEST_F(Leadership, RefusesEverythingWithAnEmptiedStoreWhileAServerMayKnowMore) {
   Form(5);
+  server("s1").heard = false;
   stored_.clear();
   ASSERT_TRUE(RunUntil([&] { return marks_.contains("coordinator.stepped_down"); }, 200ms));
   AddServer("s6");

@@ -44,4 +44,26 @@ std::string FindAmnesia(const Reports& reports, const ClusterMap& map) {
   return "";
 }
 
+// No later epoch can have started without sealing a member of this map's.
+bool IsTheNewest(const Reports& reports, const ClusterMap& map) {
+  if (map.tablets().empty()) return false;
+  if (Planted("coordinator.writes_back_any_map")) return true;
+  for (const auto& [id, server] : map.servers()) {
+    if (map.IsLive(id) && !reports.Hears(id)) return false;
+  }
+  for (const auto& [id, server] : reports.servers()) {
+    const auto is_sealed = [](const Reports::Shard& shard) {
+      return shard.report.ahead_of_its_map && !Planted("coordinator.writes_back_past_a_seal");
+    };
+    if (IsForeign(server, map)) continue;
+    if (IsAheadOf(server, map) ||
+        (reports.Hears(id) && std::ranges::any_of(server.shards, is_sealed)))
+      return false;
+  }
+  const auto is_live = [&](NodeId member) { return map.IsLive(member.server); };
+  return std::ranges::all_of(map.tablets(), [&](const Tablet& tablet) {
+    return std::ranges::all_of(tablet.members, is_live);
+  });
+}
+
 }  // namespace gimbal::coordination

@@ -212,9 +212,7 @@ void BulkPuller::GiveUp(Fill& fill, const Tablet& lineage, SlotTask task) {
   }
   Mark("fill.found_no_donor");
   if (Planted("fill.guesses_when_lost")) return fills_.Extend(fill, task.slot, Version{});
-  const bool awaits_decider =
-      !decides && lineage.recovery && context_.map.IsLive(lineage.recovery->decider.server);
-  if (!awaits_decider) fills_.SetLost(fill, task.slot, true);
+  if (!fills_.AwaitsTheDecider(lineage)) fills_.SetLost(fill, task.slot, true);
   fill.stuck.push_back({task.slot});
 }
 

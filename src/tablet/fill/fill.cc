@@ -39,6 +39,10 @@ void Fills::OnMapChanged() {
       continue;
     }
     Mark("fill.doubted_a_loss");
+    for (const Slot slot : tablet.slots.Each()) {
+      if (fill.IsLost(slot)) fill.doubted.insert(slot);
+    }
+    fill.doubted_at = context_.clock.Now();
     fill.lost.assign(fill.lost.size(), false);
     fill.slots_lost = 0;
   }
@@ -168,6 +172,7 @@ void Fills::PutHotSlotsFirst() {
 }
 
 void Fills::SetLost(Fill& fill, Slot slot, bool lost) {
+  if (lost || slots_[slot].copy->IsComplete()) fill.doubted.erase(slot);
   auto flag = fill.lost[slot - fill.tablet.slots.first];
   if (flag == lost) return;
   flag = lost;

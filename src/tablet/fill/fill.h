@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/token_bucket.h"
@@ -44,6 +45,9 @@ struct Fill {
   uint32_t slots_lost = 0;
   // When a slot was last found to be lost.
   Instant lost_at;
+  // Slots that were lost until a holder came back, and that it has not answered for yet.
+  std::set<Slot> doubted;
+  Instant doubted_at;
   // Members and donors, as of the last map.
   Nodes live_holders;
   FillCounts counts;
@@ -87,7 +91,8 @@ class Fills {
   // row, so they look only at the fills of these slots.
   void OnSealed(SlotRange slots);
   void OnInstalled(const TabletRef& tablet);
-  // A holder that is back may have what was lost, and a sweep could take hours to show that.
+  // A holder that is back may have what was lost, and a sweep could take hours to show whether it
+  // does. So those slots are only doubted, until KeyPuller has asked.
   void OnMapChanged();
 
   Fill* Find(const TabletRef& tablet);
@@ -108,6 +113,12 @@ class Fills {
   // Where the map's donors for this fill are; null while the map is behind, or while a recovery
   // has yet to start, since its sources may change until their logs are sealed.
   const Tablet* Lineage(const Fill& fill) const;
+
+  // A slot that no holder has is not lost while another member may yet decide what it holds.
+  bool AwaitsTheDecider(const Tablet& lineage) const {
+    return lineage.recovery && !lineage.IsDecider(context_.self) &&
+           context_.map.IsLive(lineage.recovery->decider.server);
+  }
 
   // How far this shard can take a complete copy that it kept from before it was away; 0 if none.
   Version KeptThrough(const Fill& fill, Slot slot) const;

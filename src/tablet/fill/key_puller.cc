@@ -35,6 +35,10 @@ constexpr Duration kPatienceMax = 800ms;
 // A generation of absent keys may take one part in this many of the shard's share of the memory.
 constexpr size_t kAbsentKeysShare = 32;
 
+// A holder that is back may refuse until it has seen the map, and sealed its old epoch.
+constexpr Duration kReturnTime = 300ms;
+constexpr std::string_view kUnlikelyKey = "\x01 is this slot lost?";
+
 }  // namespace
 
 KeyPuller::KeyPuller(Context& context, SlotTable& slots, Fills& fills, int shards)
@@ -148,6 +152,7 @@ void KeyPuller::ChooseDonorAndKeys(Batch& batch) {
       const Tablet* lineage = fills_.Lineage(*fill);
       const auto donor = lineage == nullptr ? std::nullopt : donors_.Pick(*lineage, wanted.refused);
       if (!donor) {
+        if (lineage != nullptr) ConfirmDoubtedLoss(*fill, *lineage, wanted.slot);
         unanswerable_.push_back(std::move(wanted));
         continue;
       }
@@ -234,6 +239,7 @@ void KeyPuller::Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer) {
   }
   if (answer.since == Version{} || Planted("key_pull.takes_unseen_for_absent")) {
     Mark("key_pull.absent");
+    fill->doubted.erase(wanted.slot);
     slots_.absent_keys().Add(copy.id, key, absent_bytes_max_);
     return Finish(wanted);
   }
@@ -245,6 +251,29 @@ void KeyPuller::Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer) {
     wanted.refused.push_back(donor);
   }
   Enqueue(std::move(wanted));
+}
+
+// Any key shows whether the holders reach back to the slot's beginning, if it is not found sooner.
+void KeyPuller::AskAboutDoubtedSlots(Instant now) {
+  if (!fills_.AnyIncomplete() || Planted("loss.stays_in_doubt")) return;
+  size_t asked = 0;
+  for (auto& [tablet, fill] : fills_.all()) {
+    if (now - fill.doubted_at < kReturnTime) continue;
+    std::erase_if(fill.doubted, [&](Slot slot) { return slots_[slot].copy->IsComplete(); });
+    for (const Slot slot : fill.doubted) {
+      if (++asked > kKeysPerBatchMax) return;
+      Want(slot, MissedKey(Key{kUnlikelyKey}), Use::kOnce);
+    }
+  }
+}
+
+void KeyPuller::ConfirmDoubtedLoss(Fill& fill, const Tablet& lineage, Slot slot) {
+  if (!fill.doubted.contains(slot) || context_.clock.Now() - fill.doubted_at < kReturnTime ||
+      fills_.AwaitsTheDecider(lineage) || Planted("loss.stays_in_doubt")) {
+    return;
+  }
+  Mark("key_pull.confirmed_a_loss");
+  fills_.SetLost(fill, slot, true);
 }
 
 void KeyPuller::Tick(Instant now) {
@@ -264,6 +293,7 @@ void KeyPuller::Tick(Instant now) {
     for (const Wanted& wanted : batches_.front().keys) Finish(wanted);
     Retire(batches_.begin());
   }
+  AskAboutDoubtedSlots(now);
   if (!batches_.empty() || fills_.AnyIncomplete()) return;
   donors_.Forget();
   retired_.clear();

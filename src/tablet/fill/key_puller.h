@@ -75,6 +75,9 @@ class KeyPuller {
   // Of the batch's keys, leaves those that should go now to the donor that it chooses.
   void ChooseDonorAndKeys(Batch& batch);
   bool Suits(const Batch& batch, const Wanted& wanted, const Fill& fill) const;
+  void AskAboutDoubtedSlots(Instant now);
+  // Every live holder has refused a key of the slot.
+  void ConfirmDoubtedLoss(Fill& fill, const Tablet& lineage, Slot slot);
   void NoteRoundTrip(Duration sample);
   void Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer);
   void Finish(const Wanted& wanted);

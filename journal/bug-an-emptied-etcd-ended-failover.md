@@ -1,0 +1,20 @@
+# An emptied etcd ended all failover, though the coordinator still had the map
+
+- Row: H26
+- State: partly fixed
+- Found by: the outside review of 3e19b13
+- Cost: format 4 adds one byte to a report; a coordinator keeps the notes of its last term in memory
+
+etcd came back empty under a running coordinator. From then on no failed server was replaced, and the way back was to stop every server.
+
+A coordinator now remembers the map and the notes of its last term. When it finds etcd without a map it takes the term, from another coordinator if need be, and
+writes them back. It must not write back a map that a successor has changed, which would bring back [the bug of the old snapshot](bug-an-old-etcd-emptied-a-tablet.md).
+So, half a second into its term, it must hear every server that its map has as live, every member must be live, and none may have a later map. A later epoch can also start by sealing a member
+that never got its map, so each report says whether that has happened. The map skips versions as in any term, so a forgotten map that turns up later is still noticed.
+
+`story/an-emptied-etcd-gets-the-map-back` and `Leadership.WritesItsMapAndItsNotesBackIntoAnEmptiedStore` show the fix. `story/an-old-map-is-not-written-back` fails with
+`coordinator.writes_back_any_map` planted, and `story/no-map-is-written-back-past-a-seal` with `coordinator.writes_back_past_a_seal`. Two older tests
+expected the refusal. One now has a server that is not heard, and the other, which is about compaction, waits for the coordinator's log.
+
+If that coordinator has stopped too, or a server fails before the map is back, or etcd was put back from a snapshot, nothing is written. The way back
+in `docs/operations.md` is then still needed. In the first case the servers have the map, but we did not try to take it from them.

@@ -1,0 +1,238 @@
+// When what is left after a loss, of servers or of etcd, may be used, and when it may not.
+
+#include "sim/stories/stories.h"
+
+namespace gimbal::sim {
+namespace {
+
+constexpr Shape kDisks{.disks = true};
+
+// The workload's history must stay whole, so these stories lose a slot that it does not use.
+Nodes SetSlotApart(Story& s) {
+  s.losses = Losses::kBeyondPromise;
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider()), .new_backups = true});
+  s.RunFor(10ms);
+  s.AwaitSettled();
+  return s.tablet().members;
+}
+
+void MoveSlotAlone(Story& s) {
+  const Epoch before = s.tablet().epoch;
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider()), .new_backups = true});
+  s.AwaitEpochAfter(before);
+}
+
+absl::Status TryToRecover(Story& s) {
+  return s.Insist([](Admin& admin, Admin::Done done) {
+    admin.Recover([done](const auto& ranges) { done(ranges.status()); });
+  });
+}
+
+bool ShowsALoss(Story& s) {
+  return std::ranges::count(s.cluster.ActiveCoordinator()->admin()->Status().tablets,
+                            TabletState::kUnavailable, &TabletStatus::state) > 0;
+}
+
+// The server stays down, and its disk has only the key's old value.
+ServerNumber ReplaceAMember(Story& s) {
+  const NodeId replaced = SetSlotApart(s).back();
+  s.See("SET k old", "+OK");
+  s.RunFor(2s);
+  s.Crash(replaced);
+  s.RunFor(kRecoveryBound);
+  s.AwaitSettled();
+  s.See("SET k new", "+OK");
+  s.RunFor(2s);
+  return NumberOf(replaced);
+}
+
+void RecoverAwaitsTheDonors(Story& s) {
+  const ServerNumber replaced = ReplaceAMember(s);
+  const Nodes donors = s.tablet().members;
+  auto bulk = s.Lose<SlotPull>();
+  MoveSlotAlone(s);
+  for (const NodeId donor : donors) s.Pause(donor);
+  bulk.Lift();
+  s.RunFor(kRecoveryBound);
+  s.cluster.StartServer(replaced);
+  s.RunFor(kRecoveryBound);
+  const absl::Status status = TryToRecover(s);
+  Expect(status.message().find("is not back") != std::string::npos, "recover said {}",
+         status.ToString());
+  s.faults.EndAll();
+  s.AwaitSettled();
+  s.See("GET k", "new");
+}
+
+void RecoverTakesNoReplacedServersDisk(Story& s) {
+  ReplaceAMember(s);
+  for (const NodeId member : Nodes(s.tablet().members)) {
+    s.Crash(member);
+    s.cluster.disk(NumberOf(member)) = Disk(1);
+  }
+  s.RunFor(kRecoveryBound);
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  Expect(!TryToRecover(s).ok(), "recover took a disk that is known to be old");
+  s.AcceptLoss();
+  s.AwaitSettled();
+  s.See("GET k", "old");
+}
+
+// Only the owner's disk is left. A new member fails when the owner has done some of the slots,
+// and nobody has copied the first from it.
+void AnInterruptedRecoveryIsRunAgain(Story& s) {
+  s.losses = Losses::kBeyondPromise;
+  s.See("SET k kept", "+OK");
+  s.traffic.Hush();
+  s.Move({.slots = {0, Story::kSlots.last + 500}, .to = NameOf(s.Outsider()), .new_backups = true});
+  s.RunFor(10ms);
+  s.AwaitSettled();
+  s.RunFor(2s);
+  const Nodes members = s.tablet().members;
+  for (const NodeId member : members) {
+    s.Crash(member);
+    if (member != members.front()) s.cluster.disk(NumberOf(member)) = Disk(1);
+  }
+  s.RunFor(kRecoveryBound);
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  auto bulk = s.Lose<SlotChunk>([&](const Envelope& envelope) {
+    const std::vector<SlotPart>& parts = envelope.As<SlotChunk>()->parts;
+    const Slot held = envelope.to == s.tablet().Owner() ? s.tablet().slots.last : 0;
+    return std::ranges::count(parts, held, &SlotPart::slot) > 0;
+  });
+  s.Recover();
+  s.AwaitMark("copy.folded_into_an_older_one");
+  s.RunFor(500ms);
+  Expect(s.tablet().NeedsItsDecider(), "the recovery is over");
+  s.Crash(s.tablet().members.back());
+  s.RunFor(kRecoveryBound);
+  s.faults.EndAll();
+  bulk.Lift();
+  s.RunFor(kRecoveryBound);
+  s.Await("the loss", [&] { return ShowsALoss(s); });
+  s.Recover();
+  s.AwaitSettled();
+  s.See("GET k", "kept");
+}
+
+// Empty servers have taken the names of the three that are paused.
+void HoldersReturnToFindTheirNamesTaken(Story& s) {
+  const Nodes members = SetSlotApart(s);
+  s.See("SET k kept", "+OK");
+  std::vector<ServerProcess*> namesakes;
+  for (const NodeId member : members) s.Pause(member);
+  s.RunFor(kRecoveryBound);
+  for (const NodeId member : members) {
+    namesakes.push_back(&s.cluster.StartNamesake(NumberOf(member)));
+  }
+  s.RunFor(kRecoveryBound);
+  for (const NodeId member : members) s.ServerOf(member).Resume();
+  s.RunFor(100ms);
+  const absl::Status accepted = s.Insist([](Admin& admin, Admin::Done done) {
+    admin.AcceptLoss(kAllSlots, [done](const auto& ranges) { done(ranges.status()); });
+  });
+  Expect(!accepted.ok(), "a loss was accepted while the copies were coming back");
+  s.Saw("coordinator.admitted_under_another_name");
+  s.Await("the three to be drained", [&] {
+    return s.tablet().IsSettled() && std::ranges::none_of(members, [&](NodeId member) {
+             return Includes(s.tablet().members, member);
+           });
+  });
+  for (ServerProcess* namesake : namesakes) {
+    namesake->Crash();
+    s.RunFor(3 * kRecoveryBound);
+  }
+  s.AwaitSettled();
+  s.See("GET k", "kept");
+}
+
+// The holder that comes back was replaced before it had pulled anything, and the sweep is far away.
+void AUselessHolderEndsNoLoss(Story& s) {
+  const Nodes donors = SetSlotApart(s);
+  s.See("SET k kept", "+OK");
+  {
+    const auto bulk = s.Lose<SlotPull>();
+    MoveSlotAlone(s);
+    const Tablet before = s.tablet();
+    s.Pause(before.members.back());
+    s.AwaitEpochAfter(before.epoch);
+    for (const NodeId donor : donors) s.Pause(donor);
+    s.RunFor(kRecoveryBound);
+  }
+  s.Await("the loss", [&] { return s.Do("GET k").starts_with("-CLUSTERDOWN"); });
+  const auto bulk = s.Lose<SlotPull>();
+  for (const NodeId useless : s.tablet().donors) {
+    if (!Includes(donors, useless)) s.ServerOf(useless).Resume();
+  }
+  s.RunFor(kRecoveryBound);
+  s.Saw("fill.doubted_a_loss");
+  Expect(ShowsALoss(s), "the status shows no loss");
+  s.See("GET k", "-CLUSTERDOWN");
+  s.ServerOf(donors.back()).Resume();
+  s.RunFor(kRecoveryBound);
+  s.See("GET k", "kept");
+}
+
+void AnEmptiedEtcdGetsTheMapBack(Story& s) {
+  s.MoveTo(s.Outsider());
+  s.cluster.etcd().values.clear();
+  s.RunFor(3s);
+  s.Saw("coordinator.wrote_the_map_back");
+  s.See("SET k kept", "+OK");
+  s.Crash(s.tablet().Owner());
+  s.RunFor(kRecoveryBound);
+  s.See("GET k", "kept");
+}
+
+// Leaves only that coordinator, with an empty etcd.
+void ExpectNoMapFrom(Story& s, CoordinatorProcess& survivor) {
+  for (uint16_t index = 0; index < s.cluster.shape().coordinators; ++index) {
+    if (&s.cluster.coordinator(index) != &survivor) s.faults.Crash(s.cluster.coordinator(index));
+  }
+  s.RunFor(20ms);
+  const FakeEtcd::Values right = std::exchange(s.cluster.etcd().values, {});
+  survivor.Resume();
+  s.RunFor(4s);
+  Expect(!s.HasReached("coordinator.wrote_the_map_back"), "an old map was written back");
+  s.cluster.etcd().values = right;
+}
+
+void AnOldMapIsNotWrittenBack(Story& s) {
+  CoordinatorProcess& deposed = *s.cluster.ActiveCoordinator();
+  s.faults.Pause(deposed);
+  s.RunFor(kRecoveryBound);
+  s.MoveTo(s.Outsider());
+  ExpectNoMapFrom(s, deposed);
+}
+
+// No server has a later map, but one has been sealed as if by a server that had.
+void NoMapIsWrittenBackPastASeal(Story& s) {
+  const Nodes members = SetSlotApart(s);
+  s.RunFor(1s);
+  const TabletRef later{s.tablet().slots, Next(s.tablet().epoch)};
+  auto seal = s.Watch<Ping>([&](const Envelope& envelope, const Ping&) {
+    if (envelope.to == members.back()) s.Forge(envelope, Seal{later});
+  });
+  s.RunFor(200ms);
+  seal.Lift();
+  ExpectNoMapFrom(s, *s.cluster.ActiveCoordinator());
+  s.Crash(members.back());
+  s.faults.EndAll();
+}
+
+}  // namespace
+
+std::vector<Script> RecoveryStories() {
+  return {{"recover-awaits-the-donors", RecoverAwaitsTheDonors, kDisks},
+          {"recover-takes-no-replaced-servers-disk", RecoverTakesNoReplacedServersDisk, kDisks},
+          {"an-interrupted-recovery-is-run-again", AnInterruptedRecoveryIsRunAgain, kDisks},
+          {"holders-return-to-find-their-names-taken", HoldersReturnToFindTheirNamesTaken},
+          {"a-useless-holder-ends-no-loss", AUselessHolderEndsNoLoss},
+          {"an-emptied-etcd-gets-the-map-back", AnEmptiedEtcdGetsTheMapBack},
+          {"an-old-map-is-not-written-back", AnOldMapIsNotWrittenBack},
+          {"no-map-is-written-back-past-a-seal", NoMapIsWrittenBackPastASeal}};
+}
+
+}  // namespace gimbal::sim
