@@ -12,3 +12,6 @@ is renewed.
 The expirer now stays with a slot until it has been through its log once, and then goes on to the next, whatever it has found.
 
 `ExpiredKeysGoThoughManyRenewedOnesLieBeforeThem` in `src/shard/upkeep_test.cc` fails without the fix.
+
+An independent tester found another effect of the same cause. In a slot that got 6 MB/s of short-lived keys, the expirer never reached the
+end of the log, and 57 MiB of live keys filled a server of 400 MiB. With the fix, that load reached 76 MiB in 150 s.

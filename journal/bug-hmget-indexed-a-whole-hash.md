@@ -1,7 +1,7 @@
 # HMGET indexed a whole hash, which the meter undercharged
 
 - Row: none
-- State: fixed
+- State: partly fixed
 - Found by: the outside review of 3e19b13, as a suspicion
 - Cost: none
 
@@ -12,3 +12,6 @@ Charging more would have refused legal reads of the largest hashes. Instead, `HM
 find those in one pass. The other commands never used the index, and no longer build it.
 
 `HashValue.IndexesOnlyTheFieldsThatAreNamed` fails without the fix.
+
+On a crowded machine, the best of forty `HMGET`s of eight fields from a hash of 90,000 took 9 to 12 ms in three runs. With an index of all
+the fields, grown step by step, it took 29 ms in two. The meter charges about 4.7 ms, so there it is still about twofold too low.

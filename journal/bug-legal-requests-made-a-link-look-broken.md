@@ -12,3 +12,5 @@ MiB](bug-pings-starved-the-failover-of-many-tablets.md) of an urgent link. `OneT
 The other half is open. When clients write values of 1 MB far faster than links of 50 Mbit/s can carry them, a ping waits behind what TCP
 has in flight, and the link is called broken. The remedy would be to [pace entries](long-messages.md#limits) by the delay that they cause,
 and it has not been tried. `tests/known/scripts/large_writes_break_links.py` shows it.
+
+In one run of that script on a crowded machine, tablets were re-formed 169 times, and writes failed until 35 s after the load had ended.

@@ -12,3 +12,5 @@ A lane is now a list of connections, each with a list of its tasks, and a task l
 shard's connections are bounded together, for writes as well as reads, since those that time out together are dropped in one turn.
 
 `RunQueue.ATaskLeavesALongLaneAtOnce` and `ACrowdOfMultiplexedConnectionsHasOnlySoManyRequestsUnanswered` fail without the fix.
+
+In one run, 400 ordinary connections that each sent a hundred `SETRANGE`s of 1 MB and then closed kept a `PING` waiting for 0.1 s at most.
