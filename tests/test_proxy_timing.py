@@ -50,6 +50,21 @@ def test_input_does_not_age_while_its_client_takes_no_replies(cluster):
     assert [proxy.read() for _ in range(40)] == [value, "OK"] * 20
 
 
+def test_a_repeat_behind_a_pipeline_at_a_paused_proxy_is_not_passed_on(cluster):
+    proxy, value = connect_to_proxy(cluster, "--timeout-ms", 30_000), "v" * 20_000
+    write = ("ONCE", 1, 1, 0, "INCR", "n")
+    assert proxy.pipeline([("SET", "k", value), write]) == ["OK", 1]
+    cluster["p1"].pause()
+    proxy.socket.sendall(encode("GET", "k") * 2000 + encode(*write))
+    time.sleep(8.5)
+    cluster["p1"].resume()
+    # The proxy reads the repeat only when the client takes its replies, well after the pause.
+    time.sleep(2)
+    assert all(proxy.read() == value for _ in range(2000))
+    assert str(proxy.read()).startswith("UNCERTAIN")
+    wait_until(lambda: proxy.call(*write) == 1, "the connection to have caught up")
+
+
 def test_sigterm_in_a_pipeline_ends_the_connection_in_good_order(cluster):
     proxy, direct = connect_to_proxy(cluster, "--timeout-ms", 30_000), cluster.client()
     backup = cluster[cluster.tablet(0)["backups"][0]]

@@ -55,6 +55,25 @@ TEST_F(MapsTest, AWriteStaysWithAnOwnerThatAnswers) {
   EXPECT_THAT(shards_[1].received, IsEmpty());
 }
 
+TEST_F(MapsTest, RequestsWithAShortTimeoutLeadToTheNextMap) {
+  for (const bool writes : {true, false}) {
+    SetMembers({0});
+    shards_[0].paused = false;
+    const Instant began = Reactor::Now();
+    Connect({.timeout = 2ms});
+    RunUntil([&] { return Get() == "0"; });
+    shards_[0].paused = true;
+    shards_[1].received.clear();
+    SetMembers({1});
+    RunUntil([&] {
+      if (writes) Set();
+      if (!writes) Get();
+      return !shards_[1].received.empty();
+    });
+    EXPECT_LT(Reactor::Now() - began, 10s) << "by then it would load the map anyway";
+  }
+}
+
 TEST_F(MapsTest, AnyServerIsAskedAboutASlotThatHasNoMember) {
   SetMembers({});
   Connect({.timeout = 200ms});

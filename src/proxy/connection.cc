@@ -1,5 +1,7 @@
 #include "proxy/connection.h"
 
+#include <sys/ioctl.h>
+
 #include <algorithm>
 #include <tuple>
 #include <utility>
@@ -59,6 +61,16 @@ void Connection::Read() {
                                 std::max(kReadBytes, stream_.Unconsumed().size()));
 }
 
+void Connection::NoteBacklog() {
+  Backlog& backlog = session_->backlog();
+  if (HasInputWaiting()) return backlog.NoteInputWaits();
+  int unread = 0;
+  if (backlog.IsBehind() && ioctl(stream_.socket().fd(), FIONREAD, &unread) == 0 && unread == 0 &&
+      stream_.Unconsumed().empty()) {
+    backlog.NoteEmpty(services_.sessions.clock.Now());
+  }
+}
+
 void Connection::DiscardInput() {
   const std::optional<size_t> count = stream_.socket().Receive(services_.loop.Scratch());
   input_ended_ |= !count;
@@ -105,6 +117,7 @@ bool Connection::FinishTurn(Instant now) {
   } else if (answered && account_.buffered_bytes() > kIdleBytesMax) {
     ReleaseSpareMemory();
   }
+  NoteBacklog();
   stream_.SetReading(!input_ended_ && (draining_since_ || !HasInputWaiting() || ShouldReadAhead()));
   Recount();
   const bool busy = !answered || !stream_.Unconsumed().empty() || session_->HasOpenTransaction();

@@ -57,6 +57,7 @@ class Connection final : private Watcher, private Session::Link, private ClientM
   bool HasInputWaiting() const {
     return session_->stalled() || (stream_.BytesAhead() > 0 && !drops_input_ahead_);
   }
+  void NoteBacklog();
   void DiscardInput();
   bool Lingers(Instant now);
   bool CanResume() const;

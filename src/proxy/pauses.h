@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "base/time.h"
@@ -26,10 +27,49 @@ class Pauses {
     return now < caught_up_at_ ? began_ : now;
   }
 
+  bool HasPausedSince(Instant then) const { return caught_up_at_ > then + kInterval; }
+
  private:
   Instant ran_at_ = Instant::max();
   Instant began_;
   Instant caught_up_at_ = Instant::min();
+};
+
+// The same for one connection. What lay in its socket during a pause may be read much later, behind
+// a long pipeline, so its input counts as old until the connection has caught up.
+class Backlog {
+ public:
+  // Of input that is read now.
+  Instant EarliestArrival(Pauses& pauses, Instant now) {
+    // The client's kernel may have had more to send when the socket was first found empty.
+    if (is_empty_ && first_empty_at_ <= now - Pauses::kInterval) since_ = Instant::max();
+    is_empty_ = false;
+    Instant earliest = pauses.EarliestArrival(now);
+    if (input_waited_ && pauses.HasPausedSince(read_at_)) earliest = std::min(earliest, read_at_);
+    read_at_ = now;
+    if (earliest < now) {
+      since_ = std::min(since_, earliest);
+      first_empty_at_ = Instant::max();
+    }
+    return std::min(since_, now);
+  }
+
+  // The socket is left unread, because earlier input must wait.
+  void NoteInputWaits() { input_waited_ = true; }
+  // Whether it needs to hear of an empty socket.
+  bool IsBehind() const { return since_ != Instant::max() || input_waited_; }
+  void NoteEmpty(Instant now) {
+    is_empty_ = true;
+    input_waited_ = false;
+    first_empty_at_ = std::min(first_empty_at_, now);
+  }
+
+ private:
+  Instant since_ = Instant::max();
+  Instant read_at_;
+  Instant first_empty_at_ = Instant::max();
+  bool is_empty_ = false;
+  bool input_waited_ = false;
 };
 
 }  // namespace gimbal::proxy

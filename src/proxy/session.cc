@@ -110,7 +110,9 @@ size_t Session::Receive(std::string_view input) {
   ++round_;
   now_ = services_.clock.Now();
   if (output_stuck_since_) excused_ += now_ - *std::exchange(output_stuck_since_, now_);
-  if (!stalled_) input_arrival_ = {now_, services_.pauses.EarliestArrival(now_), excused_};
+  if (!stalled_ && !input.empty()) {
+    input_arrival_ = {now_, backlog_.EarliestArrival(services_.pauses, now_), excused_};
+  }
   if (CanResendFirst()) ResendFirst();
   Spread();
   auto status = RequestParser::Status::kRequest;

@@ -86,6 +86,7 @@ class Session {
   size_t Receive(std::string_view input);
   // Some output has been sent, or the client has taken none.
   void NoteFlushed();
+  Backlog& backlog() { return backlog_; }
   // Whether the last Receive() stopped for another reason than the end of the whole requests.
   bool stalled() const { return stalled_; }
   // Whether Receive() would take a request.
@@ -155,6 +156,7 @@ class Session {
   Instant now_;
   // Of the input that is being parsed.
   Arrival input_arrival_;
+  Backlog backlog_;
   // The time that does not count against input which waits: that in which the client did not take
   // its replies, or its own large replies and sweeps were under way.
   Duration excused_{};

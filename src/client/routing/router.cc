@@ -167,6 +167,11 @@ void Router::OnAlarm(Request& request) {
     return Finish(request, {.outcome = Outcome::kRefused, .error = request.progress.refusal});
   }
   if (now >= request.deadline) {
+    // A request with a short timeout never lives to be called late.
+    const bool doubts_map = std::ranges::any_of(request.awaited, [&](const Remote* asked) {
+      return !request.IsRead() || asked->Unresponsive(now, kMapIntervalInTrouble);
+    });
+    if (doubts_map) LoadMapWithin(kMapIntervalInTrouble);
     const std::string& own = request.progress.trouble;
     return Finish(request,
                   {.outcome = Outcome::kTimedOut, .error = own.empty() ? last_trouble_ : own});
