@@ -13,7 +13,7 @@ Only B is still to be asked, so B must fail. `SweepGuard` remembers each loss of
 Failing a sweep after every move would punish clients that had none under way. So A's seal, which B gets in every handover, says whether
 A has been scanned or flushed in the last ten minutes. If not, and if A has been a primary for that long so that clients know it, the loss is
 harmless. If B has had no such seal, because it was paused or A runs format 3, it assumes the worst. A process that starts without slots
-assumes that an earlier one at its address had some, for as long as it has none.
+assumes that an earlier one at its address had some.
 
 The story `a-slot-moves-to-a-node-that-was-swept` and `test_a_sweep_of_every_primary_fails_if_a_slot_has_slipped_past_it` fail without the fix.
 
@@ -24,7 +24,6 @@ unnoticed in these cases:
 - Another sweep has had the error, and this one opens its connection to B only after the move. `test_the_second_of_two_scans_on_new_connections_fails_too` is expected to fail.
 - The client answers the error by asking B alone again, or does not load the map again although A is new to it.
 - More than ten minutes pass between A's turn and the move, or between the move and B's turn.
-- B is restarted, and has been given other slots before its turn.
 - The client adds up `DBSIZE`. Each count is right for its moment, and monitors ask single nodes all the time, so it is not failed.
   `test_the_sum_of_dbsize_misses_no_slot_that_moves_between_two_counts` is expected to fail.
 

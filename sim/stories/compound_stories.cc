@@ -153,6 +153,19 @@ void ASlotMovesToANodeThatWasSwept(Story& s) {
   s.See(older.Say({"FLUSHALL"}), "+OK");
 }
 
+void ARestartedNodeFailsASweepThoughItHasSlotsAgain(Story& s) {
+  const ServerNumber server = s.Outsider();
+  s.faults.Crash(s.cluster.server(server));
+  s.AwaitSettled();
+  s.faults.EndAll();
+  s.AwaitSettled();
+  s.Move({.slots = {kAllSlots.last, kAllSlots.last}, .to = NameOf(server)});
+  s.AwaitSettled();
+  const NodeId owner = s.cluster.TabletOf(kAllSlots.last).Owner();
+  s.See(ScanFrom(s, owner), kScanFails);
+  s.See(ScanFrom(s, owner), "*2");
+}
+
 // The number in a reply to SLOTCOUNT.
 int64_t CountIn(std::string_view reply) {
   Expect(reply.starts_with("*2\r\n"), "SLOTCOUNT answered {}", reply);
@@ -273,6 +286,8 @@ std::vector<Script> CompoundStories() {
           {"a-scan-sees-an-inherited-key-above-its-tombstone",
            AScanSeesAnInheritedKeyAboveItsTombstone},
           {"a-scan-fails-if-a-slot-ahead-of-it-leaves", AScanFailsIfASlotAheadOfItLeaves},
+          {"a-restarted-node-fails-a-sweep-though-it-has-slots-again",
+           ARestartedNodeFailsASweepThoughItHasSlotsAgain},
           {"a-slot-moves-to-a-node-that-was-swept", ASlotMovesToANodeThatWasSwept},
           {"a-count-waits-for-a-filling-slot", ACountWaitsForAFillingSlot},
           {"a-count-sees-pending-writes", ACountSeesPendingWrites},

@@ -270,6 +270,40 @@ void ABadDiskCostsRequestsNothing(Story& s) {
   ExpectNoErrorsYet(s);
 }
 
+// The old backups are sealed before they hear that the last write has committed.
+void DonorsSaveTheLastWritesOfTheirEpoch(Story& s) {
+  const ServerNumber source = NumberOf(s.tablet().Owner());
+  LetTheDisksCatchUp(s);
+  auto bulk = s.Lose<SlotPull>();
+  auto questions = s.Lose<Ack>([](const Envelope& e) { return e.As<Ack>()->wants_commit; });
+  s.See("SET k kept", "+OK");
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  questions.Lift();
+  LetTheDisksCatchUp(s);
+  CrashEveryServer(s);
+  bulk.Lift();
+  s.cluster.disk(source) = Disk(s.cluster.disk(source).size());
+  Recover(s);
+  s.See("GET k", "kept");
+}
+
+void AShutdownWaitsForTheOnlyCopies(Story& s) {
+  s.See("SET k kept", "+OK");
+  LetTheDisksCatchUp(s);
+  s.losses = Losses::kBeyondPromise;
+  for (const NodeId member : Nodes(s.tablet().members)) s.Pause(member);
+  s.Await("all three to be called down", [&] {
+    return std::ranges::none_of(
+        s.tablet().members, [&](NodeId member) { return s.cluster.map().IsLive(member.server); });
+  });
+  const absl::Status told = s.Insist([](Admin& admin, auto done) { admin.ShutDown(false, done); });
+  Expect(told.ToString().find("out of reach") != std::string::npos, "the shutdown said {}",
+         told.ToString());
+  s.faults.EndAll();
+  s.AwaitSettled();
+  s.See("GET k", "kept");
+}
+
 void AnOldDiskRevivesNothing(Story& s) {
   s.See("SET k old", "+OK");
   s.RunFor(1s);
@@ -306,6 +340,8 @@ std::vector<Script> DiskStories() {
       {"old-files-outlive-a-failure", OldFilesOutliveAFailure},
       {"a-restart-does-not-make-old-copies-look-fresh", ARestartDoesNotMakeOldCopiesLookFresh},
       {"a-bad-disk-costs-requests-nothing", ABadDiskCostsRequestsNothing},
+      {"donors-save-the-last-writes-of-their-epoch", DonorsSaveTheLastWritesOfTheirEpoch},
+      {"a-shutdown-waits-for-the-only-copies", AShutdownWaitsForTheOnlyCopies},
       {"an-old-disk-revives-nothing", AnOldDiskRevivesNothing}};
   for (Script& script : scripts) script.shape.disks = true;
   return scripts;

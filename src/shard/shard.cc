@@ -166,12 +166,19 @@ void Shard::On(NodeId from, const Seal& seal) {
 }
 
 void Shard::On(NodeId /*from*/, const Outcome& outcome) {
+  const auto catch_up = [&](Slot slot) {
+    SlotState& state = tablets_.slots()[slot];
+    if (state.replica == nullptr && state.copy != nullptr)
+      state.copy->CatchUp(outcome.commit, *this);
+  };
   // The list leaves out entries from before the commit point's epoch, but a copy that was installed
   // in that epoch knows them.
-  for (const Slot slot : waitlist_.OnOutcome(outcome)) {
-    SlotState& state = tablets_.slots()[slot];
-    if (state.replica != nullptr || state.copy == nullptr) continue;
-    state.copy->CatchUp(outcome.commit, *this);
+  for (const Slot slot : waitlist_.OnOutcome(outcome)) catch_up(slot);
+  // The new members do not get these entries until they pull them, and no disk takes an entry
+  // before it is applied.
+  for (const Slot slot : outcome.tablet.slots.Each()) {
+    const Copy* copy = tablets_.slots()[slot].copy.get();
+    if (copy != nullptr && !copy->pending.empty()) catch_up(slot);
   }
 }
 

@@ -26,7 +26,7 @@ constexpr Duration kSlowDiskPatience = 30s;
 // was told to stop, once it has been restarted or another coordinator has taken over.
 class Fates {
  public:
-  enum class Fate { kSaving, kSaved, kUnsaved, kRunning };
+  enum class Fate { kSaving, kSaved, kUnsaved, kRunning, kDown };
 
   // A forced server gives a failing disk up by itself, so it is waited for as a slow one is.
   explicit Fates(bool force)
@@ -43,7 +43,9 @@ class Fates {
         for (const Json& alarm : disk["alarms"]) NoteAlarm(name, alarm);
       } else if (server["state"] != NameOf(ServerState::kDown)) {
         fates_[name] = Fate::kRunning;
-      } else if (fates_.contains(name) ? fates_[name] != Fate::kSaved : disk["stopping"] == true) {
+      } else if (!fates_.contains(name)) {
+        fates_[name] = disk["stopping"] == true ? Fate::kUnsaved : Fate::kDown;
+      } else if (fates_[name] != Fate::kSaved && fates_[name] != Fate::kDown) {
         fates_[name] = Fate::kUnsaved;
       }
     }
@@ -81,8 +83,12 @@ std::string Describe(const Json& result) {
       result["unsaved"].empty()
           ? ""
           : fmt::format(" Stopped without saving: {}.", ShowNames(result["unsaved"]));
-  return fmt::format("Saved and stopped: {}.{} The coordinators and etcd can now be stopped too.",
-                     ShowNames(result["saved"]), unsaved);
+  const std::string down =
+      result.contains("down")
+          ? fmt::format(" Down, and so not told to stop: {}.", ShowNames(result["down"]))
+          : "";
+  return fmt::format("Saved and stopped: {}.{}{} The coordinators and etcd can now be stopped too.",
+                     ShowNames(result["saved"]), unsaved, down);
 }
 
 Action Define(CLI::App& app) {
@@ -132,7 +138,9 @@ absl::StatusOr<Json> ShutDownServers(AdminClient& client, bool force, Duration p
         ShowNames(running)));
   }
   const Json unsaved = fates.Names(kUnsaved);
-  if (unsaved.empty() || force) return Json{{"saved", fates.Names(kSaved)}, {"unsaved", unsaved}};
+  Json result{{"saved", fates.Names(kSaved)}, {"unsaved", unsaved}};
+  if (!fates.Names(kDown).empty()) result["down"] = fates.Names(kDown);
+  if (unsaved.empty() || force) return result;
   return absl::DataLossError(
       fmt::format("these stopped without saying that they had saved everything: {}. See their logs",
                   ShowNames(unsaved)));

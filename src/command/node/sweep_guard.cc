@@ -84,7 +84,8 @@ Unswept SweepGuard::Advance(Instant now) {
 }
 
 bool SweepGuard::IsMadeGood(const TabletRef& loss) {
-  if (loss == kPredecessors) return owner_since_.has_value();
+  // The slots that it has been given since need not be those.
+  if (loss == kPredecessors) return false;
   return std::ranges::min(PartsOf(loss.slots)) != Part::kNone;
 }
 

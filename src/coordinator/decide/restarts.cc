@@ -21,6 +21,33 @@ std::string WhyCannotSave(const Context& context, ServerId id) {
   return "";
 }
 
+bool HasSaved(const Context& context, ServerId id) {
+  const Reports::Server* server = context.reports.Find(id);
+  return server != nullptr && std::ranges::all_of(server->shards, [](const Reports::Shard& shard) {
+           return shard.report.disk.state == DiskState::kClosed;
+         });
+}
+
+// A server that is called down may only be paused or cut off, with writes that no disk has yet.
+absl::Status CheckThatItIsInReach(const Context& context, const Tablet& tablet) {
+  if (!context.IsUnavailable(tablet)) return absl::OkStatus();
+  Nodes holders = tablet.members;
+  holders.insert(holders.end(), tablet.donors.begin(), tablet.donors.end());
+  for (const Membership& earlier : tablet.history) {
+    holders.insert(holders.end(), earlier.members.begin(), earlier.members.end());
+  }
+  for (const NodeId holder : holders) {
+    const ServerInfo* server = context.map().FindServer(holder.server);
+    if (server == nullptr || context.map().IsLive(server->id) || HasSaved(context, server->id))
+      continue;
+    return Refusal(
+        "slots {}-{} are only on servers that are out of reach, such as {}, so they may not be "
+        "saved; bring those back, or stop the rest by --force",
+        tablet.slots.first, tablet.slots.last, server->name);
+  }
+  return absl::OkStatus();
+}
+
 Heirs FindHeirs(const Context& context) {
   Heirs heirs;
   for (const auto& [id, server] : context.reports.servers()) {
@@ -72,6 +99,10 @@ bool AreLoadedCopiesServed(const Context& context, const Reports::Server& server
 }  // namespace
 
 absl::Status ShutDown(const Context& context, bool force) {
+  for (const Tablet& tablet : context.map().tablets()) {
+    if (absl::Status reach = CheckThatItIsInReach(context, tablet); !reach.ok() && !force)
+      return reach;
+  }
   std::vector<ServerInfo> running;
   for (const auto& [id, server] : context.map().servers()) {
     if (server.state == ServerState::kDown || server.state == ServerState::kStopping) continue;
