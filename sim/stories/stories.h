@@ -25,6 +25,7 @@ std::vector<Script> RecoveryStories();
 std::vector<Script> DiskStories();
 std::vector<Script> RebuildStories();
 std::vector<Script> MemoryStories();
+std::vector<Script> ProgressStories();
 std::vector<Script> RepeatStories();
 std::vector<Script> ReturnStories();
 std::vector<Script> WayStories();

@@ -79,6 +79,9 @@ void Shard::AddBackgroundTasks() {
       {.shares = 4,
        .has_work = [this] { return (!stopped_ || CannotSave()) && tablets_.donor().HasWork(); },
        .run_slice = [this] { tablets_.donor().Work(); }});
+  scheduler_.Add({.shares = 4,
+                  .has_work = [this] { return !stopped_ && tablets_.slots().IsAbsorbing(); },
+                  .run_slice = [this] { tablets_.fills().AbsorbSome(); }});
   scheduler_.Add({.shares = 2,
                   .has_work = [this] { return expirer_.HasWork(); },
                   .run_slice = [this] { expirer_.Work(); }});

@@ -79,6 +79,7 @@ class SlotStore {
   void KeepTombstones(bool keep);
   // They are a good part of the slot, or the pool is full.
   bool AreTombstonesABurden() const;
+  size_t TombstoneBytes() const { return log_.TombstoneBytes(); }
 
   // A hint that about this many records are coming, so that the index need not grow in steps.
   // A large index takes several calls to get ready.

@@ -30,7 +30,7 @@ Tablets::Tablets(Context& context, int shards, size_t chunk_bytes)
       peers_(context, replicas_),
       fills_(context, slots_, replicas_),
       flow_(context.clock),
-      reservations_(context, slots_, fills_),
+      reservations_(context, slots_, fills_, shards),
       bulk_puller_(context, slots_, fills_, flow_),
       key_puller_(context, slots_, fills_, shards),
       donor_(context, slots_, flow_, chunk_bytes),
@@ -123,6 +123,7 @@ void Tablets::On(NodeId from, const Install& install) {
 
 void Tablets::On(NodeId /*from*/, const SizeReply& reply) {
   reservations_.OnReply(reply);
+  bulk_puller_.OnSize(reply);
   bulk_puller_.Wake();
 }
 
@@ -161,6 +162,7 @@ void Tablets::Advance(Instant now) {
 }
 
 void Tablets::Tick(Instant now) {
+  flow_.NoteLateness(now - next_tick_, now);
   const auto has_started = [&](const TabletRef& tablet) {
     const Owner* owner = replicas_.FindOwner(tablet);
     return owner == nullptr || owner->HasStarted();

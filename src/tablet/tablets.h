@@ -43,9 +43,9 @@ class Tablets {
   void On(NodeId from, const KeyPull& pull) { donor_.OnKeyPull(from, pull); }
   void On(NodeId from, const KeyReply& reply) { key_puller_.OnReply(from, reply); }
   void On(NodeId from, const Probe& probe) {
-    context_.outbox.Send(from, Echo{probe.sent_at, flow_.overloaded()});
+    context_.outbox.Send(from, Echo{probe.sent_at, flow_.overloaded(), flow_.throttled()});
   }
-  void On(NodeId /*from*/, const Echo& echo) { bulk_puller_.OnEcho(echo); }
+  void On(NodeId from, const Echo& echo) { bulk_puller_.OnEcho(from, echo); }
   void On(NodeId from, const SlotPull& pull) { donor_.OnSlotPull(from, pull); }
   void On(NodeId from, const SlotChunk& chunk) { bulk_puller_.OnChunk(from, chunk); }
   void On(NodeId from, const SizeQuery& query) { reservations_.OnQuery(from, query); }
@@ -66,6 +66,7 @@ class Tablets {
   const Replicas& replicas() const { return replicas_; }
   Peers& peers() { return peers_; }
   const Peers& peers() const { return peers_; }
+  Fills& fills() { return fills_; }
   const Fills& fills() const { return fills_; }
   FlowController& flow() { return flow_; }
   const FlowController& flow() const { return flow_; }

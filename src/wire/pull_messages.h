@@ -164,7 +164,10 @@ struct Echo {
   Instant probe_sent_at;
   // The sender has more input than it can handle, so the round trip says little of the link.
   bool overloaded = false;
-  GIMBAL_FIELDS(probe_sent_at, overloaded)
+  // The sender is often kept off its CPU, so the round trip is long whatever the link does.
+  bool throttled = false;
+  GIMBAL_FIELDS(probe_sent_at, overloaded, throttled)
+  static constexpr size_t kFieldsAdded = 1;
 };
 
 }  // namespace gimbal

@@ -126,6 +126,7 @@ bool StepTowardsEvenMemory(Plan& plan, Levels::Concern concern) {
 }
 
 // One step, which takes a copy or the first part of one to a server that is not among `avoid`.
+// It serves a repair, and so may make that server as full as a repair may.
 void ShedACopy(Plan& plan, ServerId giver, const Nodes& avoid) {
   for (Plan::Stock& stock : plan.stocks()) {
     const Tablet& tablet = *stock.tablet;
@@ -138,10 +139,10 @@ void ShedACopy(Plan& plan, ServerId giver, const Nodes& avoid) {
     std::optional<SlotRange> slots = stock.slots;
     for (; slots; slots = plan.census().memory().FirstHalf(*slots, giver)) {
       const std::optional<Nodes> members =
-          plan.placement().Complete(tablet, *slots, kept, Placement::Need::kOptional, avoid);
+          plan.placement().Complete(tablet, *slots, kept, Placement::Need::kRelief, avoid);
       if (!members || IsOnFewerMachines(plan.context(), *members, tablet.members)) continue;
       // The fills that wait would otherwise use up the copies that the giver may take part in.
-      if (!plan.MayCopy(stock, *slots, *members, /*urgent=*/true)) break;
+      if (!plan.MayBeginACopy(stock, *members, /*urgent=*/true)) break;
       Mark("coordinator.made_room_for_a_repair");
       return plan.Step(stock, *slots, *members,
                        plan.context().Server(giver).name + " needs the memory for a repair");

@@ -58,12 +58,16 @@ bool Plan::MayStep() const {
 }
 
 bool Plan::MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, bool urgent) const {
-  const Nodes& old = stock.tablet->members;
-  const Nodes newcomers = NotIn(old, members);
   const auto lacks_room = [&](NodeId node) {
     return census().memory().RoomAfter(node.server, slots) < 0;
   };
-  if (std::ranges::any_of(newcomers, lacks_room)) return false;
+  return std::ranges::none_of(NotIn(stock.tablet->members, members), lacks_room) &&
+         MayBeginACopy(stock, members, urgent);
+}
+
+bool Plan::MayBeginACopy(const Stock& stock, const Nodes& members, bool urgent) const {
+  const Nodes& old = stock.tablet->members;
+  const Nodes newcomers = NotIn(old, members);
   if (newcomers.empty() || pace_ == Pace::kUnlimited) return true;
 
   const auto fills_enough = [&](NodeId node) {

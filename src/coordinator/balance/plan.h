@@ -51,6 +51,8 @@ class Plan {
   // Whether a step may give these slots those members. False if a newcomer would not have the
   // memory.
   bool MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, bool urgent) const;
+  // The same without the memory: whether few enough copies are under way.
+  bool MayBeginACopy(const Stock& stock, const Nodes& members, bool urgent) const;
 
   // `slots` are at one end of the stock. The step chooses its way as an operator's move does.
   void Step(Stock& stock, SlotRange slots, const Nodes& members, std::string reason);

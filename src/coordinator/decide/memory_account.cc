@@ -12,6 +12,9 @@ constexpr double kUnevenness = 0.05;
 constexpr double kLevelStep = 0.005;
 // A copy is not split into parts smaller than this share of a server's budget.
 constexpr double kPartShareMin = 1.0 / 256;
+// A fill can stop this much short of the limit that it was granted by, because the cleaner leaves
+// some garbage alone, and because records come whole.
+constexpr double kUnusableShare = 1.0 / 128;
 
 // A report may be from before a split, so the range that was measured can be larger than `slots`.
 const CopySize* FindContaining(const std::map<Slot, CopySize>& sizes, SlotRange slots) {
@@ -31,9 +34,11 @@ MemoryAccount::MemoryAccount(const Context& context) : context_(context) {
     const Reports::Server* heard = context.reports.Find(id);
     if (heard == nullptr || info.state == ServerState::kDown) continue;
     server.committed = static_cast<double>(heard->memory_committed);
+    bool has_stalled = false;
     for (const Reports::Shard& shard : heard->shards) {
       for (const CopySize& size : shard.report.copy_sizes) {
         server.copies[size.tablet.slots.first] = size;
+        has_stalled |= size.lacks_memory && size.bytes_held > size.bytes_whole / 2;
         if (size.bytes_whole > 0) {
           measured_[size.tablet.slots.first] = size;
         } else {
@@ -41,6 +46,8 @@ MemoryAccount::MemoryAccount(const Context& context) : context_(context) {
         }
       }
     }
+    // Or a fill that fits by the figures, and yet cannot end, would be left where it is for ever.
+    if (has_stalled) server.committed += kUnusableShare * server.budget;
   }
   for (const Tablet& tablet : context.map().tablets()) Count(tablet, 1);
 

@@ -33,13 +33,19 @@ std::optional<Tablet> ProposeWhatFits(const Context& context, const Placement& p
                                       bool may_split) {
   const MemoryAccount& memory = placement.census().memory();
   // If the copy could fit where it is, it goes only to a server that is then left with more room.
-  // Otherwise it might go back and forth for ever.
+  // Otherwise it might go back and forth for ever. And a server that must give up room to serve
+  // grants it only after a wait, which each move would begin again. So unless the filler is too
+  // full, the copy goes only where it need not wait.
   const bool could_stay = memory.FitsAllItsFills(filler.server);
+  const bool may_wait = !could_stay || memory.IsOverfilled(filler.server);
   for (std::optional<SlotRange> part = slots; part;
        part = may_split ? memory.FirstHalf(*part, filler.server) : std::nullopt) {
     std::optional<Tablet> next = ProposeWithout(context, placement, tablet, *part, filler);
     const auto is_no_better = [&](NodeId recruit) {
-      return could_stay && memory.RoomAfter(recruit.server, *part) <= memory.Room(filler.server);
+      const double room = memory.RoomAfter(recruit.server, *part);
+      const bool has_most = memory.Lacking(recruit.server, *part) <= memory.SizeOf(*part) / 8;
+      return (could_stay && room <= memory.Room(filler.server)) ||
+             (!may_wait && room < 0 && !has_most);
     };
     if (next && std::ranges::none_of(NotIn(tablet.members, next->members), is_no_better))
       return next;
@@ -52,6 +58,8 @@ std::optional<Tablet> ProposeWhatFits(const Context& context, const Placement& p
 std::vector<Tablet> RelieveOfMemory(const Context& context, Placement& placement,
                                     const Tablet& tablet, NodeId filler) {
   Census& census = placement.census();
+  // A step that makes room for a repair must outlast the wait before its filler grants the memory.
+  if (tablet.move == kBalancerMove && !census.memory().IsOverfilled(filler.server)) return {};
   const auto may_split = [&](size_t parts) {
     return census.memory().HasMemoryForAllCopies() && census.memory().IsOverfilled(filler.server) &&
            context.map().tablets().size() + parts < kTabletsMax * 7 / 8;
@@ -121,8 +129,12 @@ void Repair::Review() {
 }
 
 void Repair::ReplaceStragglers() {
-  const std::vector<Straggler> stragglers = stragglers_.Find();
+  std::vector<Straggler> stragglers = stragglers_.Find();
   if (stragglers.empty()) return;
+  // A tablet that lacks two copies needs room on two servers, so it gets the first choice.
+  std::ranges::stable_sort(stragglers, {}, [&](const Straggler& straggler) {
+    return context_.map().CountCompleteCopies(straggler.tablet);
+  });
   Placement placement(context_);
   for (const auto& [tablet, member, cause] : stragglers) {
     if (!HasEpochsLeft(tablet) || context_.IsUnavailable(tablet)) continue;

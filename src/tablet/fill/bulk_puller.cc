@@ -23,11 +23,12 @@ constexpr size_t kSlotsPerPullMax = 128;
 // Choosing looks at every fill, and there may be thousands. A more urgent fill that appears waits
 // for at most this many pulls.
 constexpr size_t kFillsChosenMax = 32;
-constexpr Duration kPatienceMax = 5s;
 // A sweep of only the changes counts as small until it has brought one part in this many of the
 // memory that a whole new copy would still need.
 constexpr size_t kFewChangesShare = 8;
 constexpr Duration kStuckRetryInterval = 250ms;
+// A donor that is incomplete, or of an older format, never tells the size of a slot.
+constexpr Duration kSizeTimeout = 1s;
 
 // No member before it is still filling.
 bool IsFirstToFill(const Tablet& tablet, NodeId self) {
@@ -35,15 +36,6 @@ bool IsFirstToFill(const Tablet& tablet, NodeId self) {
     return member == self || Includes(tablet.filling, member);
   });
   return first == tablet.members.end() || *first == self;
-}
-
-// The memory that a slot's new copy may still take before its old one can be freed. A copy that was
-// loaded from disk does not count, since it can make way.
-size_t BytesUntilReplaced(const Copy* copy) {
-  if (copy == nullptr || copy->IsComplete() || copy->older == nullptr || copy->older->loaded)
-    return 0;
-  const size_t old_bytes = copy->older->records->NeededBytes();
-  return old_bytes - std::min(old_bytes, copy->records->NeededBytes());
 }
 
 Version NewerOrShorter(Version log_end, Version other) {
@@ -116,7 +108,8 @@ void BulkPuller::MaybeProbe(NodeId donor, Instant now) {
 
 size_t BulkPuller::BytesInFlight() const {
   size_t bytes = 0;
-  for (const auto& [id, pull] : pulls_) bytes += std::max<int64_t>(pull.bytes_due, 1);
+  for (const auto& [id, pull] : pulls_)
+    bytes += std::max<int64_t>(pull.bytes_due, 1) + excess_bytes_;
   return bytes;
 }
 
@@ -217,6 +210,9 @@ void BulkPuller::GiveUp(Fill& fill, const Tablet& lineage, SlotTask task) {
 }
 
 void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
+  const Instant now = context_.clock.Now();
+  PullPatience& patience = patience_[from];
+  patience.OnChunk(now);
   const auto found = pulls_.find(chunk.id);
   if (found == pulls_.end() || found->second.donor != from) return;
   Pull& pull = found->second;
@@ -226,12 +222,14 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
     sound = sound && !pull.tasks.empty() && Merge(*fill, pull, part);
     pull.bytes_due -= std::ssize(part.records);
   }
-  pull.heard_at = context_.clock.Now();
-  patience_ = kPatienceMin;
+  const Duration wait = now - std::exchange(pull.heard_at, now);
+  patience.OnWaited(wait, pull.chunks_received == 0);
+  if (pull.chunks_received == 0) flow_.OnPullWaited(wait, now);
   ++pull.chunks_received;
   flow_.NoteReceived();
 
   if (sound && !chunk.last) return;
+  excess_bytes_ = std::max<int64_t>(-pull.bytes_due, 0);
   slots_per_pull_ = pull.tasks.empty() ? std::min(slots_per_pull_ * 2, kSlotsPerPullMax)
                                        : (slots_per_pull_ + 1) / 2;
   End(found, true);
@@ -260,10 +258,28 @@ bool BulkPuller::MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPa
   return false;
 }
 
+// The memory that a slot's new copy may still take before its old one can be freed. A copy that was
+// loaded from disk does not count, since it can make way.
+size_t BulkPuller::BytesUntilReplaced(Slot slot) const {
+  const Copy* copy = slots_[slot].copy.get();
+  if (copy == nullptr || !copy->MayLackKeys() || copy->older == nullptr || copy->older->loaded)
+    return 0;
+  const auto told = sizes_.find(slot);
+  size_t whole = copy->older->NeededBytes();
+  if (told != sizes_.end()) whole = told->second.bytes.value_or(whole);
+  return whole - std::min(whole, copy->NeededBytes());
+}
+
+void BulkPuller::OnSize(const SizeReply& reply) {
+  const auto asked = sizes_.find(reply.tablet.slots.first);
+  if (asked == sizes_.end() || reply.tablet.slots.Size() != 1) return;
+  asked->second.bytes = std::min<uint64_t>(reply.bytes, context_.pool.Budget());
+}
+
 // A slot that replaces an old copy gives its memory back only when it is complete. So its sweep
 // begins only if it and all those that have begun can end.
-bool BulkPuller::AdmitBesideOldCopy(const SlotPart& part) {
-  const auto remaining = [&](Slot slot) { return BytesUntilReplaced(slots_[slot].copy.get()); };
+bool BulkPuller::AdmitBesideOldCopy(const Pull& pull, const SlotPart& part) {
+  const auto remaining = [&](Slot slot) { return BytesUntilReplaced(slot); };
   std::erase_if(replacing_,
                 [&](Slot slot) { return slots_[slot].replica == nullptr || remaining(slot) == 0; });
   if (remaining(part.slot) == 0 || replacing_.contains(part.slot)) return true;
@@ -277,12 +293,19 @@ bool BulkPuller::AdmitBesideOldCopy(const SlotPart& part) {
   if (!ends) {
     for (const Slot slot : replacing_) needed += remaining(slot);
   }
-  // The old size is only an estimate, so when nothing else gets on, one slot is tried anyway.
-  const bool is_last_resort =
-      replacing_.empty() && context_.clock.Now() - admitted_at_ > 2 * kStuckRetryInterval;
-  if (needed > context_.pool.RoomForCopies() && !is_last_resort) return false;
+  const Instant now = context_.clock.Now();
+  if (needed > context_.pool.RoomForCopies()) {
+    const SlotSize& size = sizes_.try_emplace(part.slot, SlotSize{now}).first->second;
+    context_.outbox.Send(pull.donor, SizeQuery{{{part.slot, part.slot}, pull.tablet.epoch}});
+    // When nothing else gets on, one slot is tried anyway, unless it is known not to fit.
+    const bool may_fit = ends || part.next.after != Version{} ||
+                         (!size.bytes && now - size.first_asked_at > kSizeTimeout);
+    if (!may_fit || !replacing_.empty() || now - admitted_at_ <= 2 * kStuckRetryInterval) {
+      return false;
+    }
+  }
   if (!ends) replacing_.insert(part.slot);
-  admitted_at_ = context_.clock.Now();
+  admitted_at_ = now;
   return true;
 }
 
@@ -303,7 +326,7 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     return true;
   }
   if (copy.older != nullptr && !MakeRoomBesideLoadedCopies(fill, pull, part)) return false;
-  if (copy.older != nullptr && !AdmitBesideOldCopy(part)) {
+  if (copy.older != nullptr && !AdmitBesideOldCopy(pull, part)) {
     Mark("fill.put_off_a_slot_that_would_not_fit");
     fills_.NoteLackOfRoom(context_.clock.Now());
     fill.stuck.push_back(std::move(task));
@@ -324,6 +347,7 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
   fill.NoteStored(*copy.records, needed_before);
   const bool ended = part.status == SlotPart::Status::kEnd;
   if (ended && HasCaughtUp(task.slot, part.commit)) {
+    sizes_.erase(task.slot);
     fills_.Extend(fill, task.slot,
                   Planted("fill.trusts_an_incomplete_donor") ? Version{} : part.version);
     pull.tasks.pop_front();
@@ -363,8 +387,10 @@ BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {
   }
   if (Fill* fill = fills_.Find(pull.tablet)) {
     Spend(*fill, pull, -pull.bytes_due);
+    const bool stays = answered || (context_.map.IsLive(pull.donor.server) &&
+                                    patience_[pull.donor].IsWorthStaying(context_.clock.Now()));
     for (SlotTask& task : std::views::reverse(pull.tasks)) {
-      if (!answered) {
+      if (!stays) {
         task.donor.reset();
         task.cursor = {};
       }
@@ -374,29 +400,40 @@ BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {
   return pulls_.erase(at);
 }
 
-void BulkPuller::OnEcho(const Echo& echo) {
+void BulkPuller::OnEcho(NodeId from, const Echo& echo) {
   echo_came_at_ = context_.clock.Now();
+  patience_[from].OnEcho(echo_came_at_);
+  if (echo.throttled) flow_.NoteThrottledPeer(echo_came_at_);
   flow_.OnEcho(echo.probe_sent_at, echo.overloaded, echo_came_at_);
   Wake();
 }
 
 void BulkPuller::Tick(Instant now) {
   Wake();
-  const Duration patience = patience_;
+  // It grows only afterwards, or pulls that were sent together would each double it in turn.
+  std::map<NodeId, Duration> too_short;
   for (auto at = pulls_.begin(); at != pulls_.end();) {
-    if (now - at->second.heard_at < patience && context_.map.IsLive(at->second.donor.server)) {
+    const Pull& pull = at->second;
+    const Duration patience = patience_[pull.donor].value();
+    const Duration waited = now - pull.heard_at;
+    if (waited < patience && context_.map.IsLive(pull.donor.server)) {
       ++at;
       continue;
     }
     // If probes get through, the link may only be slow, and then asking again as soon would never
     // get an answer. If not it is cut, and a longer wait would only outlast the cut.
-    if (echo_came_at_ > at->second.heard_at || Planted("fill.grows_patient_in_a_cut")) {
-      patience_ = std::min(patience * 2, kPatienceMax);
+    if (echo_came_at_ > pull.heard_at || Planted("fill.grows_patient_in_a_cut")) {
+      too_short[pull.donor] = patience;
+      flow_.OnPullWaited(waited, now);
     }
     at = End(at, false);
   }
+  for (const auto& [donor, patience] : too_short) patience_[donor].OnTooShort(patience);
   if (pulls_.empty() && !fills_.AnyIncomplete()) {
     donors_.Forget();
+    patience_.clear();
+    sizes_.clear();
+    excess_bytes_ = 0;
     admitted_at_ = now;
     flow_.ForgetLinks();
   }
@@ -405,7 +442,9 @@ void BulkPuller::Tick(Instant now) {
   stuck_retried_at_ = now;
   room_lacked_ = 0;
   for (auto& [ref, fill] : fills_.all()) {
-    std::ranges::move(std::exchange(fill.stuck, {}), std::back_inserter(fill.ready));
+    for (SlotTask& task : std::exchange(fill.stuck, {})) {
+      if (!fills_.TryToAbsorbOwnCopy(fill, task.slot)) fill.ready.push_back(std::move(task));
+    }
   }
 }
 

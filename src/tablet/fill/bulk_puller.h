@@ -4,11 +4,13 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "tablet/fill/donor_choice.h"
 #include "tablet/fill/fill.h"
 #include "tablet/fill/flow_controller.h"
+#include "tablet/fill/pull_patience.h"
 
 namespace gimbal {
 
@@ -20,7 +22,8 @@ class BulkPuller {
       : context_(context), slots_(slots), fills_(fills), flow_(flow), donors_(context) {}
 
   void OnChunk(NodeId from, const SlotChunk& chunk);
-  void OnEcho(const Echo& echo);
+  void OnEcho(NodeId from, const Echo& echo);
+  void OnSize(const SizeReply& reply);
 
   // Has the next Advance() look again: most turns change nothing, and should cost nothing.
   void Wake() { wake_at_ = Instant::min(); }
@@ -54,7 +57,8 @@ class BulkPuller {
   size_t BytesInFlight() const;
   void GiveUp(Fill& fill, const Tablet& lineage, SlotTask task);
   bool MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPart& part);
-  bool AdmitBesideOldCopy(const SlotPart& part);
+  size_t BytesUntilReplaced(Slot slot) const;
+  bool AdmitBesideOldCopy(const Pull& pull, const SlotPart& part);
   bool Merge(Fill& fill, Pull& pull, const SlotPart& part);
   bool HasCaughtUp(Slot slot, Version donors_commit);
   // Puts back the tasks that it did not finish.
@@ -73,7 +77,9 @@ class BulkPuller {
   uint64_t pulls_started_ = 0;
   // Grows while slots turn out small, so that each chunk is full.
   size_t slots_per_pull_ = 4;
-  Duration patience_ = kPatienceMin;
+  // How much more than it asked for the last pull brought, since a record is never cut.
+  size_t excess_bytes_ = 0;
+  std::map<NodeId, PullPatience> patience_;
   Instant echo_came_at_;
   Instant wake_at_ = Instant::max();
   Instant stuck_retried_at_;
@@ -82,8 +88,12 @@ class BulkPuller {
   // The slots whose sweeps have begun beside an old copy, and when the last such was admitted.
   std::set<Slot> replacing_;
   Instant admitted_at_;
-
-  static constexpr Duration kPatienceMin = 300ms;
+  // Of the slots that have been put off: what a donor says that a whole copy needs.
+  struct SlotSize {
+    Instant first_asked_at;
+    std::optional<uint64_t> bytes;
+  };
+  std::map<Slot, SlotSize> sizes_;
 };
 
 }  // namespace gimbal

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "wire/memory_limits.h"
 
 namespace gimbal {
 namespace {
@@ -68,9 +69,10 @@ void Fills::OnInstalled(const TabletRef& tablet) {
   fill.reservation.emplace(context_.pool);
   fill.live_holders = LiveHolders(fill);
   for (const Slot slot : tablet.slots.Each()) {
-    if (!slots_[slot].copy->IsComplete()) fill.ready.push_back({slot});
+    const Copy& copy = *slots_[slot].copy;
+    if (copy.MayLackKeys()) fill.ready.push_back({slot});
+    if (!copy.IsComplete()) ++fill.slots_incomplete;
   }
-  fill.slots_incomplete = fill.ready.size();
   if (fill.slots_incomplete > 0) ++incomplete_fills_;
 }
 
@@ -136,6 +138,30 @@ bool Fills::CompleteFromOwnCopy(const Fill& fill, Slot slot) {
          slots_.FoldIntoOlder(slot, /*after_loss=*/true);
 }
 
+bool Fills::TryToAbsorbOwnCopy(Fill& fill, Slot slot) {
+  const Copy& copy = *slots_[slot].copy;
+  if (copy.since > KeptThrough(fill, slot)) return false;
+  const MemoryPool& pool = context_.pool;
+  const size_t with_both = pool.Committed() + pool.Incoming() + copy.older->NeededBytes();
+  if (static_cast<double>(with_both) <= kFullnessForAnyCopy * static_cast<double>(pool.Budget())) {
+    return false;
+  }
+  // The disk has no complete copy of the slot from now until the new one has been saved.
+  if (slots_.HasADisk() && context_.map.CountCompleteCopies(*Lineage(fill)) < 2) return false;
+  if (!slots_.BeginToAbsorbOlder(slot)) return false;
+  SetLost(fill, slot, false);
+  context_.events.OnChanged({slot, slot});
+  return true;
+}
+
+void Fills::AbsorbSome() {
+  Copy* copy = slots_.AbsorbSome();
+  if (copy == nullptr) return;
+  const SlotState& state = slots_[copy->slot];
+  if (state.replica == nullptr || state.copy.get() != copy) return copy->Extend(Version{});
+  Extend(*Find(state.replica->ref()), copy->slot, Version{});
+}
+
 void Fills::Extend(Fill& fill, Slot slot, Version since) {
   Copy& copy = *slots_[slot].copy;
   copy.Extend(since);
@@ -144,6 +170,7 @@ void Fills::Extend(Fill& fill, Slot slot, Version since) {
   const size_t bytes = copy.records->KeyValueBytes();
   const size_t records = copy.records->RecordCount();
   if (!copy.IsComplete() && !CompleteFromOwnCopy(fill, slot)) {
+    if (TryToAbsorbOwnCopy(fill, slot)) return;
     Mark("fill.went_on_to_an_older_donor");
     fill.ready.push_front({slot});
     return;

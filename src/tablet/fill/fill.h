@@ -34,7 +34,7 @@ struct SlotTask {
 // What one replica still lacks.
 struct Fill {
   TabletRef tablet;
-  // Every incomplete slot is in one of these, or in a pull in flight.
+  // Every incomplete slot is in one of these, in a pull in flight, or absorbing its old copy.
   std::deque<SlotTask> ready;
   // Every live donor has refused. They are tried again now and then.
   std::vector<SlotTask> stuck;
@@ -125,6 +125,11 @@ class Fills {
 
   // Every write to the slot after `since` has been merged.
   void Extend(Fill& fill, Slot slot, Version since);
+  // For a slot that has no room for a second copy, and needs nothing but what its old one has. If
+  // this returns true, the slot will be completed from that, and needs its task no more.
+  bool TryToAbsorbOwnCopy(Fill& fill, Slot slot);
+  // A slice of that work; see SlotTable::IsAbsorbing().
+  void AbsorbSome();
   // Brings the slots with the most misses to the front of each fill.
   void PutHotSlotsFirst();
   void SetLost(Fill& fill, Slot slot, bool lost);

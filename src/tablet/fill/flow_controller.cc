@@ -50,6 +50,22 @@ constexpr double kWindowTrickle = 4 * kWindowMin;
 constexpr double kWindowInitial = 64 * 1024;
 // Fills 2 GB/s over a 2 ms round trip.
 constexpr double kWindowMax = 4 * 1024 * 1024;
+// Pulls that wait longer than this stand in a queue, and more of them would bring nothing sooner.
+// It is over two periods of the usual CPU quota, one for each end.
+constexpr Duration kPullWaitMax = 250ms;
+constexpr double kBoundGrowth = 1.2;
+constexpr double kBoundCut = 0.75;
+// Some megabytes a second, if a round trip takes those two periods.
+constexpr double kRepairWindowFloorMax = 1024 * 1024;
+
+// A shard is throttled if it loses more than a tenth of its time, in stops that are no mere noise.
+// One long stop does not show that.
+constexpr Duration kStopMin = 10ms;
+constexpr Duration kStopCountedMax = 50ms;
+constexpr int kTimeLostDivisor = 10;
+constexpr Duration kTimeLostWhenThrottled = 100ms;
+constexpr Duration kThrottlingMemory = 1s;
+
 // The window is asked for in this many pieces, so that the stream flows while one is renewed.
 constexpr size_t kPullsPerWindow = 4;
 // A smaller pull costs hardly less CPU, so a low rate makes pulls rarer instead.
@@ -90,6 +106,14 @@ void FlowController::Advance(Instant now, LatencyWindow& latencies, bool never_i
   had_requests_ |= p99.has_value();
   EndPeriod(now, p99);
   BeginPeriod(now);
+}
+
+void FlowController::NoteLateness(Duration lateness, Instant now) {
+  time_lost_ -= (now - std::exchange(lateness_noted_at_, now)) / kTimeLostDivisor;
+  time_lost_ = std::clamp(time_lost_, Duration{}, 2 * kTimeLostWhenThrottled);
+  if (lateness >= kStopMin) time_lost_ += std::min(lateness, kStopCountedMax);
+  throttled_ = time_lost_ > kTimeLostWhenThrottled;
+  if (throttled_) saw_throttling_at_ = now;
 }
 
 void FlowController::EndPeriod(Instant now, std::optional<Duration> p99) {
@@ -169,15 +193,38 @@ void FlowController::Spend(int64_t bytes) {
 }
 
 size_t FlowController::NextPullBytes(Purpose purpose, size_t bytes_in_flight) {
-  if (quiet_probes_due_ > 0) return 0;
-  const size_t piece = window_bytes() / kPullsPerWindow;
+  const bool has_floor = purpose == Purpose::kRepair && repair_window_floor_ > window_;
+  // Quiet probes would take most of a throttled repair's time.
+  if (quiet_probes_due_ > 0 && !has_floor) return 0;
+  const auto window = static_cast<size_t>(has_floor ? repair_window_floor_ : window_);
+  const size_t piece = window / kPullsPerWindow;
   const auto by_rate =
       static_cast<size_t>(std::max(RateFor(purpose) * Seconds(kRateBurst), kPullBytesMinForRate));
   const size_t bytes = std::min(piece, by_rate);
-  const bool fits = bytes_in_flight + bytes <= window_bytes();
+  const bool fits = bytes_in_flight + bytes <= window;
   // Pieces that are too small for the rate cost needless packets, so they count as a limit too.
   window_was_full_ |= !fits || piece < by_rate;
   return fits ? bytes : 0;
+}
+
+void FlowController::OnPullWaited(Duration wait, Instant now) {
+  const bool is_late = wait > kPullWaitMax;
+  window_ceiling_ = std::clamp(is_late ? window_ * kBoundCut : window_ceiling_ * kBoundGrowth,
+                               kWindowMin, kWindowMax);
+  window_ = std::min(window_, window_ceiling_);
+  if (now < saw_throttling_at_ + kThrottlingMemory) return SteerRepairFloor(wait);
+  repair_window_floor_ = 0;
+  wait_without_floor_ = {};
+}
+
+// The floor rises only while that makes pulls wait no longer, so it builds no queue on a slow link.
+void FlowController::SteerRepairFloor(Duration wait) {
+  if (repair_window_floor_ <= std::max(window_, kWindowTrickle)) {
+    wait_without_floor_ = std::max(wait_without_floor_, wait);
+  }
+  const bool is_late = wait > std::min(wait_without_floor_ * 5 / 4, kPullWaitMax);
+  repair_window_floor_ = std::clamp(repair_window_floor_ * (is_late ? kBoundCut : kBoundGrowth),
+                                    kWindowMin, kRepairWindowFloorMax);
 }
 
 bool FlowController::TakeProbe(Instant now, size_t bytes_in_flight) {
@@ -226,11 +273,14 @@ void FlowController::SteerWindow(Duration round_trip) {
   } else if (std::exchange(window_was_full_, false)) {
     window_ *= window_is_starting_ ? kWindowGrowthAtStart : kWindowGrowth;
   }
-  window_ = std::clamp(window_, kWindowMin, kWindowMax);
+  window_ = std::clamp(window_, kWindowMin, window_ceiling_);
 }
 
 void FlowController::ForgetLinks() {
   window_ = kWindowInitial;
+  window_ceiling_ = kWindowMax;
+  repair_window_floor_ = 0;
+  wait_without_floor_ = {};
   window_is_starting_ = true;
   normal_round_trip_ = {};
   last_round_trip_ = {};

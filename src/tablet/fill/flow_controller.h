@@ -22,6 +22,9 @@ namespace gimbal {
 //   donors each have their own, so a donor that suffers gives less and the others give more.
 // - The window, of bytes asked for and not received, protects the links. The filler sends probes on
 //   the connections that writes use, and the window shrinks when their round trips grow.
+//   Probes do not see a queue that only bulk data stands in, so the time that pulls wait sets a
+//   ceiling. And they mistake a shard that is kept off its CPU for a full link, so there that time
+//   also sets a floor for repairs.
 //
 // What is normal is measured, before the data flows and in short pauses while it does. All shards
 // pause at the same wall-clock moments, so that none takes the harm of another's data for normal.
@@ -39,6 +42,12 @@ class FlowController {
   // In the last period the shard was never idle, and its requests stood in a long queue.
   bool overloaded() const { return overloaded_; }
 
+  // A timer of the shard has fired so much too late.
+  void NoteLateness(Duration lateness, Instant now);
+  // The shard is often kept off its CPU, as under a container's quota.
+  bool throttled() const { return throttled_; }
+  void NoteThrottledPeer(Instant now) { saw_throttling_at_ = now; }
+
   // When bulk data may next be asked for or sent. It may turn out later, when that time comes.
   Instant ReadyAt(Purpose purpose, Instant now);
   // Bytes have been asked for or sent. A negative number gives back what did not come.
@@ -48,6 +57,9 @@ class FlowController {
 
   // How much the next pull may ask for. 0 means to wait for a pull to end, or for an echo.
   size_t NextPullBytes(Purpose purpose, size_t bytes_in_flight);
+
+  // A pull has waited so long for its first chunk, or until it timed out.
+  void OnPullWaited(Duration wait, Instant now);
 
   // Whether a probe should go now; if so, it is taken as sent.
   bool TakeProbe(Instant now, size_t bytes_in_flight);
@@ -92,6 +104,7 @@ class FlowController {
   void BeginPeriod(Instant now);
   void LearnRoundTrip(Duration round_trip);
   void SteerWindow(Duration round_trip);
+  void SteerRepairFloor(Duration wait);
 
   const Clock& clock_;
 
@@ -115,7 +128,18 @@ class FlowController {
   Baseline<64> normal_latency_;
   Duration latency_target_{};
 
+  // The time that the shard has lately been kept off its CPU, as of the last call that noted any.
+  Duration time_lost_{};
+  Instant lateness_noted_at_;
+  bool throttled_ = false;
+  // Of this shard or of a donor.
+  Instant saw_throttling_at_ = Instant::min();
+
   double window_ = 0;
+  double window_ceiling_ = 0;
+  double repair_window_floor_ = 0;
+  // The longest since the throttling began.
+  Duration wait_without_floor_{};
   Baseline<32> normal_round_trip_;
   Duration round_trip_target_{};
   // While this is positive nothing is asked for.

@@ -62,7 +62,8 @@ void KeyPuller::Want(Slot slot, const MissedKey& key, Use use) {
   const Tablet* tablet = context_.map.FindTablet(slot);
   const bool worth_storing = WasMissedLately(key) || use == Use::kLasting || tablet == nullptr ||
                              context_.map.RateMaxOf(*tablet) != 0;
-  Wanted wanted{state.replica->ref(), slot, key, use, worth_storing, state.copy->since};
+  Wanted wanted{state.replica->ref(), slot,          key, use, worth_storing,
+                state.copy->since,    state.copy->id};
   wanted_bytes_ += wanted.MemoryBytes();
   Enqueue(std::move(wanted));
 }
@@ -70,6 +71,7 @@ void KeyPuller::Want(Slot slot, const MissedKey& key, Use use) {
 bool KeyPuller::IsFull() const { return wanted_bytes_ >= kWantedBytesMax; }
 
 void KeyPuller::Enqueue(Wanted&& wanted) {
+  if (wanted.given_up) return;
   if (queued_.size() < kKeysPerBatchMax) return queued_.push_back(std::move(wanted));
   backlog_.push_back(std::move(wanted));
 }
@@ -83,18 +85,21 @@ bool KeyPuller::WasMissedLately(const MissedKey& key) {
 Fill* KeyPuller::StillNeeds(const Wanted& wanted) {
   Fill* fill = fills_.Find(wanted.tablet);
   if (fill == nullptr || Planted("key_pull.merges_after_complete")) return fill;
-  return slots_[wanted.slot].copy->IsComplete() ? nullptr : fill;
+  const Copy& copy = *slots_[wanted.slot].copy;
+  return copy.IsComplete() || copy.id != wanted.copy ? nullptr : fill;
 }
 
 void KeyPuller::Finish(const Wanted& wanted) {
-  wanted_.erase({wanted.slot, wanted.missed.hash()});
-  wanted_bytes_ -= wanted.MemoryBytes();
+  if (!wanted.given_up) {
+    wanted_.erase({wanted.slot, wanted.missed.hash()});
+    wanted_bytes_ -= wanted.MemoryBytes();
+  }
   context_.events.OnKeyPulled(wanted.slot, wanted.missed.hash());
 }
 
-void KeyPuller::Retire(Batches::iterator batch) {
+void KeyPuller::Retire(Batches& from, Batches::iterator batch) {
   batch->keys.clear();
-  retired_.splice(retired_.begin(), batches_, batch);
+  retired_.splice(retired_.begin(), from, batch);
 }
 
 Instant KeyPuller::NextDeadline() const {
@@ -180,9 +185,12 @@ bool KeyPuller::Suits(const Batch& batch, const Wanted& wanted, const Fill& fill
 }
 
 void KeyPuller::OnReply(NodeId from, const KeyReply& reply) {
-  const auto batch = std::ranges::find(batches_, reply.id, &Batch::id);
-  if (batch == batches_.end() || batch->donor != from) return;
-  donors_.OnAnswered(from);
+  // Batches time out in the order of their ids.
+  const bool is_late = !overdue_.empty() && reply.id <= overdue_.back().id;
+  Batches& batches = is_late ? overdue_ : batches_;
+  const auto batch = std::ranges::find(batches, reply.id, &Batch::id);
+  if (batch == batches.end() || batch->donor != from) return;
+  if (!is_late) donors_.OnAnswered(from);
   NoteRoundTrip(context_.clock.Now() - batch->sent_at);
 
   const size_t answered = std::min(reply.answers.size(), batch->keys.size());
@@ -196,7 +204,7 @@ void KeyPuller::OnReply(NodeId from, const KeyReply& reply) {
     for (; settled < fetched; ++settled) Settle(batch->keys[settled], from, reply.answers[settled]);
   }
   for (Wanted& wanted : std::span(batch->keys).subspan(answered)) Enqueue(std::move(wanted));
-  Retire(batch);
+  Retire(batches, batch);
 }
 
 // Follows the link rather than the hiccups: down quickly, up slowly.
@@ -290,8 +298,16 @@ void KeyPuller::Tick(Instant now) {
       patience_ = std::min(patience * 2, kPatienceMax);
     }
     // Those whose requests are still waiting will be wanted again.
-    for (const Wanted& wanted : batches_.front().keys) Finish(wanted);
-    Retire(batches_.begin());
+    for (Wanted& wanted : batches_.front().keys) {
+      Finish(wanted);
+      wanted.given_up = true;
+    }
+    overdue_.splice(overdue_.end(), batches_, batches_.begin());
+  }
+  // By then no request waits for the answer any more.
+  while (!overdue_.empty() &&
+         (now - overdue_.front().sent_at > kHoldMax || overdue_.size() > kBatchesInFlightMax)) {
+    Retire(overdue_, overdue_.begin());
   }
   AskAboutDoubtedSlots(now);
   if (!batches_.empty() || fills_.AnyIncomplete()) return;

@@ -53,7 +53,10 @@ class KeyPuller {
     bool worth_storing = true;
     // Starts as the copy's, and falls with each donor that has seen no write to the key.
     Version since{};
+    uint64_t copy = 0;
     Nodes refused;
+    // Its pull has timed out, so it is not asked for again. An answer that comes late still counts.
+    bool given_up = false;
 
     size_t MemoryBytes() const { return sizeof(Wanted) + missed.key().bytes.size(); }
   };
@@ -66,7 +69,8 @@ class KeyPuller {
   };
   using Batches = std::list<Batch>;
 
-  // Null once the replica is gone or the slot is complete: a reply would then revive deletions.
+  // Null once the replica is gone, or the slot is complete or has begun again: a reply would then
+  // revive deletions.
   Fill* StillNeeds(const Wanted& wanted);
   // Notes that it has been now. It may err either way.
   bool WasMissedLately(const MissedKey& key);
@@ -81,7 +85,7 @@ class KeyPuller {
   void NoteRoundTrip(Duration sample);
   void Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer);
   void Finish(const Wanted& wanted);
-  void Retire(Batches::iterator batch);
+  void Retire(Batches& from, Batches::iterator batch);
 
   Context& context_;
   SlotTable& slots_;
@@ -105,6 +109,8 @@ class KeyPuller {
   std::vector<Wanted> unanswerable_;
   // In flight, oldest first.
   Batches batches_;
+  // Timed out, oldest first.
+  Batches overdue_;
   // These two are kept for their memory.
   Batches retired_;
   Message pull_{KeyPull{}};

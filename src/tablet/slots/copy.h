@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -80,7 +81,21 @@ struct Copy {
   // revive keys deleted in between.
   std::unique_ptr<Copy> older;
 
+  // The records of a complete older copy that reached `since`, while they are moved into `records`
+  // a slice at a time. When all have been, this copy is complete.
+  std::unique_ptr<SlotStore> absorbed;
+  LogCursor absorbed_through{};
+
   bool IsComplete() const { return since == Version{}; }
+  // A key that it does not find may yet be at a donor.
+  bool MayLackKeys() const { return !IsComplete() && absorbed == nullptr; }
+  std::optional<Record> Find(const Key& key) const {
+    std::optional<Record> record = records->Find(key);
+    return record || absorbed == nullptr ? record : absorbed->Find(key);
+  }
+  size_t NeededBytes() const {
+    return records->NeededBytes() + (absorbed == nullptr ? 0 : absorbed->NeededBytes());
+  }
 
   // The latest commit point that CatchUp() can take a sealed copy to.
   Version Reach() const;

@@ -18,6 +18,7 @@ constexpr size_t kSlotsFreedPerSlice = 64;
 // less.
 constexpr size_t kFoldedBytesMax = 2 * 1024 * 1024;
 constexpr size_t kFoldedAfterLossBytesMax = 8 * kFoldedBytesMax;
+constexpr size_t kAbsorbedBytesPerSlice = 16 * 1024;
 
 LogTail TailWithoutEntries(Slot slot, const Copy* copy, Instant now) {
   LogTail tail{.slots = {slot, slot}};
@@ -58,6 +59,15 @@ Copy& SlotTable::StartCopy(Slot slot, Version commit) {
   return *slots_[slot].copy;
 }
 
+void SlotTable::StartCopyAgain(Slot slot) {
+  const Copy& before = *slots_[slot].copy;
+  Copy& copy = StartCopy(slot, slots_[slot].CommitOf(before));
+  copy.installed = before.installed;
+  copy.sole_owner = before.sole_owner;
+  copy.NoteAdvance();
+  FreeIf(copy.older, [id = before.id](const Copy& older) { return older.id == id; });
+}
+
 void SlotTable::NoteAdopted(Copy& copy) {
   if (std::exchange(copy.loaded, false)) {
     Mark("disk.copy_adopted");
@@ -93,6 +103,35 @@ bool SlotTable::FoldIntoOlder(Slot slot, bool after_loss) {
   FreeIf(slots_[slot].copy, [id = newer.id](const Copy& copy) { return copy.id == id; });
   if (watcher_ != nullptr) watcher_->OnCompleted(older, /*by_pulling=*/false);
   return true;
+}
+
+bool SlotTable::BeginToAbsorbOlder(Slot slot) {
+  Copy& newer = *slots_[slot].copy;
+  Copy& older = *newer.older;
+  if (!older.CatchUp(newer.since, context_.events)) return false;
+  Mark("copy.absorbed_an_older_one");
+  newer.absorbed = std::move(older.records);
+  FreeIf(newer.older, [id = older.id](const Copy& copy) { return copy.id == id; });
+  absorbing_.insert(slot);
+  return true;
+}
+
+Copy* SlotTable::AbsorbSome() {
+  Copy* copy = slots_[*absorbing_.begin()].copy.get();
+  while (copy != nullptr && copy->absorbed == nullptr) copy = copy->older.get();
+  if (copy == nullptr) {
+    absorbing_.erase(absorbing_.begin());
+    return nullptr;
+  }
+  std::string bytes;
+  const bool ended =
+      copy->absorbed->Export(copy->absorbed_through, kAbsorbedBytesPerSlice, {}, bytes);
+  CHECK(copy->records->MergeBulk(bytes));
+  std::string_view run = bytes;
+  while (const std::optional<Record> record = TakeRecord(run)) copy->absorbed->Erase(record->key);
+  if (!ended) return nullptr;
+  context_.store.Discard(std::move(copy->absorbed));
+  return copy;
 }
 
 bool SlotTable::FitsBesideLoadedCopies(Slot slot) const {
@@ -226,6 +265,7 @@ void SlotTable::FreeIf(std::unique_ptr<Copy>& first,
     if (copy->loaded) --loaded_count_;
     if (watcher_ != nullptr) watcher_->OnDropped(*copy);
     context_.store.Discard(std::move(copy->records));
+    context_.store.Discard(std::move(copy->absorbed));
   }
 }
 

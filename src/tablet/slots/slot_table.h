@@ -52,6 +52,9 @@ class SlotTable {
   // An empty copy that follows the log from `commit`; any present one becomes its `older`.
   Copy& StartCopy(Slot slot, Version commit);
 
+  // Replaces a member's incomplete copy with an empty one that follows the log from here on.
+  void StartCopyAgain(Slot slot);
+
   // The copy has been installed in a new epoch.
   void NoteAdopted(Copy& copy);
 
@@ -59,6 +62,15 @@ class SlotTable {
   // `older`, which takes its place. False if that does not reach its `since`, or would take long;
   // after a loss it may take longer, since the memory for a second copy may be lacking.
   bool FoldIntoOlder(Slot slot, bool after_loss);
+
+  // The other way round, for changes of any size: the older copy leaves the table, and its records
+  // move into the member's copy in slices, each freeing what it takes. False if the older copy does
+  // not reach `since`.
+  bool BeginToAbsorbOlder(Slot slot);
+  bool IsAbsorbing() const { return !absorbing_.empty(); }
+  // Returns a copy that now has all its records, for the caller to extend; mostly null.
+  Copy* AbsorbSome();
+  bool HasADisk() const { return watcher_ != nullptr; }
 
   // Whether a new copy of the slot can be completed while the copies from the disk are kept.
   bool FitsBesideLoadedCopies(Slot slot) const;
@@ -108,6 +120,7 @@ class SlotTable {
   CopyWatcher* watcher_ = nullptr;
   // Holds no range twice, and drains far faster than maps change.
   std::set<SlotRange> to_free_;
+  std::set<Slot> absorbing_;
 };
 
 }  // namespace gimbal

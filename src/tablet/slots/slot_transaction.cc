@@ -89,14 +89,15 @@ std::optional<Record> SlotTransaction::Find(const Key& key, Version since) {
 }
 
 std::optional<Record> SlotTransaction::FindStored(const Key& key, Version since) {
-  auto stored = copy_->records->Find(key);
+  auto stored = copy_->Find(key);
   // A complete copy has dropped the tombstone that may stand above a glimpse.
-  if (!stored && (!copy_->IsComplete() || Planted("read.glimpses_past_a_complete_copy"))) {
+  if (!stored && (copy_->MayLackKeys() || Planted("read.glimpses_past_a_complete_copy"))) {
     stored = glimpses_.Find(copy_->id, key);
   }
   const bool guess = key.space == KeySpace::kOnce ? Planted("read.does_not_pull_once_records")
                                                   : Planted("read.takes_missing_for_absent");
-  if (!stored && copy_->since > since && !guess && !slots_.absent_keys().Contains(copy_->id, key)) {
+  if (!stored && copy_->since > since && copy_->MayLackKeys() && !guess &&
+      !slots_.absent_keys().Contains(copy_->id, key)) {
     missed_.emplace_back(key);
   }
   return stored;
@@ -264,8 +265,8 @@ void SlotTransaction::IndexWrites() {
 
 std::optional<Record> SlotTransaction::FindReplaced(const Key& key) const {
   std::optional<Record> record = replica_->log().Find(slot_, key);
-  if (!record) record = copy_->records->Find(key);
-  if (!record && !copy_->IsComplete()) record = glimpses_.Find(copy_->id, key);
+  if (!record) record = copy_->Find(key);
+  if (!record && copy_->MayLackKeys()) record = glimpses_.Find(copy_->id, key);
   return record && !record->IsTombstone() ? record : std::nullopt;
 }
 

@@ -1,0 +1,239 @@
+// Moves and repairs that must end, although pulls wait long or memory is short.
+
+#include <algorithm>
+
+#include "sim/stories/stories.h"
+
+namespace gimbal::sim {
+namespace {
+
+void WriteRecords(Story& s, int first, int count, size_t bytes, char fill = 'x') {
+  for (int i = first; i < first + count; ++i) {
+    s.See(fmt::format("SET record-{} {}", i, std::string(bytes, fill)), "+OK");
+  }
+}
+
+// Chunks come soon and late in turn, as from a queue that other shards use too.
+void PullsThatWaitLongKeepTheirProgress(Story& s) {
+  constexpr int kRecords = 100;
+  constexpr size_t kBytes = 2000;
+  WriteRecords(s, 0, kRecords, kBytes);
+  size_t sent = 0;
+  bool is_late = false;
+  const auto queue = s.Hold<SlotChunk>(500ms, [&](const Envelope& envelope) {
+    const SlotChunk& chunk = *envelope.As<SlotChunk>();
+    if (chunk.parts.front().slot != Story::kSlot) return false;
+    sent += chunk.parts.front().records.size();
+    return is_late = !is_late;
+  });
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider())});
+  s.Await(
+      "the move to end", [&] { return s.tablet().IsSettled(); }, 60s);
+  Expect(sent < 2 * kRecords * kBytes, "{} bytes were sent", sent);
+}
+
+void ALostChunkCostsOnlyItself(Story& s) {
+  WriteRecords(s, 0, 100, 2000);
+  int beginnings = 0;
+  int later_pulls = 0;
+  const auto lossy = s.Lose<SlotPull>([&](const Envelope& envelope) {
+    const bool begins = envelope.As<SlotPull>()->asks.front().cursor == PullCursor{};
+    beginnings += begins ? 1 : 0;
+    return !begins && ++later_pulls == 2;
+  });
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider())});
+  s.AwaitSettled();
+  Expect(lossy.hits() == 1 && beginnings == 1, "the slot was begun {} times", beginnings);
+}
+
+// Each server runs for a quarter of every 100 ms, and not all in the same quarter.
+void ThrottledServersRepairAtAUsefulRate(Story& s) {
+  std::vector<Slot> slots;
+  for (int slot = Story::kSlots.last + 1; slots.size() < 200; ++slot) slots.push_back(slot);
+  Ballast ballast(s, slots, 32'000);
+  ballast.FillTo(0.002);
+  s.world.network.weather.straggle = 0;
+  const NodeId victim = s.tablet().members[1];
+  for (ServerProcess& server : s.cluster.servers()) {
+    if (server.host() != NumberOf(victim)) s.faults.Starve(server, 75ms, 25ms);
+    s.RunFor(25ms);
+  }
+  s.RunFor(1s);
+  const Epoch epoch = s.tablet().epoch;
+  s.Crash(victim);
+  s.AwaitEpochAfter(epoch);
+  s.Await(
+      "the repair", [&] { return s.tablet().IsSettled(); }, 15s);
+}
+
+// The link is so slow that the answer comes after the pull has been given up, however long that is.
+void ALateAnswerToAPriorityPullCounts(Story& s) {
+  s.See("SET k stored", "+OK");
+  const auto stalled = s.Lose<SlotChunk>();
+  s.MoveTo(s.Outsider());
+  const auto slow = s.Hold<KeyReply>(900ms);
+  s.See("GET k", "stored");
+}
+
+constexpr uint64_t kBudget = 16 << 20;
+// In one slot they take 55% of that.
+constexpr int kLargeRecords = 92;
+constexpr size_t kLargeBytes = 100'000;
+
+// Runs until the tablet has settled with `member` in it, which must keep room to serve throughout.
+void AwaitSettledWithRoom(Story& s, NodeId member) {
+  const MemoryPool& pool = s.ServerOf(member).pool();
+  const auto is_full = [&] { return pool.Room() < kBudget / 10; };
+  const auto has_ended = [&] {
+    return s.tablet().IsSettled() && Includes(s.tablet().members, member);
+  };
+  Expect(s.RunUntil([&] { return is_full() || has_ended(); }, 20s), "the tablet did not settle");
+  Expect(!is_full(), "the server has filled up with a second copy of the slot");
+}
+
+// It misses more than can be folded into its old copy in one turn.
+void AMemberCatchesUpALargeSlotInPlace(Story& s) {
+  WriteRecords(s, 0, kLargeRecords, kLargeBytes);
+  const NodeId away = s.tablet().members[1];
+  const Epoch epoch = s.tablet().epoch;
+  const auto stalled = s.Lose<SlotChunk>([&](const Envelope& to) { return to.to != away; });
+  s.Pause(away);
+  s.AwaitEpochAfter(epoch);
+  WriteRecords(s, 1, 30, kLargeBytes - 1, 'y');
+  s.See("DEL record-0", ":1");
+  s.faults.EndAll();
+  AwaitSettledWithRoom(s, away);
+  s.Saw("copy.absorbed_an_older_one");
+  s.See(s.BeginAt(away, "STRLEN record-0"), ":0");
+  s.See(s.BeginAt(away, "STRLEN record-1"), ":99999");
+  s.See(s.BeginAt(away, "STRLEN record-90"), ":100000");
+}
+
+// The others keep no horizon, as after many deletions, so the slot would have to come whole.
+void ASlotThatCannotFitBesideItsOldCopyIsNotBegun(Story& s) {
+  WriteRecords(s, 0, kLargeRecords, kLargeBytes);
+  const NodeId away = s.tablet().members[1];
+  const Epoch epoch = s.tablet().epoch;
+  const auto stalled = s.Lose<SlotChunk>([&](const Envelope& to) { return to.to != away; });
+  s.Pause(away);
+  s.AwaitEpochAfter(epoch);
+  const auto whole = s.Lose<SlotPull>([&](const Envelope& envelope) {
+    SlotPull pull = *envelope.As<SlotPull>();
+    const auto has_kept = [](const SlotAsk& ask) { return ask.kept != Version{}; };
+    if (std::ranges::none_of(pull.asks, has_kept)) return false;
+    for (SlotAsk& ask : pull.asks) ask.kept = {};
+    s.Forge(envelope, pull);
+    return true;
+  });
+  s.faults.EndAll();
+  s.Await("the member to get its seat back",
+          [&] { return Includes(s.tablet().members, away) && s.tablet().started; });
+  // As if no other server had the room, the coordinator leaves it its seat.
+  const auto unreported = s.Lose<Report>([&](const Envelope& envelope) {
+    Report report = *envelope.As<Report>();
+    if (std::ranges::none_of(report.copy_sizes, &CopySize::lacks_memory)) return false;
+    for (CopySize& size : report.copy_sizes) size.lacks_memory = false;
+    s.Forge(envelope, report);
+    return true;
+  });
+  const MemoryPool& pool = s.ServerOf(away).pool();
+  Expect(!s.RunUntil([&] { return pool.Room() < kBudget / 10; }, 4s), "the server has filled up");
+  // The slot shrinks, and now it fits.
+  for (int i = 0; i < kLargeRecords / 2; ++i) s.See(fmt::format("DEL record-{}", i), ":1");
+  AwaitSettledWithRoom(s, away);
+}
+
+Ballast BallastEverywhere(Story& s) {
+  std::vector<Slot> slots;
+  for (size_t slot = Story::kSlots.last + 1; slot < kSlotCount; slot += 40) slots.push_back(slot);
+  return {s, slots, s.cluster.shape().memory_budget / 256};
+}
+
+// The first to return could take all the copies that come before the last tablet's.
+void AFullClusterHealsWhenItsServersAreBack(Story& s) {
+  Ballast ballast = BallastEverywhere(s);
+  ballast.FillTo(1);
+  for (const Tablet& tablet : s.cluster.SharedMap()->tablets()) {
+    std::vector<Slot> slots;
+    for (int slot = tablet.slots.last; slot > tablet.slots.last - 1000; slot -= 40) {
+      slots.push_back(slot);
+    }
+    Ballast(s, slots, 8000).FillTo(1);
+  }
+  s.RunFor(2s);
+  const Nodes members = s.cluster.TabletOf(kSlotCount - 1).members;
+  s.Crash(members[1]);
+  s.Crash(members[2]);
+  for (const NodeId member : {members[1], members[2]}) {
+    s.RunFor(2s);
+    s.cluster.StartServer(NumberOf(member));
+  }
+  s.AwaitSettled();
+  ballast.ExpectIntact();
+}
+
+// Some survivor is granted room up to the very limit, and its garbage keeps it from getting there.
+void ARepairThatBarelyFitsEnds(Story& s) {
+  Ballast ballast = BallastEverywhere(s);
+  ballast.FillTo(0.86);
+  s.RunFor(2s);
+  s.Crash(s.tablet().members[1]);
+  s.AwaitSettled();
+}
+
+// The keys are most of the data, so their tombstones are as large as they were.
+void DeletionsKeepAWaitingFillerWithinItsMemory(Story& s) {
+  constexpr int kKeys = 2000;
+  const auto key = [](int i) { return KeyIn(Story::kSlot, fmt::format("{:k<1000}", i)); };
+  for (int i = 0; i < kKeys; ++i) s.See(s.console.Send({"SET", key(i), "1"}), "+OK");
+  Ballast ballast = BallastEverywhere(s);
+  ballast.FillTo(1);
+  const Tablet before = s.tablet();
+  s.Crash(before.members[1]);
+  s.Crash(before.members[2]);
+  s.AwaitEpochAfter(before.epoch);
+  s.RunFor(2s);
+  for (int i = 1; i < kKeys; ++i) {
+    s.See(s.console.Send({"DEL", key(i)}), ":1");
+    s.RunFor(500us);
+  }
+  s.RunFor(200ms);
+  for (ServerProcess& server : s.cluster.servers()) {
+    Expect(!server.alive() || server.pool().Used() <= kBudget + kBudget / 32, "{} uses {} bytes",
+           server.name(), server.pool().Used());
+  }
+  s.Saw("fill.started_again_to_shed_tombstones");
+  for (const NodeId member : s.tablet().members) {
+    s.See(s.console.Send(Address::Of(member), {"EXISTS", key(0), key(1), key(kKeys - 1)},
+                         /*read_only=*/true),
+          ":1");
+  }
+  ballast.Delete(0.3);
+}
+
+}  // namespace
+
+std::vector<Script> ProgressStories() {
+  const Shape whole_chunks{.chunk_bytes = 1024 * 1024};
+  const Shape small{.chunk_bytes = 32 * 1024, .memory_budget = kBudget};
+  Shape small_with_disks = small;
+  small_with_disks.disks = true;
+  return {{"a-member-catches-up-a-large-slot-in-place", AMemberCatchesUpALargeSlotInPlace, small},
+          {"a-member-with-a-disk-catches-up-a-large-slot-in-place",
+           AMemberCatchesUpALargeSlotInPlace, small_with_disks},
+          {"a-slot-that-cannot-fit-beside-its-old-copy-is-not-begun",
+           ASlotThatCannotFitBesideItsOldCopyIsNotBegun, small},
+          {"deletions-keep-a-waiting-filler-within-its-memory",
+           DeletionsKeepAWaitingFillerWithinItsMemory, small},
+          {"a-late-answer-to-a-priority-pull-counts", ALateAnswerToAPriorityPullCounts},
+          {"a-full-cluster-heals-when-its-servers-are-back", AFullClusterHealsWhenItsServersAreBack,
+           small},
+          {"a-repair-that-barely-fits-ends", ARepairThatBarelyFitsEnds, small},
+          {"pulls-that-wait-long-keep-their-progress", PullsThatWaitLongKeepTheirProgress,
+           whole_chunks},
+          {"a-lost-chunk-costs-only-itself", ALostChunkCostsOnlyItself, whole_chunks},
+          {"throttled-servers-repair-at-a-useful-rate", ThrottledServersRepairAtAUsefulRate,
+           whole_chunks}};
+}
+
+}  // namespace gimbal::sim
