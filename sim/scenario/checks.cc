@@ -112,6 +112,8 @@ bool HoldsOnlyCurrentCopies(const SlotTable& slots) {
 
 bool StaleCopiesAreFreed(Scenario& scenario) {
   for (ServerProcess& server : scenario.cluster.servers()) {
+    // A leaver may exit this late, and then has no shards to look at.
+    if (!server.alive()) continue;
     for (uint16_t index = 0; index < server.info().shards; ++index) {
       const Shard& shard = server.loop(index).shard();
       if (!HoldsOnlyCurrentCopies(shard.tablets().slots())) return false;
