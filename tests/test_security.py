@@ -276,7 +276,7 @@ def ask_lone_coordinator(new_cluster, files, host, subject, names):
     coordinator.command += map(str, ["--token-file", files["token"], *files.tls_flags()])
     coordinator.start()
     wait_until(lambda: "is active" in coordinator.log(), "the coordinator")
-    return run_gimbal("events", "--at", f"{host}:{coordinator.port}", "--tls-ca", files["ca.pem"], "--token-file", files["token"])
+    return run_gimbal("balancer", "off", "--at", f"{host}:{coordinator.port}", "--tls-ca", files["ca.pem"], "--token-file", files["token"])
 
 
 @pytest.mark.parametrize("host, common_name", [("127.0.0.1", "*.*.*.*"), ("localhost", "localhost")])
