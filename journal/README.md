@@ -17,3 +17,154 @@ between identical runs, so believe ratios within one run more than absolute valu
 | Clients | [One node, two roles](one-node-two-roles.md); [The client reads around trouble](client-reads-around-trouble.md); [Fuller packets](fuller-packets.md); [The proxy](the-proxy.md); [One connection to a server](one-connection-to-a-server.md); [Choosing among copies](choosing-among-copies.md) |
 | Testing | [The history checker](history-checker.md); [What the simulator found](what-the-simulator-found.md); [Where long outages come from](long-outages.md); [Earlier checks of the promises](earlier-checks.md); [What scale broke](what-scale-broke.md) |
 | Measuring and watching | [An honest benchmark for moves](an-honest-benchmark.md); [Measuring a ratio of tails](measuring-a-ratio-of-tails.md); [The single bad moves were slow processors](slow-processors.md); [Timing requests for free](timing-requests-for-free.md); [The dashboard](the-dashboard.md) |
+
+## Bugs
+
+There is one file for each bug that was found in or after 3e19b13, those that are still open first. An outside review of that commit numbered its finds:
+L for lost data, W for wrong answers, S for security, H for crashes and hangs, and P for other promises. [The work that did not land](the-work-that-did-not-land.md) found others.
+`tools/index_bugs.py` writes this table.
+
+| row | bug | state | what the fix cost |
+|---|---|---|---|
+| W18 | [FLUSHALL and SCAN missed a slot that moved between two primaries' turns](bug-sweeps-missed-slots-that-moved.md) | partly fixed | for ten minutes after some moves and faults, each node that lost slots fails one sweep, and one on each older connection; `Seal` has two more flags |
+| H2 | [Clients that fetched the map prolonged a failover](bug-map-reloads-prolonged-a-failover.md) | partly fixed | `GIMBAL MAP <known>` may be answered with `TRYAGAIN`. A client with a large map learns of a change later, and meanwhile some of its requests take one more round trip. That cost was not measured |
+| H8 | [Donors hold the memory that their own fills wait for](bug-donors-hold-what-their-fills-need.md) | open | none |
+| H9 | [Catching up a large slot filled the server for good](bug-catching-up-a-large-slot-fills-the-server.md) | partly fixed | with a disk, a slot that is caught up in place is on two disks until it has been saved again; while its records move, the server cannot be a donor of its older keys |
+| H17 | [Deletions took a filler that had no room past its memory](bug-tombstones-outgrow-a-waiting-filler.md) | partly fixed | when a slot starts again, the writes since its fill began lose their copy on that server until the slot is filled, and what had been pulled of it is pulled again |
+| H26 | [An emptied etcd ended all failover, though the coordinator still had the map](bug-an-emptied-etcd-ended-failover.md) | partly fixed | format 4 adds one byte to a report; a coordinator keeps the notes of its last term in memory |
+| P9 | [Legal requests made a sound link look broken](bug-legal-requests-made-a-link-look-broken.md) | partly fixed | none |
+| P22 | [A copy bounced between full servers](bug-a-copy-bounces-between-full-servers.md) | partly fixed | a copy may now stay on a server that is a little fuller than another, by at most the 5% that repairs allow |
+|  | [While no new epoch can start, a dead owner's last acknowledged writes are on no disk](bug-a-dead-owners-last-writes-are-on-no-disk.md) | open | none |
+|  | [A slot can run out of epochs](bug-a-slot-runs-out-of-epochs.md) | open | none |
+|  | [HMGET indexed a whole hash, which the meter undercharged](bug-hmget-indexed-a-whole-hash.md) | partly fixed | none |
+|  | [Finding the disks that have a tablet took time in proportion to all the tablets](bug-holders-were-found-in-quadratic-time.md) | partly fixed | none |
+|  | [Quick reads kept a coordinator from waiting for slow writes](bug-quick-reads-hid-slow-writes.md) | partly fixed | none |
+|  | [The proxy sends one key's writes singly](bug-the-proxy-sends-one-keys-writes-singly.md) | open | none |
+| L1 | [Copies came to share a machine while the cluster said that it was healthy](bug-copies-shared-a-machine-in-a-healthy-cluster.md) | fixed | While copies share a machine no server is ready, so a rolling restart waits; parting copies data with the balancer off too; a new note in etcd, `forced-drains`. |
+| L2 | [A move with new backups put all three copies on one machine](bug-a-move-put-all-copies-on-one-machine.md) | fixed | Such a move is refused. |
+| L3 | [A move during a recovery gave a tablet two owners](bug-a-move-during-a-recovery-made-two-owners.md) | fixed | the map records each recovery (a field added in format 4); a tablet cannot be moved until its first owner after the loss has a complete copy |
+| L4 | [A repeat that was delayed for over 75 s ran as a new write](bug-a-delayed-repeat-ran-as-a-new-write.md) | fixed | one more command on a connection about twice a second while it writes; one more round trip for a write on a connection that has carried none for 25 s; a new command, `GIMBAL DEADLINE` |
+| L5 | [A server that could not read its files started empty and deleted them](bug-unreadable-files-were-deleted.md) | fixed | a server with one unreadable file no longer starts by itself |
+| L6 | [In a shutdown, a server with a full disk exited without saving](bug-shutdown-exited-without-saving.md) | fixed | a new message, `StopAnyway`; a server that cannot save now stays until its disk works, it is replaced, or it is forced |
+| L7 | [With a full disk, `gimbal local down` saved nothing and said that all was well](bug-local-down-saved-nothing.md) | fixed | `local down` can now fail and leave the cluster running; it has a `--force` for that |
+| L8 | [A move left a tablet on no disk](bug-a-move-left-a-tablet-on-no-disk.md) | fixed | a move, drain or repair does not end while the disks of all three members hang or fail; a long fill can raise a disk alarm |
+| L9 | [After a catch-up and a power cut, keys had neither their new value nor their old](bug-recovery-after-a-catch-up-dropped-keys.md) | fixed | none |
+| L10 | [`gimbal recover` took an old disk while the only good copies were paused](bug-recover-went-on-without-the-donors.md) | fixed | `recover` refuses in more cases, in which the operator must start a donor or run `accept-loss` |
+| L11 | [A rebuilt map dropped acknowledged writes that clean disks had](bug-a-rebuilt-map-dropped-acknowledged-writes.md) | fixed | none |
+| L12 | [An old snapshot of etcd went unnoticed, and a tablet was served empty](bug-an-old-etcd-emptied-a-tablet.md) | fixed | format 4 adds the skipped versions to a map's update, at most 4 KiB in a snapshot; a map's version jumps by millions in each term |
+| L13 | [Another cluster's files were donated as a copy](bug-another-clusters-files-became-a-copy.md) | fixed | none |
+| L14 | [A clean stop with many pending writes left a frame too long to load](bug-clean-stop-wrote-a-frame-too-long-to-load.md) | fixed | after a stop with over 256 MiB pending in one shard, a rollback to 3e19b13 takes the stop for a crash |
+| L15 | [A client followed another cluster's map](bug-a-client-followed-another-clusters-map.md) | fixed | a new command, `GIMBAL CLUSTER`, with which each connection begins, and a fourth element in `GIMBAL MAP`. A server of an older release cannot be told from one of another cluster |
+| L16 | [After a fork, parent and child gave different writes the same name](bug-a-forked-client-reused-names.md) | fixed | a child waits 50 ms before it reconnects to servers that its parent had connections to |
+| L17 | [Deletions that `gimbal flush` had given up on arrived after it had finished](bug-abandoned-deletions-arrived-after-flush.md) | fixed | when a connection fails with writes unanswered, `flush`, `restore` and `import` wait until about 5 s after they sent them |
+| L18 | [Two backups, or a backup and another user, shared one unfinished file](bug-backups-shared-one-partial-file.md) | fixed | a backup that is killed leaves a file which the next backup no longer overwrites |
+| L19 | [Servers that were started on each other's folders set the only copies aside](bug-mixed-up-folders-were-set-aside.md) | fixed | a server no longer starts on a folder that was written under another name |
+| L20 | [Servers with the only copies were shut out, because empty ones had taken their names](bug-returning-copies-were-refused-for-their-names.md) | fixed | none |
+| W1 | [After an accepted loss, backups kept keys that their owner lacked](bug-backups-kept-keys-that-an-accepted-loss-took.md) | fixed | after an accepted loss the backups copy the whole tablet from the owner, even slots that they had; `Install` has two more fields |
+| W2 | [A server that returned after an accepted loss made the copies differ](bug-a-server-that-returned-after-a-loss-split-the-copies.md) | fixed | if the first owner after a loss leaves the tablet before it has passed a slot on, the command must be run again; pulls have one more field |
+| W3 | [The proxy's retries carried a user's repeat past the life of its outcome](bug-the-proxy-carried-a-users-repeat-too-far.md) | fixed | a write with the caller's own `ONCE` is tried for at most 8 s, whatever the timeout; for a second after a proxy has been paused for over 8 s, such writes get `UNCERTAIN` |
+| W4 | [One server's wrong wall clock made it forget `ONCE` outcomes](bug-a-wall-clock-ended-outcomes.md) | fixed | a new member of a tablet, or a server that has been restarted or paused, keeps outcomes for up to 75 s longer |
+| W5 | [The repeat of an applied write with a long reply got `OOM`](bug-the-repeat-of-a-long-reply-got-oom.md) | fixed | such a repeat may take 16 MiB for its reply at a full server, where other replies get 8 |
+| W6 | [FLUSHALL, SCAN and DBSIZE passed over slots that were down](bug-sweeps-passed-over-slots-that-were-down.md) | fixed | while a tablet has no live member, every node's own `SCAN`, `DBSIZE` and `FLUSHALL` fail |
+| W7 | [A scan passed over slots that its node had lost since it began](bug-a-scan-passed-over-slots-that-its-node-had-lost.md) | fixed | a scan fails with `ERR` if a slot ahead of it leaves its node; cursors grow from 46 to 53 bits |
+| W8 | [DBSIZE counted only the keys that had arrived in a move](bug-dbsize-counted-only-keys-that-had-arrived.md) | fixed | a server's own `DBSIZE` waits, and then answers `TRYAGAIN`, for as long as one of the slots that it owns is filling |
+| W9 | [SLOTFLUSH, SLOTDUMP and SLOTCOUNT missed their connection's earlier writes](bug-slot-commands-missed-earlier-writes.md) | fixed | `SLOTDUMP` and `SLOTFLUSH` are refused in `MULTI` and `TRANSACT`, and `SLOTCOUNT` in `TRANSACT` too |
+| W10 | [The status said healthy while servers were silent](bug-status-was-healthy-with-silent-servers.md) | fixed | On a healthy cluster `gimbal status` asks twice or more, and takes at least one report interval, 100 ms, longer. |
+| W11 | [A move that had been repeated said that it had moved slots to a dead server](bug-a-repeated-move-said-moved-to-a-dead-server.md) | fixed | none |
+| W12 | [`gimbal shutdown` exited with 0 although a server had crashed in it and was running again](bug-shutdown-forgot-a-server-that-crashed.md) | fixed | none |
+| W13 | [A rebuilt map had another order of keys, so a backup skipped keys and a large slot never recovered](bug-a-rebuilt-map-had-another-order-of-keys.md) | fixed | format 4 adds the former number to a map's update; servers of format 3 must be restarted once more if a newer coordinator rebuilds the map |
+| W14 | [An import exited with 0 although it had left keys out](bug-import-left-keys-out-without-a-word.md) | fixed | the source's user must be allowed `CLUSTER NODES` on a cluster, and `INFO` or `SELECT` |
+| W15 | [The documented restore after a loss revived deleted keys in undamaged slots](bug-restore-after-a-loss-revived-deleted-keys.md) | fixed | none |
+| W16 | [After a power cut, `gimbal status` showed stale disks as fresh](bug-status-showed-stale-disks-as-fresh.md) | fixed | a shard shows one time, its oldest slot's, so its other slots may be newer than it says |
+| W17 | [Through the proxy, the repeat of an answered `SETV … ONCE` got `OOM`](bug-a-users-name-was-wrapped-in-another.md) | fixed | such a write has no `SINCE` unless its caller gives one, so an owner that is filling pulls its outcome first |
+| W19 | [`CLUSTER INFO` said ok while no slot could serve](bug-cluster-info-said-ok-with-no-slot-serving.md) | fixed | A client that insists on `cluster_state:ok` does not connect while no slot serves. |
+| W20 | [`gimbal check` skipped keys and said "durable"](bug-check-skipped-keys.md) | fixed | none |
+| W21 | [`gimbal check` passed a recording that had lost its end](bug-check-passed-a-short-recording.md) | fixed | recordings have a new format, and older ones are refused |
+| W22 | [`gimbal check` passed a store that refused nearly everything](bug-check-passed-a-store-that-refuses.md) | fixed | a run with more faults than the 2 s are promised for now needs `--allow-outages` |
+| W23 | [`gimbal check` missed the outage of a small tablet, and a refused repeat](bug-check-missed-a-narrow-outage.md) | fixed | during an outage a recorder sends up to 640 more requests a second |
+| S1 | [One TLS hello froze any process](bug-one-tls-hello-froze-a-process.md) | fixed | a client must offer X25519, P-256 or P-384, and may list at most 256 ciphers, groups or signatures |
+| S2 | [One HELLO with thousands of AUTHs got servers declared down](bug-one-hello-got-servers-declared-down.md) | fixed | `HELLO` refuses an option that is given twice |
+| S3 | [Costly requests on multiplexed connections stalled a shard](bug-multiplexed-costly-requests-stalled-a-shard.md) | fixed | an allocation or two whenever a task enters a lane, which is not measured; a connection may have only 16 unanswered requests while its shard has 65,536 |
+| S4 | [`gimbal local up` ran another user's code](bug-local-up-ran-another-users-code.md) | fixed | `local up` and `local down` refuse a folder that another user owns or can write |
+| S5 | [Commands inside a TLS hello or an HTTP request were run](bug-other-protocols-ran-commands.md) | fixed | an inline command must begin with text, and may not look like an HTTP request line |
+| S6 | [The admin commands accepted another host's certificate](bug-admin-commands-accepted-another-hosts-certificate.md) | fixed | a certificate that names its host only as its common name is refused |
+| S7 | [A stranger passed for a peer by reflecting its handshake](bug-a-stranger-reflected-the-peer-handshake.md) | fixed | none |
+| S8 | [Strangers got logged-in clients evicted](bug-strangers-got-users-evicted.md) | fixed | none |
+| S9 | [A web page could empty a local cluster's etcd](bug-a-web-page-emptied-the-local-etcd.md) | fixed | `etcdctl` needs the certificate in the cluster's `secrets` folder, even without `--secure` |
+| H1 | [Pings starved the failover of thousands of tablets](bug-pings-starved-the-failover-of-many-tablets.md) | fixed | the pager's threads compete with the shards as batch threads, whose effect on latency is not measured; a server logs at most 256 tablets for each map |
+| H3, P2 | [Lost machines and zones passed for congestion](bug-lost-machines-passed-for-congestion.md) | fixed | a machine or a zone that is silent for over 0.7 s is now replaced, where ten servers used to get 3.1 s or more, so a long blip causes a repair; unmeasured on a congested network and with 1,000 servers |
+| H4 | [Stopping half of the servers after a drain stopped failovers for good](bug-scaling-in-stopped-failovers.md) | fixed | none |
+| H5 | [Pulls that waited in a queue began their slots again, for ever](bug-pulls-that-wait-begin-again.md) | fixed | a slot that was begun at a donor which is cut off, but not down, waits about 1 s instead of 0.3 s before it goes to another; the effect on the speed of moves is unmeasured |
+| H6 | [A repair crawled on servers under a CPU quota](bug-repair-crawls-under-a-cpu-quota.md) | fixed | one more field in `Echo`, which format 3 does without; the effect on requests during such a repair is unmeasured |
+| H7 | [A full cluster stayed at two copies after all its servers were back](bug-full-cluster-stays-at-two-copies.md) | fixed | unmeasured; a repair may now take a server that only makes room beyond 90% |
+| H10 | [A drain moved a tablet that the same round had already moved](bug-a-drain-moved-a-tablet-twice.md) | fixed | none |
+| H11 | [A wide move deposed every coordinator](bug-a-wide-move-deposed-every-coordinator.md) | fixed | none |
+| H12 | [A wide move made a transaction that etcd refused](bug-a-wide-move-was-too-large-for-etcd.md) | fixed | such a move may write the map in parts, which takes a few more transactions; no format changes |
+| H13 | [The cleaner stalled the survivors of a crash](bug-the-cleaner-stalled-the-survivors-of-a-crash.md) | fixed | on a nearly full server, very large writes in every turn may outrun the cleaner and get `OOM` for a moment; not measured |
+| H14 | [Keys in the order of a scan stalled all three copies](bug-keys-in-scan-order-stalled-all-copies.md) | fixed | a slot with crowded keys searches a tree for each lookup, and merges bulk data more slowly; not measured |
+| H15 | [Expired keys kept a server full](bug-expired-keys-kept-a-server-full.md) | fixed | every 3 s, a slot with any expired record has the descriptors of all its segments read in the background; not measured |
+| H16 | [A server refused to start on the files of its clean stop](bug-a-clean-stop-did-not-load-again.md) | fixed | a shard rewrites its files when the server's files might no longer load, and a stop waits for that, at up to 200 MB/s for each shard |
+| H18 | [The descriptors of segments were neither counted nor freed](bug-descriptors-of-segments-were-never-freed.md) | fixed | a slot with very many tiny segments has its records copied once more in the background; not measured |
+| H19 | [Writes that had been given up filled the proxy's memory](bug-abandoned-writes-filled-the-proxys-memory.md) | fixed | none |
+| H20 | [Files grew without bound during a move](bug-files-grew-without-bound-during-a-move.md) | fixed | a filling shard sweeps faster than 25 MB/s if it logs faster; a shard whose stream is over three times its data sweeps up to 1 MiB in each turn, even when it is busy; the effect on latency is not measured |
+| H21 | [A long pipeline hung for ever](bug-a-long-pipeline-hung-for-ever.md) | fixed | a client that sends far faster than it reads is closed when the clients' memory is spent, where before it was slowed down |
+| H22 | [A proxy never found servers that came back with fewer threads](bug-a-proxy-never-found-servers-with-fewer-threads.md) | fixed | none |
+| H23 | [`gimbal recover` refused to go on after a server had failed in it](bug-recover-could-not-be-run-again.md) | fixed | none |
+| H24 | [A proxy stayed at a server's old address](bug-a-proxy-stayed-at-a-servers-old-address.md) | fixed | none |
+| H25 | [A server that nobody could dial was given slots](bug-an-unreachable-server-was-given-slots.md) | fixed | coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets |
+| H27 | [No server could connect to a distant coordinator](bug-a-distant-coordinator-was-never-reached.md) | fixed | after a long cut a server may take 0.6 s instead of 0.3 s to reach a coordinator again |
+| P3 | [The proxy held requests for 3 s](bug-the-proxy-held-requests-for-3-s.md) | fixed | a request that waits between 1.8 and 3 s now gets an error by default, where it got its result |
+| P4 | [The proxy's timeout began anew for what had waited to be parsed](bug-the-proxys-timeout-began-anew.md) | fixed | an `MGET` of many small values that takes longer than the timeout now has errors for its last keys, even without a fault |
+| P6 | [A full cluster refused deletions that came through the proxy or the library](bug-a-full-cluster-refused-deletions-through-the-proxy.md) | fixed | at a full server a deletion can take two round trips, and is then `UNCERTAIN` if its reply is lost, where it would have been repeated |
+| P7 | [A crowd that read large values shut another client out of the proxy](bug-a-crowd-shut-a-client-out-of-the-proxy.md) | fixed | through the proxy, a reply of over 64 KiB or a costly command takes one more round trip, and there is a second connection to each server; `CLIENT CAPA` has a new word |
+| P8 | [Hoarders of watched keys got an innocent client closed](bug-hoarders-got-an-innocent-client-closed.md) | fixed | none |
+| P10 | [Reads of large values were refused in a move without a fault](bug-late-priority-pulls-are-thrown-away.md) | fixed | fewer bulk pulls are in flight while records are larger than the pulls; unmeasured |
+| P11 | [Servers that had long gone delayed a client's failover](bug-retired-servers-delayed-a-failover.md) | fixed | none |
+| P12 | [A restarted server redirected clients to itself](bug-a-restarted-server-redirected-to-itself.md) | fixed | none |
+| P13 | [A stopping proxy reset connections with replies unsent](bug-a-stopping-proxy-reset-its-connections.md) | fixed | a proxy whose clients are connected takes at least 100 ms to stop |
+| P14 | [The proxy hid CLUSTERDOWN](bug-the-proxy-hid-clusterdown.md) | fixed | a write to a lost slot that is on its way at the timeout is `UNCERTAIN` rather than `TRYAGAIN` |
+| P15 | [The balancer kept seating a limping server](bug-a-limping-server-was-seated-again.md) | fixed | copies share a zone for as long as the only server of another limps |
+| P16 | [A scan was refused beside another client's large write](bug-a-scan-was-refused-beside-a-large-write.md) | fixed | none |
+| P17 | [A backup failed during a capped move](bug-a-backup-failed-during-a-capped-move.md) | fixed | a backup or a flush waits for as long as an owner is filling a slot, with no limit |
+| P18 | [`gimbal shutdown` reported a loss while a server was still saving](bug-shutdown-reported-a-loss-that-was-none.md) | fixed | none |
+| P19 | [SIGHUP adopted an expired certificate](bug-a-reload-adopted-an-expired-certificate.md) | fixed | a process does not start with a certificate that has expired or is not valid yet |
+| P20 | [A legal token or address locked the operator out](bug-legal-credentials-locked-the-operator-out.md) | fixed | none |
+| P21 | [A returning server was recalled across a cut link](bug-recalled-across-a-cut-link.md) | fixed | members also ping a former member that has returned |
+| P23 | [Servers without the command `ONCE` refused the library's writes](bug-older-servers-refused-the-librarys-writes.md) | fixed | at such a server these writes take two round trips, and one whose reply is lost is `kUncertain` |
+| P24 | [A name that did not resolve stalled failovers and commands](bug-a-silent-name-stalled-http-calls.md) | fixed | a name that has moved costs one more failed call |
+| P25 | [Capped moves starved a drain](bug-capped-moves-starved-a-drain.md) | fixed | a shard may take part in two of the balancer's copies beside any number of capped moves; the effect on latency is unmeasured |
+|  | [A fill that never heard its size took the room to serve](bug-a-fill-never-heard-its-size.md) | fixed | none |
+|  | [A leaver whose disk had failed kept the last copy to itself](bug-a-leaver-with-a-failed-disk-gave-nothing.md) | fixed | none |
+|  | [One lost priority pull doubled the wait for the next donor too](bug-a-lost-pull-slowed-the-next-donor.md) | fixed | a slow link takes one more timeout before the wait grows |
+|  | [A move across a link that was known to be broken paused its slots](bug-a-move-across-a-known-cut-paused.md) | fixed | none |
+|  | [One part of a move waited for another, which waited for its memory](bug-a-move-waited-for-its-own-memory.md) | fixed | in a move that lacks memory, clients may have to load the map more than once |
+|  | [A move could be confirmed before its record was in etcd](bug-a-move-was-confirmed-before-its-record-was-written.md) | fixed | A decision with more notes than one transaction takes is confirmed a transaction or more later. |
+|  | [A new copy could be loaded with a commit point and no epoch](bug-a-new-copy-was-saved-without-an-epoch.md) | fixed | none |
+|  | [A repeat behind a pipeline outlived the proxy's pause](bug-a-repeat-behind-a-pipeline-outlived-a-pause.md) | fixed | after a pause of over 8 s, a connection's own `ONCE` writes get `UNCERTAIN` until it has caught up, which takes at least a second or two |
+|  | [A replaced owner that was full answered `OOM` to the repeat of an applied write](bug-a-replaced-owner-refused-a-repeat.md) | fixed | a full owner that cannot reach a backup holds writes and says `TRYAGAIN`, where it said `OOM` at once |
+|  | [A full member that returned asked for the room to hold each slot twice](bug-a-returning-member-asked-for-twice-the-room.md) | fixed | none |
+|  | [A server without a map said OK to FLUSHALL, and gave an empty scan](bug-a-server-without-a-map-said-ok-to-flushall.md) | fixed | the three commands get `TRYAGAIN` before `gimbal init`, as requests for keys do |
+|  | [After 5 s without a write, `WATCH` through the proxy failed for good](bug-a-stamp-was-held-to-an-old-deadline.md) | fixed | a `WATCH` or `Stamp()` on a connection that has been quiet for 25 s takes one more round trip, as a write does |
+|  | [The story of making room for a repair missed its mark on seed 22](bug-a-story-missed-its-mark.md) | fixed | none |
+|  | [A scan or `FLUSHALL` of every primary missed slots across a rolling restart](bug-a-sweep-missed-slots-across-a-restart.md) | fixed | a server that started without slots, a new one too, fails one sweep in its first ten minutes, and one on each older connection |
+|  | [A real loss answered `TRYAGAIN` after a server with nothing useful came back](bug-a-useless-holder-hid-a-loss.md) | fixed | one priority pull for each lost slot and live holder, whenever a holder returns |
+|  | [A worn epoch was not renewed during a move](bug-a-worn-epoch-waited-for-a-move.md) | fixed | none |
+|  | [In a move, a read of very many absent keys never ended on a slow server](bug-absent-keys-aged-out-during-a-read.md) | fixed | absent keys stay in their cache until it is full, or 3 s after the last was added |
+|  | [The incomplete target of an earlier move counted as a copy](bug-an-incomplete-donor-counted-as-a-copy.md) | fixed | If it is the incomplete donor that is lost, one copy too many is called missing until the move ends. |
+|  | [The commits of many tablets were applied in one turn](bug-commits-were-applied-with-no-budget.md) | fixed | after 2 MiB of commits, a shard's other tablets wait for the next turn |
+|  | [etcd's history was no longer compacted after etcd had been emptied](bug-compaction-stopped-after-etcd-was-emptied.md) | fixed | none |
+|  | [A move's donors kept acknowledged writes off their disks](bug-donors-kept-their-last-writes-off-their-disks.md) | fixed | an earlier member looks once at each slot of a tablet that it has left, which was not measured |
+|  | [Idle backups never forgot their `ONCE` outcomes](bug-idle-backups-kept-outcomes-for-good.md) | fixed | none |
+|  | [A slow import made keys live longer than in Redis](bug-import-made-keys-live-longer.md) | fixed | none |
+|  | [`INFO` said that no key expires](bug-info-said-that-no-key-expires.md) | fixed | a few instructions for each write, which were not measured |
+|  | [A trickle of late answers hid a broken link](bug-late-answers-hid-a-broken-link.md) | fixed | a link whose round trip exceeds 400 ms stays silent once it has been called so |
+|  | [Servers that were full of loaded copies seemed to have no room, and repairs never ended](bug-loaded-copies-looked-like-no-room.md) | fixed | a server with loaded copies lists their sizes in its reports |
+|  | [The tests installed npm packages without a lock file](bug-npm-packages-were-not-locked.md) | fixed | none |
+|  | [A restore after a loss kept values that were older than the backup](bug-restore-kept-values-older-than-the-backup.md) | fixed | `SLOTLOAD` has a third mode, which servers of format 3 refuse with a syntax error |
+|  | [Short timeouts kept a stale map](bug-short-timeouts-kept-a-stale-map.md) | fixed | a client whose writes time out asks for the map up to 50 times a second, as one whose writes are late already did |
+|  | [`gimbal shutdown` exited with 0 while the only copies were out of reach](bug-shutdown-said-ok-with-the-only-copies-out-of-reach.md) | fixed | a cluster with unavailable slots stops only with `--force` |
+|  | [`SLOTLOAD` stored a hash that had a field twice](bug-slotload-stored-a-hash-with-a-field-twice.md) | fixed | a restore or an import reads the fields of each hash once more, which was not measured |
+|  | [Strangers could take all of a coordinator's descriptors](bug-strangers-took-a-coordinators-descriptors.md) | fixed | none |
+|  | [The balancer handed the same slots back and forth at a light load](bug-the-balancer-swung-at-a-light-load.md) | fixed | at a light load, slots may stay uneven where evening them would give a shard 150 requests a second |
+|  | [The client's clock stopped while its machine was suspended](bug-the-clients-clock-stopped-in-a-suspension.md) | fixed | none |
+|  | [Three tests had races of their own](bug-three-tests-had-races.md) | fixed | none |

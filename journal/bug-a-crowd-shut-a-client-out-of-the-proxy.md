@@ -2,6 +2,7 @@
 
 - Row: P7
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: through the proxy, a reply of over 64 KiB or a costly command takes one more round trip, and there is a second connection to each server; `CLIENT CAPA` has a new word
 
 A hundred clients that pipelined reads of 1 MiB made another client's short requests fail, and `test_every_command_at_its_largest_harms_nobody_else` in `tests/test_proxy.py` failed now and then.

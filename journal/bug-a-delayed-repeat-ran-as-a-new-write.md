@@ -2,6 +2,7 @@
 
 - Row: L4
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: one more command on a connection about twice a second while it writes; one more round trip for a write on a connection that has carried none for 25 s; a new command, `GIMBAL DEADLINE`
 
 A proxy or a server was paused for more than 75 s while an attempt at a write lay in a buffer or a socket. When the attempt arrived, the

@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the work of 67cd2af, which did not land
 - Cost: none
 
 Seed 1849 of `swarm-sigterm-memory` showed writes that got `OOM` during a repair. A shard's fills shared one counter to choose whom to ask for a size, so one

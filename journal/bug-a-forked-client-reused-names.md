@@ -2,6 +2,7 @@
 
 - Row: L16
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: a child waits 50 ms before it reconnects to servers that its parent had connections to
 
 A `Client` that was made before a `fork()` had one client id and one counter in both processes. The second write under each name got the

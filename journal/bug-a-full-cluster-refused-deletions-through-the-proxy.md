@@ -2,6 +2,7 @@
 
 - Row: P6
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: at a full server a deletion can take two round trips, and is then `UNCERTAIN` if its reply is lost, where it would have been repeated
 
 The library names every write, and the record of a deletion's outcome is larger than a small key with its value. Once a tablet's overdraft

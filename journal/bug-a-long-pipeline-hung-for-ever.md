@@ -2,6 +2,7 @@
 
 - Row: H21
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: a client that sends far faster than it reads is closed when the clients' memory is spent, where before it was slowed down
 
 A client that sends its whole pipeline before it reads, as redis-py does, hung if that was over about 40 MB. The server set 32 MiB of it aside and then stopped reading, so each side waited for the other. The proxy did the same.

@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the work of 67cd2af, which did not land
 - Cost: a slow link takes one more timeout before the wait grows
 
 All donors share one timeout for priority pulls, and each loss doubled it. Three losses at three donors held a read for 350 ms.

@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the work of 67cd2af, which did not land
 - Cost: none
 
 The target could not seal the source, and had to wait for its promises to run out: writes stalled for 420 ms in the simulator.

@@ -2,6 +2,7 @@
 
 - Row: L3
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: the map records each recovery (a field added in format 4); a tablet cannot be moved until its first owner after the loss has a complete copy
 
 While `gimbal accept-loss` or `recover` was still copying, a tablet's three members were cut off just as a move to three other servers began. The target

@@ -2,6 +2,7 @@
 
 - Row: L8
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: a move, drain or repair does not end while the disks of all three members hang or fail; a long fill can raise a disk alarm
 
 The disks of a move's new members paused for 2 s. The donors dropped their copies at once, and a power cut some seconds later, with no alarm anywhere, lost old keys.

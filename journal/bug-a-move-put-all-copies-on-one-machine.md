@@ -2,6 +2,7 @@
 
 - Row: L2
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: Such a move is refused.
 
 With four servers on one machine and one on each of two others, `gimbal move --new-backups` chose the three servers that had no copy, which were all on the first machine, and exited with 0.

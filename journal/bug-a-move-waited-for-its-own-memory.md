@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the work of 67cd2af, which did not land
 - Cost: in a move that lacks memory, clients may have to load the map more than once
 
 Seed 15627 of `swarm-sigterm-memory` showed it at 3e19b13. The tablets of a move pass to the target together. One was complete and was held back for another

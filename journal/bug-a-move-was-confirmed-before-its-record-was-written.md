@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: A decision with more notes than one transaction takes is confirmed a transaction or more later.
 
 This was suspected from reading, and a test reproduced it. `Draft::TakeBatch` leaves the notes that do not fit for the next batch, but it gave all the waiters to the first. An operator could so be told the id of

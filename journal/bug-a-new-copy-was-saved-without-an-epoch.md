@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the work of 67cd2af, which did not land
 - Cost: none
 
 A copy's start and its epoch are two items on disk. A power cut between them left an empty copy whose commit point was from a later epoch than its own,

@@ -2,6 +2,7 @@
 
 - Row: L11
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: none
 
 After etcd was emptied and one owner crashed, the documented way back lost that owner's last writes, although both backups had stopped cleanly.

@@ -2,6 +2,7 @@
 
 - Row: W13
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: format 4 adds the former number to a map's update; servers of format 3 must be restarted once more if a newer coordinator rebuilds the map
 
 A backup that ran across `gimbal recover` on an emptied etcd exited with 0 and lacked keys. With a slot of over half of `--memory`, that recovery never ended.

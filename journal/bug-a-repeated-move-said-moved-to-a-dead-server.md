@@ -2,6 +2,7 @@
 
 - Row: W11
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: none
 
 A slow move was repeated with a higher `--max-rate`, and its target then crashed. The first `gimbal move` printed "Moved" and exited with 0.

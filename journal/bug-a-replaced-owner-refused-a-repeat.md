@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the simulator, with the judge's new rule for refused repeats
 - Cost: a full owner that cannot reach a backup holds writes and says `TRYAGAIN`, where it said `OOM` at once
 
 The judge's new rule for refused repeats found it, in seed 87 of `swarm-memory` at 4975499. The new owner had applied a `DELV ... ONCE`. Its repeat went by an old

@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the work of 67cd2af, which did not land
 - Cost: none
 
 Seed 9393 of `swarm-sigterm-memory` showed it at 3e19b13. The member was sent only the changes, but each sweep was admitted as if it brought the whole slot.

@@ -2,6 +2,7 @@
 
 - Row: W7
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: a scan fails with `ERR` if a slot ahead of it leaves its node; cursors grow from 46 to 53 bits
 
 After a server stood still for 1 s, a scan of every primary listed 16,509 of 20,000 keys and ended without an error. The server had

@@ -2,6 +2,7 @@
 
 - Row: W2
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: if the first owner after a loss leaves the tablet before it has passed a slot on, the command must be run again; pulls have one more field
 
 A lost member woke while the tablet was being refilled. The owner had given some slots up, the backups filled those from the server that woke, and the tablet settled with different copies.

@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: the three commands get `TRYAGAIN` before `gimbal init`, as requests for keys do
 
 A server that had not heard from a coordinator yet found no slots of its own in its empty map. So it answered `OK` to `FLUSHALL`, an

@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: none
 
 `other-copies-make-room-for-a-repair` failed on one seed of 25, though the cluster healed. It filled the servers to 75% on average, and on that seed one

@@ -2,6 +2,7 @@
 
 - Row: W4
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: a new member of a tablet, or a server that has been restarted or paused, keeps outcomes for up to 75 s longer
 
 A backup's wall clock was two minutes ahead for 5 s. It erased every outcome, and when it later became the owner, a repeat after 6 s was

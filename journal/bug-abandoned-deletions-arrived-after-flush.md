@@ -2,6 +2,7 @@
 
 - Row: L17
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: when a connection fails with writes unanswered, `flush`, `restore` and `import` wait until about 5 s after they sent them
 
 After a cut of 7 s, `gimbal flush` closed a silent connection, repeated its commands on a new one and exited with 0. The kernel went on

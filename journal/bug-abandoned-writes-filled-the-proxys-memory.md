@@ -2,6 +2,7 @@
 
 - Row: H19
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: none
 
 While its link to one server was slow, the proxy grew to three times `--memory`. The library ended each late write, but its bytes stayed in the connection's output, and new writes were added behind them.

@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the work of 67cd2af, which did not land
 - Cost: absent keys stay in their cache until it is full, or 3 s after the last was added
 
 A filling server remembers which keys its donors called absent, and dropped those answers every 1.5 s. A read that took longer to collect them lost the first ones

@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: If it is the incomplete donor that is lost, one copy too many is called missing until the move ends.
 
 This was suspected from reading, and a test reproduced it. When a second move takes a range from a target that is still filling, that target stays as a donor. `CopiesMissing` counted every live donor of a move as

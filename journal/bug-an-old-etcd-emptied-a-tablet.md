@@ -2,6 +2,7 @@
 
 - Row: L12
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: format 4 adds the skipped versions to a map's update, at most 4 KiB in a snapshot; a map's version jumps by millions in each term
 
 After etcd was put back from before a move, new servers joined first. When the move's source came back it was seated as an heir, its tablet

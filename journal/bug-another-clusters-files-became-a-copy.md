@@ -2,6 +2,7 @@
 
 - Row: L13
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: none
 
 A server joined with the files of another cluster, and was recruited and replaced before it had seen a map. Its first map so named it as a donor.

@@ -2,6 +2,7 @@
 
 - Row: W1
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: after an accepted loss the backups copy the whole tablet from the owner, even slots that they had; `Install` has two more fields
 
 A move lost its three donors, and the loss was accepted. The owner skipped the gap, but each backup kept the records that it had already pulled from the lost donors.

@@ -2,6 +2,7 @@
 
 - Row: L18
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: a backup that is killed leaves a file which the next backup no longer overwrites
 
 Two backups to one name that overlapped replaced a good file with a mixture that could not be restored, and one of them exited

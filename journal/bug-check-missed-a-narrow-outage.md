@@ -2,6 +2,7 @@
 
 - Row: W23
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: during an outage a recorder sends up to 640 more requests a second
 
 128 slots refused everything for 10 s, and the check reported an outage of 45 ms. It followed ranges of 256 slots, and a success anywhere in one

@@ -2,6 +2,7 @@
 
 - Row: W21
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: recordings have a new format, and older ones are refused
 
 Three quarters of a file that showed 611 losses passed the check. The last reading, which shows losses, is at the end of a recording, and only a

@@ -2,6 +2,7 @@
 
 - Row: W22
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: a run with more faults than the 2 s are promised for now needs `--allow-outages`
 
 A store that took one write and answered `ERR` to all others got "available kept" and exit 0. Availability was judged only with

@@ -2,6 +2,7 @@
 
 - Row: W20
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: none
 
 With one tablet lost and `--allow-clusterdown`, the check missed hundreds of lost keys in the sound tablets, and exited with 0.

@@ -2,6 +2,7 @@
 
 - Row: L14
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: after a stop with over 256 MiB pending in one shard, a rollback to 3e19b13 takes the stop for a crash
 
 With a server and the coordinator down, large writes stayed pending in hundreds of tablets. The others stopped cleanly, and at the next start called

@@ -2,6 +2,7 @@
 
 - Row: W19
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: A client that insists on `cluster_state:ok` does not connect while no slot serves.
 
 With two servers left every tablet was unavailable, but `CLUSTER INFO` said `cluster_state:ok` and counted most slots as ok. It called a tablet ok if its owner was live.

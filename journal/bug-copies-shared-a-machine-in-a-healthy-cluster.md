@@ -2,6 +2,7 @@
 
 - Row: L1
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: While copies share a machine no server is ready, so a rolling restart waits; parting copies data with the balancer off too; a new note in etcd, `forced-drains`.
 
 With several servers to a machine, a crash, a drain or a reboot left two copies of a tablet on one machine. `gimbal status` said `healthy` and every `/readyz` said 200, and

@@ -2,6 +2,7 @@
 
 - Row: W8
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: a server's own `DBSIZE` waits, and then answers `TRYAGAIN`, for as long as one of the slots that it owns is filling
 
 With no fault and no write, `DBSIZE` gave 476 for 20,000 keys while a move filled the new owner, at the servers and through the proxy.

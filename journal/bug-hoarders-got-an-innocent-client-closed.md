@@ -2,6 +2,7 @@
 
 - Row: P8
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: none
 
 When connections hold too much memory, the server closes those that hold much and have made no progress for longest. A crowd that sent costly requests kept an ordinary large request waiting in the run queue,

@@ -2,6 +2,7 @@
 
 - Row: W14
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: the source's user must be allowed `CLUSTER NODES` on a cluster, and `INFO` or `SELECT`
 
 `gimbal import --redis` exited with 0 without the keys that a Redis Cluster had already migrated to a node with no slots, and

@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the work of 67cd2af, which did not land
 - Cost: a link whose round trip exceeds 400 ms stays silent once it has been called so
 
 A link with a full queue delivers a few old answers to pings. Each ended the peer's silence, though it was too old to renew a promise. So no link was called

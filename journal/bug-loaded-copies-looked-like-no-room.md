@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the work of 67cd2af, which did not land
 - Cost: a server with loaded copies lists their sizes in its reports
 
 Seed 12218 of `swarm-sigterm-memory` showed it at 3e19b13. Two restarted servers kept the copies that they had loaded, since their tablets had only one

@@ -2,6 +2,7 @@
 
 - Row: L7
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: `local down` can now fail and leave the cluster running; it has a `--force` for that
 
 The command forced the shutdown, ignored its outcome, sent each server two signals and exited with 0. With a full disk no key came back.

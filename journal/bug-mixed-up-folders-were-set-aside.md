@@ -2,6 +2,7 @@
 
 - Row: L19
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: a server no longer starts on a folder that was written under another name
 
 Three servers ran on each other's folders for a few seconds after a shutdown. Each moved the files that it found to `set-aside/`, where

@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: none
 
 The three client libraries had fixed versions, but the packages that they need did not, so a new release of one could fail a run on unchanged

@@ -2,6 +2,7 @@
 
 - Row: P23
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: at such a server these writes take two round trips, and one whose reply is lost is `kUncertain`
 
 After a rollback to servers of 2cf2ea0, every write but `Set` and `Delete` was refused with `unknown command 'ONCE'`.

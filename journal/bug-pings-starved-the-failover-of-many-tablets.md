@@ -2,6 +2,7 @@
 
 - Row: H1
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: the pager's threads compete with the shards as batch threads, whose effect on latency is not measured; a server logs at most 256 tablets for each map
 
 `test_two_crashes_in_the_largest_map_are_survived_within_2_s` failed on a busy machine, and with a fifth of a CPU for each survivor the failover did not end at all. There were three causes.

@@ -2,6 +2,7 @@
 
 - Row: P21
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: members also ping a former member that has returned
 
 Seed 3003144 of `swarm-sigterm` showed a second outage at 3e19b13. While a member is away it may share no tablet with the others, so nothing tested its links

@@ -2,6 +2,7 @@
 
 - Row: L9
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: none
 
 A backup caught up after a pause, the power went a second later, and its disk was the only current one. `gimbal recover` then lost the keys that had been

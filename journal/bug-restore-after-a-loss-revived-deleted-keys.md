@@ -2,6 +2,7 @@
 
 - Row: W15
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: none
 
 The documents said to run `gimbal restore --keep-existing` after `gimbal accept-loss`. That brought back every key that had been deleted

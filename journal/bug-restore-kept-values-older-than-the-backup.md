@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: `SLOTLOAD` has a third mode, which servers of format 3 refuse with a syntax error
 
 `gimbal accept-loss` goes on with the best copy that is left, which may be on a disk that is older than the latest backup. The

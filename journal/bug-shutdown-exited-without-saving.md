@@ -2,6 +2,7 @@
 
 - Row: L6
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: a new message, `StopAnyway`; a server that cannot save now stays until its disk works, it is replaced, or it is forced
 
 If the disks filled just before `gimbal shutdown`, every server gave up after three failed writes and exited with 0. Acknowledged writes were gone,

@@ -2,6 +2,7 @@
 
 - Row: W12
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: none
 
 A server crashed while it was saving, and was restarted at once, as systemd does. The command left it out and said that the coordinators could be stopped.

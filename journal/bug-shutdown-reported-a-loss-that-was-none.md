@@ -2,6 +2,7 @@
 
 - Row: P18
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: none
 
 If one shard needed a second more than the others, the command failed and returned before it was safe to switch off.

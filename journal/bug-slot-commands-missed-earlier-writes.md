@@ -2,6 +2,7 @@
 
 - Row: W9
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: `SLOTDUMP` and `SLOTFLUSH` are refused in `MULTI` and `TRANSACT`, and `SLOTCOUNT` in `TRANSACT` too
 
 `SET` and `SLOTFLUSH` in one transaction reported the end of the slot and left the key. A pipelined `SET` and `SLOTCOUNT` counted 0.

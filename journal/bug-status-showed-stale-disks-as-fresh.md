@@ -2,6 +2,7 @@
 
 - Row: W16
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: a shard shows one time, its oldest slot's, so its other slots may be newer than it says
 
 The operator's only safeguard before `gimbal recover` is the time at which each disk was last written. Disks that had been nearly full for 15 s showed the time of the cut.

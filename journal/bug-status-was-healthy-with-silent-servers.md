@@ -2,6 +2,7 @@
 
 - Row: W10
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: On a healthy cluster `gimbal status` asks twice or more, and takes at least one report interval, 100 ms, longer.
 
 With ten of twelve servers silent, `gimbal status` said `healthy` for 30 s. With one silent it did so until the verdict, and a third kill on its word once lost tablets.

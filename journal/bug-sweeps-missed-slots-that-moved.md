@@ -2,6 +2,7 @@
 
 - Row: W18
 - State: partly fixed
+- Found by: the outside review of 3e19b13
 - Cost: for ten minutes after some moves and faults, each node that lost slots fails one sweep, and one on each older connection; `Seal` has two more flags
 
 Every primary said `OK` to `FLUSHALL`, and a slot that had moved meanwhile kept its keys. A scan missed such a slot in the same way. A stock

@@ -2,6 +2,7 @@
 
 - Row: W6
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: while a tablet has no live member, every node's own `SCAN`, `DBSIZE` and `FLUSHALL` fail
 
 While a tablet's three members were away, `FLUSHALL` got `OK` from every primary, and the tablet's keys came back later. `SCAN` ended

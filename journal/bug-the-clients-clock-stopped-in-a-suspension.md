@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: none
 
 The review suspected this from reading. The client's reactor used `CLOCK_MONOTONIC`, which stands still in a suspension. A machine that slept

@@ -2,6 +2,7 @@
 
 - Row: W3
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: a write with the caller's own `ONCE` is tried for at most 8 s, whatever the timeout; for a second after a proxy has been paused for over 8 s, such writes get `UNCERTAIN`
 
 A user repeated `ONCE 7 1 0 INCR n` after 55 s, through a proxy with a timeout of 40 s that could not reach the owner for a while. The

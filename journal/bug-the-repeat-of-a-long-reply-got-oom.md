@@ -2,6 +2,7 @@
 
 - Row: W5
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: such a repeat may take 16 MiB for its reply at a full server, where other replies get 8
 
 A `ONCE` request with a reply of 9 MiB was applied. When the server was fuller, its repeat got `OOM`, which says that it was not applied. The

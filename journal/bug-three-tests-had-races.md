@@ -2,6 +2,7 @@
 
 - Row: none
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: none
 
 `test_an_idle_range_passes_ownership_first_and_says_why` waited for two quiet seconds in `/v1/latency`. That list lacks the current second, so the quiet seconds before the test's load could satisfy it at once,

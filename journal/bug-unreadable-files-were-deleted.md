@@ -2,6 +2,7 @@
 
 - Row: L5
 - State: fixed
+- Found by: the outside review of 3e19b13
 - Cost: a server with one unreadable file no longer starts by itself
 
 After a shutdown the files were given wrong permissions, as after a copy. The servers started with an alarm and no data, and their first
