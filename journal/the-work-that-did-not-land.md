@@ -21,7 +21,7 @@ The next commit, cabdf9f, restores 3e19b13. We then read that work for the bugs 
 | A full server closed an innocent client. | [fixed](bug-hoarders-got-an-innocent-client-closed.md) |
 | `INFO` said that no key expires. | [fixed](bug-info-said-that-no-key-expires.md) |
 | `SLOTLOAD` stored a hash with a field twice. | [fixed](bug-slotload-stored-a-hash-with-a-field-twice.md) |
-| A client that is polled seldom never connected to a name. | fixed in `Remote::Connect` |
+| A client that is polled seldom never connected to a name. | [fixed](bug-a-client-that-polled-seldom-never-connected.md) |
 | Operators' moves starved a drain. | fixed, as row P25 of [the index](README.md#bugs) |
 | Three tests had races. | [fixed](bug-three-tests-had-races.md) |
 | Entries filled a slow link, and pings waited behind them. | Its send window was not brought over, since the failover of 11 s came with it. [This is open](bug-legal-requests-made-a-link-look-broken.md). |
@@ -35,9 +35,9 @@ The next commit, cabdf9f, restores 3e19b13. We then read that work for the bugs 
 | A full cluster refused deletions through the proxy. | [Fixed](bug-a-full-cluster-refused-deletions-through-the-proxy.md). |
 | A server that joined just after `gimbal shutdown` kept running. | [The command now fails](bug-shutdown-forgot-a-server-that-crashed.md) if one starts while it runs. |
 | At full size, a backup served a key 65 ms after its expiry. | The machines' clocks differed by about 80 ms, and expiry is as exact as they are. It is no bug. |
-| At full size, stolen CPU time gave 118 verdicts of limping in 22 minutes, and eight servers were replaced. That filled the spare, held up a drain and overtook a move. | Not reproduced on one machine, and not fixed. |
-| At full size, Gimbal's client sent nearly every read twice when its own machine lacked CPU time. | Not reproduced, and not fixed. |
-| Between machines, some shards' windows stayed at 4 KB beside others of megabytes, so a move was slow. | Not reproduced. A repair now has a floor under its rate (H6). |
+| At full size, stolen CPU time gave 118 verdicts of limping in 22 minutes, and eight servers were replaced. That filled the spare, held up a drain and overtook a move. | We have not tried to reproduce it on one machine, and it is not fixed. |
+| At full size, Gimbal's client sent nearly every read twice when its own machine lacked CPU time. | The same. |
+| Between machines, some shards' windows stayed at 4 KB beside others of megabytes, so a move was slow. | We have not tried to reproduce it. A repair now has a floor under its rate (H6). |
 | Lettuce cannot read from replicas, and ruby-redis gets `MOVED` on an idle cluster. | Its remedies were a new form of `CLUSTER NODES` and a new flag, and were not brought over. No answer is wrong. |
 | A full server of 256M or 512M takes 1.32 or 1.14 times its `--memory`. | Not fixed; [sizing.md](../docs/sizing.md) and `--help` say to allow for more under 2G. |
 
