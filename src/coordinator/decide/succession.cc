@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
+#include <string_view>
 #include <tuple>
 
 #include "coordinator/decide/diagnosis.h"
@@ -21,8 +23,20 @@ Nodes WhereItWas(const Context& context, const Tablet& tablet) {
   return WithHolders(context, {}, holders);
 }
 
+// On how many machines, up to three, the copies could be once others have joined these survivors.
+size_t MachinesWithin(const Context& context, const Tablet& tablet, const Nodes& survivors) {
+  std::set<std::string_view> hosts;
+  for (const NodeId node : survivors) hosts.insert(context.Server(node.server).host);
+  for (const auto& [id, server] : context.map().servers()) {
+    if (hosts.size() >= kCopies) break;
+    if (context.IsWilling(id) && !NodeOn(tablet.members, id)) hosts.insert(server.host);
+  }
+  return hosts.size();
+}
+
 // Every set of live members that could stay together. The largest need the least copying; then, of
-// a broken link's two ends, the one with more broken links goes.
+// a broken link's two ends, the one with more broken links goes; and last, the one whose machine
+// has another server to take its place.
 std::vector<Nodes> SurvivorsByPreference(const Context& context, const Tablet& tablet) {
   const Nodes live = context.Live(tablet.members);
   if (live.empty()) return {Nodes()};
@@ -39,7 +53,8 @@ std::vector<Nodes> SurvivorsByPreference(const Context& context, const Tablet& t
     for (const NodeId node : set) broken += context.detector.CountBroken(node.server);
     const bool ends_recovery = tablet.NeedsItsDecider() && !Includes(set, tablet.recovery->decider);
     return std::tuple(ends_recovery, kCopies - set.size(), broken,
-                      kCopies - CountComplete(tablet, set));
+                      kCopies - CountComplete(tablet, set),
+                      kCopies - MachinesWithin(context, tablet, set));
   });
   return sets;
 }

@@ -65,6 +65,13 @@ TEST_F(Machines, ARebootedOneIsMissedAndGetsItsCopiesBackWithTheBalancerOff) {
   EXPECT_TRUE(Healthy());
 }
 
+TEST_F(Machines, ABrokenLinkCostsNoMachineIfEitherEndHasANeighbour) {
+  FormOn("aabbc");
+  Cut("s1", "s5");
+  Run(10s);
+  EXPECT_EQ(SlotsSharing(), 0);
+}
+
 TEST_F(Machines, CopiesAreNotApartUntilTheNewOneIsComplete) {
   FormOn("aabb");
   AddServer("s5").fills = false;
