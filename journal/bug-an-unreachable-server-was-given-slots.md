@@ -8,7 +8,7 @@
 A server whose `--host` did not resolve joined, since it dials everyone itself. The balancer gave it slots that no client could reach.
 
 The active coordinator now dials each server's address until it has got through once. A server that has not answered for 1.5 s is shown as `unreachable`, moves to it are refused, and the balancer and repairs pass it over.
-Older installations need not let coordinators reach servers, so nobody is blamed unless over two thirds of the dials get through.
+Older installations need not let coordinators reach servers, so nobody is blamed unless three servers have been reached, and over twice as many as have tablets and have not.
 
 The check does not take tablets away, so a server that gets some in its first 1.5 s, from `gimbal init` or a repair, keeps them until it is restarted with the right address. It also cannot tell what clients can reach.
 The tests are `Planning.AServerThatCannotBeDialledIsGivenNothingUntilItCan` and `test_a_server_that_announces_a_wrong_address_is_given_no_slots`.

@@ -1,9 +1,11 @@
 """Whatever clients make a server allocate counts against a limit, and those who hold it are closed."""
 
+import concurrent.futures
 import contextlib
 import itertools
 import re
 import socket
+import time
 from pathlib import Path
 
 import pytest
@@ -79,6 +81,20 @@ def test_a_pipeline_that_is_sent_whole_is_answered_if_it_fits_and_closed_if_not(
     with pytest.raises(ConnectionError):
         for _ in range(10_000):
             client.send("ECHO", word)
+
+
+@pytest.mark.parametrize("through", ["server", "proxy"])
+def test_a_client_that_reads_more_slowly_than_it_sends_is_slowed_and_not_closed(new_cluster, through):
+    cluster = new_cluster(servers=3, memory="512M", disks=False)
+    client = cluster.connect(cluster.add_proxy().name if through == "proxy" else "s1")
+    word = "v" * 100_000
+    request, count = encode("ECHO", word), 10_000
+    with concurrent.futures.ThreadPoolExecutor(1) as sender:
+        sent = sender.submit(lambda: [client.socket.sendall(request) for _ in range(count)])
+        for _ in range(count):
+            assert client.read() == word
+            time.sleep(0.0005)
+        sent.result()
 
 
 def test_an_idle_connection_does_not_keep_the_buffer_of_a_large_request(new_cluster):

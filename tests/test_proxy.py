@@ -119,6 +119,12 @@ def test_scan_dbsize_and_flushall_cover_the_cluster_while_slots_move(cluster, pr
         "OK", SLOTS + 1, "OK", "OK", 1]
 
 
+def test_a_deadline_that_has_passed_stops_only_writes(proxy):
+    proxy.call("GIMBAL", "DEADLINE", 1)
+    assert str(proxy.call("SET", "k", 1)).startswith("UNCERTAIN")
+    assert proxy.pipeline([("DBSIZE",), ("MULTI",), ("GET", "k"), ("EXEC",), ("WATCH", "k")]) == [0, "OK", "QUEUED", [None], "OK"]
+
+
 def test_a_late_key_is_a_tryagain_element_and_never_nil(new_cluster):
     cluster = new_cluster(servers=6, disks=False)
     stopped = members(cluster.tablet(0))

@@ -48,6 +48,16 @@ TEST_F(MapsTest, AWriteFindsTheSuccessorOfASilentOwnerWithoutALargeMap) {
   EXPECT_EQ(Set().version, 9);
 }
 
+TEST_F(MapsTest, ALargeReadLeavesAServerThatTheMapHasDropped) {
+  SetMembers({0});
+  Connect({.large_apart = true});
+  shards_[0].script = {"-LARGE\r\n", std::string(FakeShard::kHold)};
+  const bool accepted = client_->Get("k", Keep());
+  RunUntil([&] { return shards_[0].received.size() == 2; });
+  SetMembers({1});
+  EXPECT_EQ(Await(accepted).outcome, Outcome::kOk);
+}
+
 TEST_F(MapsTest, AWriteStaysWithAnOwnerThatAnswers) {
   ConnectToALargeMapThatStaysOld();
   shards_[0].script = {"-TRYAGAIN 1\r\n", ":5\r\n"};

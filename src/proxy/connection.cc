@@ -99,9 +99,17 @@ void Connection::Resume() {
   }
 }
 
-// Some clients send a whole pipeline before they read any reply, and would wait for the proxy while
-// it waits for them. Such a pipeline is set aside, within the clients' budget of memory.
-bool Connection::ShouldReadAhead() const { return stream_.Blocked(); }
+bool Connection::ShouldReadAhead() {
+  if (!stream_.Blocked()) return false;
+  const Instant now = services_.loop.Now();
+  if (read_ahead_.Allows(stream_, now)) return true;
+  services_.review_at = std::min(services_.review_at, now + ReadAhead::kReviewInterval);
+  return false;
+}
+
+void Connection::ReviewReadAhead() {
+  if (stream_.BytesAhead() > 0) AskForTurn();
+}
 
 bool Connection::FinishTurn(Instant now) {
   if (broken_ || !stream_.Flush() || !MayStay()) return false;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "io/net/read_ahead.h"
 #include "io/net/stream.h"
 #include "node/server/strangers.h"
 #include "proxy/session.h"
@@ -24,6 +25,8 @@ class Connection final : private Watcher, private Session::Link, private ClientM
     Strangers<Connection> strangers;
     // Those that need a call to FinishTurn(). Each is listed once.
     std::vector<Connection*> woken;
+    // When each needs a call to ReviewReadAhead().
+    Instant review_at = Instant::max();
   };
 
   Connection(Services& services, Socket socket, std::unique_ptr<TlsSession> tls);
@@ -36,6 +39,7 @@ class Connection final : private Watcher, private Session::Link, private ClientM
   bool FinishTurn(Instant now);
   // Whether its turn may have hundreds of kilobytes to copy.
   bool IsBulky() const;
+  void ReviewReadAhead();
   // It ends at its next turn.
   void TurnAway();
   // It takes no more requests, and ends when the client has the replies to those that it has read.
@@ -61,7 +65,7 @@ class Connection final : private Watcher, private Session::Link, private ClientM
   void DiscardInput();
   bool Lingers(Instant now);
   bool CanResume() const;
-  bool ShouldReadAhead() const;
+  bool ShouldReadAhead();
   bool MayStay();
   size_t FixedBytes() const;
   void Recount();
@@ -71,6 +75,7 @@ class Connection final : private Watcher, private Session::Link, private ClientM
   Stream stream_;
   std::unique_ptr<Session> session_;
   ClientMemory::Account account_;
+  ReadAhead read_ahead_;
   Strangers<Connection>::Place stranger_;
   // The client will send no more, but may still want its replies.
   bool input_ended_ = false;

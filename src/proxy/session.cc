@@ -189,7 +189,8 @@ Duration Session::RunLocally(const Command& command, Args args) {
     Answer(local_reply_);
   } else {
     // A command that leaves a procedure has found its arguments good, and needs the data.
-    RelayAlone(command.name == "watch" ? Form::kWatch : Form::kPlain, args);
+    RelayAlone(command.name == "watch" ? Form::kWatch : Form::kPlain, args,
+               client::KindOf(args[0]) == client::CommandKind::kFlush);
   }
   return run.work;
 }
@@ -197,7 +198,7 @@ Duration Session::RunLocally(const Command& command, Args args) {
 void Session::RelayOnKeys(const Route& route, Args args) {
   const Command& command = *route.command;
   if (command.in_multi != InMulti::kExecutes) {
-    if (!NamesItsKeys(command)) return RelayAlone(Form::kPlain, args);
+    if (!NamesItsKeys(command)) return RelayAlone(Form::kPlain, args, route.writes);
     RelayedRequest& request =
         Enqueue(IsMGet(args) ? Form::kMGet : Form::kPlain, args, !route.writes);
     AddKeys(command, args, request, order_);
@@ -205,6 +206,7 @@ void Session::RelayOnKeys(const Route& route, Args args) {
   }
   const ExecArguments exec = ExecArguments::Of(args);
   RelayedRequest& request = Enqueue(Form::kExec, args, /*is_read=*/false);
+  if (!route.writes) request.too_old_at = Instant::max();
   for (size_t i = 0; i < exec.watched.size(); i += 2) order_.Add(request, exec.watched[i]);
   ForEachQueued(exec.queued, [&](Args queued) {
     if (const Command* inner = FindCommand(queued[0])) {
@@ -216,9 +218,10 @@ void Session::RelayOnKeys(const Route& route, Args args) {
   Admit(request);
 }
 
-void Session::RelayAlone(Form form, Args args) {
+void Session::RelayAlone(Form form, Args args, bool writes) {
   last_runs_alone_ = true;
   RelayedRequest& request = Enqueue(form, args, /*is_read=*/false);
+  if (!writes) request.too_old_at = Instant::max();
   const client::CommandKind kind = client::KindOf(args[0]);
   request.is_sweep = kind == client::CommandKind::kCountKeys || kind == client::CommandKind::kFlush;
   Admit(request);

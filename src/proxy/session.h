@@ -125,7 +125,7 @@ class Session {
   Duration Dispatch(Args args);
   Duration RunLocally(const Command& command, Args args);
   void RelayOnKeys(const Route& route, Args args);
-  void RelayAlone(Form form, Args args);
+  void RelayAlone(Form form, Args args, bool writes);
   void ResendFirst();
   void BeginSpreading(Args mget);
   void Spread();

@@ -81,6 +81,10 @@ void Worker::Turn() {
 void Worker::FinishConnectionsTurns() {
   const Instant now = loop_.Now();
   while (Connection* stranger = services_.strangers.NextUnwelcome(now)) stranger->TurnAway();
+  if (now >= services_.review_at) {
+    services_.review_at = Instant::max();
+    for (const auto& connection : connections_) connection->ReviewReadAhead();
+  }
   finishing_.swap(services_.woken);
   ptrdiff_t put_off = 0;
   bool served_a_bulky_one = false;

@@ -91,10 +91,16 @@ class GimbalPolicy final : public RoutingPolicy {
 
   Remote* Choose(const Request& request, std::span<RouteMember> route, Instant now) override {
     if (!request.IsRead()) return OwnerUnlessAwaited(request, route);
-    if (request.is_large && AwaitsALiveServer(request, now)) return nullptr;
+    // A server that is cut off from the others still answers pings, but the map soon drops it.
+    const auto is_awaited = [&](const RouteMember& member) {
+      return request.Awaits(member.RemoteFor(request));
+    };
+    const bool starts_afresh = request.is_large && std::ranges::none_of(route, is_awaited);
+    if (request.is_large && !starts_afresh && AwaitsALiveServer(request, now)) return nullptr;
     const RouteMember* reader = BestReader(request, route, now);
     if (reader == nullptr) return nullptr;
     Remote* remote = reader->RemoteFor(request);
+    if (starts_afresh) return remote;
     // Leaving slow servers for a much quicker one adds no load in all, so it needs no credit.
     const Duration expected = Expected(*remote);
     const bool leaves = std::ranges::all_of(request.awaited, [&](Remote* asked) {

@@ -115,6 +115,23 @@ TEST_F(Planning, ACoordinatorThatCanDialFewServersBlamesNone) {
   EXPECT_THAT(admin().Status().servers, Each(Field(&ServerStatus::unreachable, false)));
 }
 
+TEST_F(Planning, SeveralNewServersWithWrongAddressesAreAllBlamed) {
+  Form(4);
+  AddServer("s5");
+  AddServer("s6");
+  Run(1s);
+  Dial({"s5", "s6"});
+  EXPECT_TRUE(StatusOf("s5").unreachable && StatusOf("s6").unreachable);
+}
+
+TEST_F(Planning, AServerThatALeaverNeedsIsNotBlamed) {
+  Form(4);
+  Dial({"s4"});
+  EXPECT_TRUE(StatusOf("s4").unreachable);
+  server("s1").leaving = true;
+  EXPECT_TRUE(RunUntil([&] { return StatusOf("s1").copies == 0; }));
+}
+
 TEST_F(Planning, AWornEpochIsRenewedInAMoveWhichGoesOn) {
   Form(4);
   Server& target = AddServer("new");

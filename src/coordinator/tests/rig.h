@@ -34,6 +34,7 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     bool starts = true;
     bool freeing = false;
     bool worn = false;
+    bool leaving = false;
     bool scanned = false;
     // Its pings take a hundred times as long as the others'. It takes `pings_` to show that.
     bool limps = false;

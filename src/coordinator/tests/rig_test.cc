@@ -147,6 +147,7 @@ void Rig::SendReports(Server& server) {
                                .cluster = server.map.cluster(),
                                .map_version = server.map.version(),
                                .freeing = server.freeing,
+                               .leaving = server.leaving,
                                .interval = now_ - std::exchange(server.reported_at, now_),
                                .scanned = server.scanned});
   uint64_t memory = 0;

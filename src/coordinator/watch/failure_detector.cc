@@ -42,6 +42,15 @@ std::optional<Duration> Track(std::optional<Instant>& since, bool is_so, Instant
   return is_so ? std::optional(now - *since) : std::nullopt;
 }
 
+size_t CountWithTablets(const ClusterMap& map, std::set<ServerId> servers) {
+  const size_t all = servers.size();
+  for (const Tablet& tablet : map.tablets()) {
+    if (servers.empty()) break;
+    for (const NodeId member : tablet.members) servers.erase(member.server);
+  }
+  return all - servers.size();
+}
+
 }  // namespace
 
 void FailureDetector::Take(NodeId from, const Report& report) {
@@ -282,10 +291,12 @@ void FailureDetector::ReviewAddresses(const ClusterMap& map) {
   size_t reached = 0;
   for (const auto& [id, got_through] : dialled_) {
     if (!map.IsLive(id)) continue;
-    if (got_through) ++reached;
+    if (got_through && map.FindServer(id)->state == ServerState::kUp) ++reached;
     if (!got_through && reports_.Hears(id)) failed.insert(id);
   }
-  if (reached <= 2 * failed.size()) failed.clear();
+  // A leaver needs three others. And if many of the servers that serve cannot be dialled, then a
+  // firewall is in the way.
+  if (reached < kCopies || reached <= 2 * CountWithTablets(map, failed)) failed.clear();
   for (const ServerId id : failed) {
     if (IsUnreachable(id)) continue;
     const ServerInfo& server = reports_.Find(id)->info;

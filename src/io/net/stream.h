@@ -65,6 +65,7 @@ class Stream {
 
   // Read and sent since it was opened. Input that is set aside counts only when it is read.
   uint64_t BytesMoved() const { return bytes_received_ + bytes_sent_; }
+  uint64_t BytesSent() const { return bytes_sent_; }
 
   // The capacity of its buffers, and what its TLS session holds beyond TlsSession::kIdleBytes.
   size_t MemoryBytes() const {

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/check.h"
+#include "io/net/read_ahead.h"
 #include "io/peer/handshake.h"
 
 namespace gimbal {
@@ -84,6 +85,10 @@ class ClientPort::Connection final : private Watcher,
     }
     Recount();
     AskForFlush();
+  }
+
+  void ReviewReadAhead() {
+    if (stream_.BytesAhead() > 0) AskForFlush();
   }
 
   bool resumed() const { return resumed_; }
@@ -170,10 +175,13 @@ class ClientPort::Connection final : private Watcher,
     input_.ended = !stream_.Read(consume, bytes_max);
   }
 
-  // Some clients send a whole pipeline before they read any reply, and would wait for us while we
-  // wait for them. It is set aside unparsed, which is cheaper than keeping its replies. Only the
-  // clients' budget of memory limits that, since that ends the connection instead of hanging it.
-  bool ShouldReadAhead() const { return stream_.Blocked() && !input_.ends_ahead; }
+  // Input is set aside unparsed, which is cheaper than keeping its replies.
+  bool ShouldReadAhead() {
+    if (!stream_.Blocked() || input_.ends_ahead) return false;
+    if (read_ahead_.Allows(stream_, port_.loop_.Now())) return true;
+    port_.review_at_ = std::min(port_.review_at_, port_.loop_.Now() + ReadAhead::kReviewInterval);
+    return false;
+  }
 
   size_t ReceiveOrGather(std::string_view input) {
     if (input.size() > kLoneRequestBytesMax || stream_.BytesAhead() > 0) return Receive(input);
@@ -259,6 +267,7 @@ class ClientPort::Connection final : private Watcher,
   // Since the last flush, a request that had to wait has been answered.
   bool resumed_ = false;
   Input input_;
+  ReadAhead read_ahead_;
   // It is among the port's `woken_` or `gathering_`.
   bool woken_ = false;
   // The poller has said so since the last flush.
@@ -312,6 +321,10 @@ void ClientPort::Warn(std::string_view text) {
 void ClientPort::Flush(bool gathers) {
   const Instant now = loop_.Now();
   while (Connection* stranger = strangers_.NextUnwelcome(now)) stranger->TurnAway();
+  if (now >= review_at_) {
+    review_at_ = Instant::max();
+    for (const auto& connection : connections_) connection->ReviewReadAhead();
+  }
   FlushWoken(gathers, now);
   if (shard_.client_memory().Reclaim(now) > 0) FlushWoken(/*gathers=*/false, now);
 }

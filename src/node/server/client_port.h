@@ -65,6 +65,8 @@ class ClientPort {
   std::vector<Connection*> resumable_;
   Strangers<Connection> strangers_;
   Instant next_warning_at_;
+  // Of the connections that have been refused to read ahead.
+  Instant review_at_ = Instant::max();
   absl::flat_hash_set<std::unique_ptr<Connection>> connections_;
   Acceptor primary_;
   Acceptor backup_;

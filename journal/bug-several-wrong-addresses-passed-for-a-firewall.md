@@ -1,0 +1,12 @@
+# Several new servers with wrong addresses passed for a firewall
+
+- Row: H25
+- State: partly fixed
+- Found by: an independent tester
+- Cost: none
+
+Two servers with wrong addresses joined four. A third of the dials failed, which the coordinator took for a firewall, so they were given slots that no client could reach.
+
+Only servers that hold tablets now count as evidence of a firewall. `Planning.SeveralNewServersWithWrongAddressesAreAllBlamed` shows it.
+
+The check still takes any TCP connection for proof, so a `--host` that was copied from another server with the same port passes. `tests/known/scripts/wrong_addresses_are_still_given_slots.py` shows that with `HOW=copied`.
