@@ -9,6 +9,6 @@ A client's repeat of a `ONCE` write lay in the socket of a proxy that was paused
 and it reads a long pipeline only as the client takes the replies.
 
 Each connection now has a `Backlog`. Its input counts from the beginning of the pause until its socket has been found empty, and is still or again so a second later.
-A repeat that waits for most of a minute behind its own client's unread replies, with no pause, is still taken as new: the proxy cannot tell when it was sent.
+A repeat that waits behind its own client's unread replies, with no pause, was [a bug of its own](bug-a-repeat-waited-behind-unread-replies.md).
 
 The test is `test_a_repeat_behind_a_pipeline_at_a_paused_proxy_is_not_passed_on` in `tests/test_proxy_timing.py`.

@@ -534,6 +534,7 @@ def test_the_way_back_when_etcd_has_lost_its_data(new_cluster, mishap):
     cluster.wait_for(lambda status: sum(s["state"] == "up" and s["records"] > 0 for s in status["servers"]) == 4,
                      "the servers")
     assert "run `gimbal recover`" in cluster.gimbal("status").stdout
+    assert "has loaded data" in refusal("drain", "s1")
     recover(cluster)
     assert values(cluster) == {"precious"}
     assert min(cluster.client().pipeline([("SETV", f"k{i}", 1) for i in range(KEYS)])) > issued

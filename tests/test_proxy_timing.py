@@ -65,6 +65,21 @@ def test_a_repeat_behind_a_pipeline_at_a_paused_proxy_is_not_passed_on(cluster):
     wait_until(lambda: proxy.call(*write) == 1, "the connection to have caught up")
 
 
+def test_a_repeat_behind_replies_that_its_client_is_slow_to_read_is_not_passed_on(cluster):
+    proxy, value = connect_to_proxy(cluster, "--timeout-ms", 30_000), "v" * 20_000
+    write = ("ONCE", 1, 1, 0, "INCR", "n")
+    assert proxy.pipeline([("SET", "k", value), write]) == ["OK", 1]
+    proxy.socket.sendall(encode("GET", "k") * 4000)
+    assert proxy.read() == value
+    proxy.socket.sendall(encode(*write))
+    for _ in range(9):
+        time.sleep(1)
+        assert all(proxy.read() == value for _ in range(100))
+    assert all(proxy.read() == value for _ in range(3099))
+    assert str(proxy.read()).startswith("UNCERTAIN")
+    wait_until(lambda: proxy.call(*write) == 1, "the connection to have caught up")
+
+
 def test_sigterm_in_a_pipeline_ends_the_connection_in_good_order(cluster):
     proxy, direct = connect_to_proxy(cluster, "--timeout-ms", 30_000), cluster.client()
     backup = cluster[cluster.tablet(0)["backups"][0]]

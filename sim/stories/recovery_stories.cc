@@ -1,6 +1,6 @@
 // When what is left after a loss, of servers or of etcd, may be used, and when it may not.
 
-#include "sim/stories/stories.h"
+#include "sim/stories/disk_steps.h"
 
 namespace gimbal::sim {
 namespace {
@@ -117,6 +117,29 @@ void AnInterruptedRecoveryIsRunAgain(Story& s) {
   s.See("GET k", "kept");
 }
 
+// An owner of format 3 starts no epoch once the acceptance has lapsed. Here the installs are lost.
+void ARecoveryThatLapsedBeforeItStartedIsRunAgain(Story& s) {
+  s.See("SET k kept", "+OK");
+  LetTheDisksCatchUp(s);
+  CrashEveryServer(s);
+  s.RunFor(kRecoveryBound);
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  auto installs = s.Lose<Install>();
+  s.Recover();
+  s.RunFor(100ms);
+  s.Crash(s.tablet().members.back());
+  s.RunFor(500ms);
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  Expect(!s.tablet().started && !s.tablet().accept_loss, "the recovery has not lapsed");
+  s.Recover();
+  s.Await("the new acceptance", [&] { return s.tablet().accept_loss; });
+  installs.Lift();
+  s.AwaitSettled();
+  s.See("GET k", "kept");
+}
+
 // Empty servers have taken the names of the three that are paused.
 void HoldersReturnToFindTheirNamesTaken(Story& s) {
   const Nodes members = SetSlotApart(s);
@@ -228,6 +251,8 @@ std::vector<Script> RecoveryStories() {
   return {{"recover-awaits-the-donors", RecoverAwaitsTheDonors, kDisks},
           {"recover-takes-no-replaced-servers-disk", RecoverTakesNoReplacedServersDisk, kDisks},
           {"an-interrupted-recovery-is-run-again", AnInterruptedRecoveryIsRunAgain, kDisks},
+          {"a-recovery-that-lapsed-before-it-started-is-run-again",
+           ARecoveryThatLapsedBeforeItStartedIsRunAgain, kDisks},
           {"holders-return-to-find-their-names-taken", HoldersReturnToFindTheirNamesTaken},
           {"a-useless-holder-ends-no-loss", AUselessHolderEndsNoLoss},
           {"an-emptied-etcd-gets-the-map-back", AnEmptiedEtcdGetsTheMapBack},

@@ -27,16 +27,14 @@ class Pauses {
     return now < caught_up_at_ ? began_ : now;
   }
 
-  bool HasPausedSince(Instant then) const { return caught_up_at_ > then + kInterval; }
-
  private:
   Instant ran_at_ = Instant::max();
   Instant began_;
   Instant caught_up_at_ = Instant::min();
 };
 
-// The same for one connection. What lay in its socket during a pause may be read much later, behind
-// a long pipeline, so its input counts as old until the connection has caught up.
+// The same for one connection. What lies in its socket during a pause, or behind input that must
+// wait, may be read much later. So its input counts as old until the connection has caught up.
 class Backlog {
  public:
   // Of input that is read now.
@@ -45,12 +43,13 @@ class Backlog {
     if (is_empty_ && first_empty_at_ <= now - Pauses::kInterval) since_ = Instant::max();
     is_empty_ = false;
     Instant earliest = pauses.EarliestArrival(now);
-    if (input_waited_ && pauses.HasPausedSince(read_at_)) earliest = std::min(earliest, read_at_);
+    // Short waits do not put off the catching up, or a client of batches would never get there.
+    const bool begins_anew = earliest < now || since_ == Instant::max() ||
+                             (input_waited_ && now - read_at_ > 2 * Pauses::kInterval);
+    if (input_waited_) earliest = std::min(earliest, read_at_);
     read_at_ = now;
-    if (earliest < now) {
-      since_ = std::min(since_, earliest);
-      first_empty_at_ = Instant::max();
-    }
+    if (earliest < now) since_ = std::min(since_, earliest);
+    if (begins_anew) first_empty_at_ = Instant::max();
     return std::min(since_, now);
   }
 

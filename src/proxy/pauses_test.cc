@@ -17,5 +17,26 @@ TEST(Pauses, InputThatIsReadAfterOneMayBeFromItsStart) {
   EXPECT_EQ(pauses.EarliestArrival(start + 36s), start + 36s);
 }
 
+TEST(Backlog, BatchesThatEachWaitALittleDoNotGrowOld) {
+  Pauses pauses;
+  Backlog backlog;
+  for (Instant now{1h}; now < Instant{1h} + 30s; now += 100ms) {
+    EXPECT_GE(backlog.EarliestArrival(pauses, now), now - 2s);
+    backlog.NoteInputWaits();
+    EXPECT_GE(backlog.EarliestArrival(pauses, now + 90ms), now - 2s);
+    backlog.NoteEmpty(now + 95ms);
+  }
+}
+
+TEST(Backlog, InputThatNeverRunsOutIsAsOldAsItsFirstWait) {
+  Pauses pauses;
+  Backlog backlog;
+  const Instant began{1h};
+  for (Instant now = began; now < began + 30s; now += 100ms) {
+    EXPECT_EQ(backlog.EarliestArrival(pauses, now), began);
+    backlog.NoteInputWaits();
+  }
+}
+
 }  // namespace
 }  // namespace gimbal::proxy

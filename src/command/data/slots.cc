@@ -94,9 +94,13 @@ void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
   }
   int64_t stored = 0;
   while (const std::optional<Record> record = TakeRecord(run)) {
-    if (record->ExpiredAt(transaction.Now())) continue;
     const std::optional<Record> existing = keeps_any ? transaction.Get(record->key) : std::nullopt;
     if (existing && (!keeps_newer || existing->version >= record->version)) continue;
+    if (record->ExpiredAt(transaction.Now())) {
+      // The saved record had replaced this older one before it expired.
+      if (existing) transaction.Delete(record->key);
+      continue;
+    }
     transaction.Put(record->key, record->type, record->value, record->expires_at);
     ++stored;
   }

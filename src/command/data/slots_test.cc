@@ -43,6 +43,19 @@ TEST(Slots, ALoadThatKeepsNewerKeysReplacesOlderOnes) {
   EXPECT_EQ(node("mget {k}old {k}new"), "*2\r\n$5\r\nsaved\r\n$5\r\nlater\r\n");
 }
 
+TEST(Slots, ALoadThatKeepsNewerKeysDeletesOlderOnesIfTheSavedOneHasExpired) {
+  FakeNode node;
+  for (const char* write : {"set {k}old stale", "set other v", "set {k}new later"}) node(write);
+  std::string run;
+  for (const char* key : {"{k}old", "{k}new"}) {
+    Record record{{key}, "saved", Version{2}};
+    record.expires_at = node.now - 1;
+    AppendRecord(record, run);
+  }
+  EXPECT_EQ(node.Run(std::vector<std::string_view>{"slotload", "k", "newer", run}), ":0\r\n");
+  EXPECT_EQ(node("mget {k}old {k}new"), "*2\r\n$-1\r\n$5\r\nlater\r\n");
+}
+
 TEST(Slots, AHashThatNoCommandCouldMakeIsNotLoaded) {
   FakeNode node;
   const auto load = [&](std::string_view fields) {

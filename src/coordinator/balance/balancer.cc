@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "coordinator/balance/goals.h"
+#include "coordinator/decide/holders.h"
 #include "coordinator/decide/refusal.h"
 
 namespace gimbal::coordination {
@@ -137,6 +138,10 @@ absl::Status Balancer::Drain(const std::string& name, bool force) {
   const ServerInfo* server = context_.FindByName(name);
   if (server == nullptr) return Refusal("unknown server {}", name);
   const ServerId id = server->id;
+  // With no map it would seem to hold nothing.
+  if (context_.map().tablets().empty() && HolderOn(context_, id, kAllSlots)) {
+    return Refusal("{} has loaded data, and etcd has no map. Run `gimbal recover` first", name);
+  }
   if (server->state == ServerState::kDraining || (server->state == ServerState::kDown && force)) {
     if (force) roster_.ForceDrain(id);
     return absl::OkStatus();

@@ -169,6 +169,12 @@ absl::StatusOr<std::vector<SlotRange>> RebuildMap(const Context& context) {
 
 }  // namespace
 
+bool NeedsAnAcceptance(const Context& context, const Tablet& tablet) {
+  const auto is_given_up = [&](const Membership& earlier) { return tablet.HasGivenUp(earlier); };
+  return context.IsUnavailable(tablet) ||
+         (!tablet.accept_loss && std::ranges::any_of(tablet.history, is_given_up));
+}
+
 absl::StatusOr<std::vector<SlotRange>> RecoverFromDisks(const Context& context, Repair& repair) {
   if (context.map().tablets().empty()) return RebuildMap(context);
   for (const auto& [id, server] : context.map().servers()) {
@@ -176,7 +182,7 @@ absl::StatusOr<std::vector<SlotRange>> RecoverFromDisks(const Context& context, 
     return Refusal("{} is not back, nor known to be down yet", server.name);
   }
   for (const Tablet& tablet : context.map().tablets()) {
-    if (!context.IsUnavailable(tablet)) continue;
+    if (!NeedsAnAcceptance(context, tablet)) continue;
     if (absl::Status enough = CheckDisksSuffice(context, tablet); !enough.ok()) return enough;
   }
   return repair.AcceptLoss(kAllSlots);

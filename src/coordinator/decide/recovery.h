@@ -11,6 +11,10 @@
 
 namespace gimbal::coordination {
 
+// It is unavailable, or a source of its recovery failed before any epoch of that had started. An
+// owner of format 3 then waits for a new acceptance, and does not report that it does.
+bool NeedsAnAcceptance(const Context& context, const Tablet& tablet);
+
 // Accepts the loss of the last moments before a crash, and no more: it refuses while a server is
 // away, or unless the disks have all of the unavailable slots. If etcd has lost the map, it makes
 // one from the disks.

@@ -8,6 +8,7 @@
 #include "coordinator/decide/diagnosis.h"
 #include "coordinator/decide/holders.h"
 #include "coordinator/decide/proposal.h"
+#include "coordinator/decide/recovery.h"
 #include "coordinator/decide/refusal.h"
 #include "coordinator/decide/succession.h"
 
@@ -226,7 +227,7 @@ void Repair::UncapMovesFromLeavers() {
 absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLoss(SlotRange slots) {
   std::vector<Tablet> lost;
   for (const Tablet& tablet : context_.map().Overlapping(slots)) {
-    if (context_.IsUnavailable(tablet) && HasEpochsLeft(tablet)) lost.push_back(tablet);
+    if (NeedsAnAcceptance(context_, tablet) && HasEpochsLeft(tablet)) lost.push_back(tablet);
   }
   if (lost.empty()) {
     return Refusal("none of {} is unavailable", Describe(slots));

@@ -1,0 +1,17 @@
+# In the middle of an upgrade, the way back from an emptied etcd hung
+
+- Row: none
+- State: partly fixed
+- Found by: an independent tester
+- Cost: none
+
+The coordinator had format 4, and three of five servers had format 3. After the steps for a lost etcd, `gimbal recover` did not end, since those servers take a rebuilt map only after a restart.
+After that restart the command refused, as no slot was unavailable, and no tablet ever started. No data was lost.
+
+The restart ends the acceptance of the loss, because a source of the recovery has gone down. An owner of format 4 starts its epoch all the same. By reading, one of format 3 waits for a new acceptance, and reports nothing.
+So `gimbal recover` and `gimbal accept-loss` now also take a tablet whose acceptance has lapsed before any epoch was known to have started.
+
+`story/a-recovery-that-lapsed-before-it-started-is-run-again` fails without that. With the servers of 3e19b13, the second `gimbal recover` now brings back 3,000 of 3,000 keys.
+
+**What is left.** The first `gimbal recover` still waits without saying why, since the coordinator does not know its servers' formats. `tests/known/scripts/recover_waits_for_older_servers.py` shows that.
+It needs `OLD=` and a program of format 3, and is skipped without.
