@@ -28,17 +28,27 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |---|---|---|---|
 | W18 | [FLUSHALL and SCAN missed a slot that moved between two primaries' turns](bug-sweeps-missed-slots-that-moved.md) | partly fixed | for ten minutes after some moves and faults, each node that lost slots fails one sweep, and one on each older connection; `Seal` has two more flags |
 | H2 | [Clients that fetched the map prolonged a failover](bug-map-reloads-prolonged-a-failover.md) | partly fixed | `GIMBAL MAP <known>` may be answered with `TRYAGAIN`. A client with a large map learns of a change later, and meanwhile some of its requests take one more round trip. That cost was not measured |
+| H3, P2 | [Lost machines and zones passed for congestion](bug-lost-machines-passed-for-congestion.md) | partly fixed | a machine or a zone that is silent for over 0.7 s is now replaced, where ten servers used to get 3.1 s or more, so a long blip causes a repair; unmeasured on a congested network and with 1,000 servers |
 | H8 | [Donors hold the memory that their own fills wait for](bug-donors-hold-what-their-fills-need.md) | open | none |
 | H9 | [Catching up a large slot filled the server for good](bug-catching-up-a-large-slot-fills-the-server.md) | partly fixed | with a disk, a slot that is caught up in place is on two disks until it has been saved again; while its records move, the server cannot be a donor of its older keys |
 | H17 | [Deletions took a filler that had no room past its memory](bug-tombstones-outgrow-a-waiting-filler.md) | partly fixed | when a slot starts again, the writes since its fill began lose their copy on that server until the slot is filled, and what had been pulled of it is pulled again |
+| H25 | [A server that nobody could dial was given slots](bug-an-unreachable-server-was-given-slots.md) | partly fixed | coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets |
+| H25 | [Several new servers with wrong addresses passed for a firewall](bug-several-wrong-addresses-passed-for-a-firewall.md) | partly fixed | none |
 | H26 | [An emptied etcd ended all failover, though the coordinator still had the map](bug-an-emptied-etcd-ended-failover.md) | partly fixed | format 4 adds one byte to a report; a coordinator keeps the notes of its last term in memory |
+| P1 | [p99 in a move can exceed 1.5 times its steady value](bug-p99-rises-in-a-move.md) | open | none |
+| P5 | [A server whose link is nearly silent answers after more than 2 s](bug-answers-are-late-on-a-slow-link.md) | open | none |
 | P9 | [Legal requests made a sound link look broken](bug-legal-requests-made-a-link-look-broken.md) | partly fixed | none |
 | P22 | [A copy bounced between full servers](bug-a-copy-bounces-between-full-servers.md) | partly fixed | a copy may now stay on a server that is a little fuller than another, by at most the 5% that repairs allow |
+| P26 | [An overloaded server refuses pipelined requests after more than 2 s](bug-an-overloaded-server-answers-late.md) | open | none |
+| P27 | [A server that no fault has hit is now and then declared down](bug-a-sound-server-is-declared-down.md) | open | none |
 |  | [While no new epoch can start, a dead owner's last acknowledged writes are on no disk](bug-a-dead-owners-last-writes-are-on-no-disk.md) | open | none |
+|  | [A third machine that was over 90% full does not get all its copies back after a restart](bug-a-full-third-machine-never-gets-all-its-copies-back.md) | open | none |
+|  | [A server may refuse writes for a repair that cannot end](bug-a-repair-takes-the-room-to-serve.md) | open | none |
 |  | [A slot can run out of epochs](bug-a-slot-runs-out-of-epochs.md) | open | none |
 |  | [HMGET indexed a whole hash, which the meter undercharged](bug-hmget-indexed-a-whole-hash.md) | partly fixed | none |
 |  | [Finding the disks that have a tablet took time in proportion to all the tablets](bug-holders-were-found-in-quadratic-time.md) | partly fixed | none |
 |  | [Quick reads kept a coordinator from waiting for slow writes](bug-quick-reads-hid-slow-writes.md) | partly fixed | none |
+|  | [In the middle of an upgrade, the way back from an emptied etcd hung](bug-recover-waits-for-older-servers.md) | partly fixed | none |
 |  | [The proxy sends one key's writes singly](bug-the-proxy-sends-one-keys-writes-singly.md) | open | none |
 | L1 | [Copies came to share a machine while the cluster said that it was healthy](bug-copies-shared-a-machine-in-a-healthy-cluster.md) | fixed | While copies share a machine no server is ready, so a rolling restart waits; parting copies data with the balancer off too; a new note in etcd, `forced-drains`. |
 | L2 | [A move with new backups put all three copies on one machine](bug-a-move-put-all-copies-on-one-machine.md) | fixed | Such a move is refused. |
@@ -92,7 +102,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | S8 | [Strangers got logged-in clients evicted](bug-strangers-got-users-evicted.md) | fixed | none |
 | S9 | [A web page could empty a local cluster's etcd](bug-a-web-page-emptied-the-local-etcd.md) | fixed | `etcdctl` needs the certificate in the cluster's `secrets` folder, even without `--secure` |
 | H1 | [Pings starved the failover of thousands of tablets](bug-pings-starved-the-failover-of-many-tablets.md) | fixed | the pager's threads compete with the shards as batch threads, whose effect on latency is not measured; a server logs at most 256 tablets for each map |
-| H3, P2 | [Lost machines and zones passed for congestion](bug-lost-machines-passed-for-congestion.md) | fixed | a machine or a zone that is silent for over 0.7 s is now replaced, where ten servers used to get 3.1 s or more, so a long blip causes a repair; unmeasured on a congested network and with 1,000 servers |
 | H4 | [Stopping half of the servers after a drain stopped failovers for good](bug-scaling-in-stopped-failovers.md) | fixed | none |
 | H5 | [Pulls that waited in a queue began their slots again, for ever](bug-pulls-that-wait-begin-again.md) | fixed | a slot that was begun at a donor which is cut off, but not down, waits about 1 s instead of 0.3 s before it goes to another; the effect on the speed of moves is unmeasured |
 | H6 | [A repair crawled on servers under a CPU quota](bug-repair-crawls-under-a-cpu-quota.md) | fixed | one more field in `Echo`, which format 3 does without; the effect on requests during such a repair is unmeasured |
@@ -107,11 +116,10 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | H18 | [The descriptors of segments were neither counted nor freed](bug-descriptors-of-segments-were-never-freed.md) | fixed | a slot with very many tiny segments has its records copied once more in the background; not measured |
 | H19 | [Writes that had been given up filled the proxy's memory](bug-abandoned-writes-filled-the-proxys-memory.md) | fixed | none |
 | H20 | [Files grew without bound during a move](bug-files-grew-without-bound-during-a-move.md) | fixed | a filling shard sweeps faster than 25 MB/s if it logs faster; a shard whose stream is over three times its data sweeps up to 1 MiB in each turn, even when it is busy; the effect on latency is not measured |
-| H21 | [A long pipeline hung for ever](bug-a-long-pipeline-hung-for-ever.md) | fixed | a client that sends far faster than it reads is closed when the clients' memory is spent, where before it was slowed down |
+| H21 | [A long pipeline hung for ever](bug-a-long-pipeline-hung-for-ever.md) | fixed | a client that goes on sending and reads nothing is closed when the clients' memory is spent |
 | H22 | [A proxy never found servers that came back with fewer threads](bug-a-proxy-never-found-servers-with-fewer-threads.md) | fixed | none |
 | H23 | [`gimbal recover` refused to go on after a server had failed in it](bug-recover-could-not-be-run-again.md) | fixed | none |
 | H24 | [A proxy stayed at a server's old address](bug-a-proxy-stayed-at-a-servers-old-address.md) | fixed | none |
-| H25 | [A server that nobody could dial was given slots](bug-an-unreachable-server-was-given-slots.md) | fixed | coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets |
 | H27 | [No server could connect to a distant coordinator](bug-a-distant-coordinator-was-never-reached.md) | fixed | after a long cut a server may take 0.6 s instead of 0.3 s to reach a coordinator again |
 | P3 | [The proxy held requests for 3 s](bug-the-proxy-held-requests-for-3-s.md) | fixed | a request that waits between 1.8 and 3 s now gets an error by default, where it got its result |
 | P4 | [The proxy's timeout began anew for what had waited to be parsed](bug-the-proxys-timeout-began-anew.md) | fixed | an `MGET` of many small values that takes longer than the timeout now has errors for its last keys, even without a fault |
@@ -133,7 +141,10 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P23 | [Servers without the command `ONCE` refused the library's writes](bug-older-servers-refused-the-librarys-writes.md) | fixed | at such a server these writes take two round trips, and one whose reply is lost is `kUncertain` |
 | P24 | [A name that did not resolve stalled failovers and commands](bug-a-silent-name-stalled-http-calls.md) | fixed | a name that has moved costs one more failed call |
 | P25 | [Capped moves starved a drain](bug-capped-moves-starved-a-drain.md) | fixed | a shard may take part in two of the balancer's copies beside any number of capped moves; the effect on latency is unmeasured |
+|  | [One broken link left copies on two machines](bug-a-broken-link-left-copies-on-two-machines.md) | fixed | none |
+|  | [A client that was polled seldom never connected to a name](bug-a-client-that-polled-seldom-never-connected.md) | fixed | none |
 |  | [A fill that never heard its size took the room to serve](bug-a-fill-never-heard-its-size.md) | fixed | none |
+|  | [A firewall in front of one server hung a rolling restart](bug-a-firewall-hung-a-rolling-restart.md) | fixed | none |
 |  | [A leaver whose disk had failed kept the last copy to itself](bug-a-leaver-with-a-failed-disk-gave-nothing.md) | fixed | none |
 |  | [One lost priority pull doubled the wait for the next donor too](bug-a-lost-pull-slowed-the-next-donor.md) | fixed | a slow link takes one more timeout before the wait grows |
 |  | [A move across a link that was known to be broken paused its slots](bug-a-move-across-a-known-cut-paused.md) | fixed | none |
@@ -141,10 +152,12 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A move could be confirmed before its record was in etcd](bug-a-move-was-confirmed-before-its-record-was-written.md) | fixed | A decision with more notes than one transaction takes is confirmed a transaction or more later. |
 |  | [A new copy could be loaded with a commit point and no epoch](bug-a-new-copy-was-saved-without-an-epoch.md) | fixed | none |
 |  | [A repeat behind a pipeline outlived the proxy's pause](bug-a-repeat-behind-a-pipeline-outlived-a-pause.md) | fixed | after a pause of over 8 s, a connection's own `ONCE` writes get `UNCERTAIN` until it has caught up, which takes at least a second or two |
+|  | [A repeat that waited behind its client's unread replies was applied twice](bug-a-repeat-waited-behind-unread-replies.md) | fixed | a connection that is ahead of the proxy for 8 s on end gets `UNCERTAIN` for its own `ONCE` writes until the proxy has caught up |
 |  | [A replaced owner that was full answered `OOM` to the repeat of an applied write](bug-a-replaced-owner-refused-a-repeat.md) | fixed | a full owner that cannot reach a backup holds writes and says `TRYAGAIN`, where it said `OOM` at once |
 |  | [A full member that returned asked for the room to hold each slot twice](bug-a-returning-member-asked-for-twice-the-room.md) | fixed | none |
 |  | [A server without a map said OK to FLUSHALL, and gave an empty scan](bug-a-server-without-a-map-said-ok-to-flushall.md) | fixed | the three commands get `TRYAGAIN` before `gimbal init`, as requests for keys do |
 |  | [After 5 s without a write, `WATCH` through the proxy failed for good](bug-a-stamp-was-held-to-an-old-deadline.md) | fixed | a `WATCH` or `Stamp()` on a connection that has been quiet for 25 s takes one more round trip, as a write does |
+|  | [A client that streamed requests and read its replies steadily was closed](bug-a-steady-reader-of-a-long-stream-was-closed.md) | fixed | a pipeline of over 32 MiB that is sent whole can wait a second longer |
 |  | [The story of making room for a repair missed its mark on seed 22](bug-a-story-missed-its-mark.md) | fixed | none |
 |  | [A scan or `FLUSHALL` of every primary missed slots across a rolling restart](bug-a-sweep-missed-slots-across-a-restart.md) | fixed | a server that started without slots, a new one too, fails one sweep in its first ten minutes, and one on each older connection |
 |  | [A real loss answered `TRYAGAIN` after a server with nothing useful came back](bug-a-useless-holder-hid-a-loss.md) | fixed | one priority pull for each lost slot and live holder, whenever a holder returns |
@@ -154,17 +167,21 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [The commits of many tablets were applied in one turn](bug-commits-were-applied-with-no-budget.md) | fixed | after 2 MiB of commits, a shard's other tablets wait for the next turn |
 |  | [etcd's history was no longer compacted after etcd had been emptied](bug-compaction-stopped-after-etcd-was-emptied.md) | fixed | none |
 |  | [A move's donors kept acknowledged writes off their disks](bug-donors-kept-their-last-writes-off-their-disks.md) | fixed | an earlier member looks once at each slot of a tablet that it has left, which was not measured |
+|  | [`gimbal drain` said that a server held nothing while etcd had no map](bug-drain-said-that-a-loaded-server-held-nothing.md) | fixed | none |
 |  | [Idle backups never forgot their `ONCE` outcomes](bug-idle-backups-kept-outcomes-for-good.md) | fixed | none |
 |  | [A slow import made keys live longer than in Redis](bug-import-made-keys-live-longer.md) | fixed | none |
 |  | [`INFO` said that no key expires](bug-info-said-that-no-key-expires.md) | fixed | a few instructions for each write, which were not measured |
+|  | [Large reads waited at a server that was cut off](bug-large-reads-waited-at-a-server-that-was-cut-off.md) | fixed | none |
 |  | [A trickle of late answers hid a broken link](bug-late-answers-hid-a-broken-link.md) | fixed | a link whose round trip exceeds 400 ms stays silent once it has been called so |
 |  | [Servers that were full of loaded copies seemed to have no room, and repairs never ended](bug-loaded-copies-looked-like-no-room.md) | fixed | a server with loaded copies lists their sizes in its reports |
 |  | [The tests installed npm packages without a lock file](bug-npm-packages-were-not-locked.md) | fixed | none |
 |  | [A restore after a loss kept values that were older than the backup](bug-restore-kept-values-older-than-the-backup.md) | fixed | `SLOTLOAD` has a third mode, which servers of format 3 refuse with a syntax error |
+|  | [A restore kept an old value that an expired record had replaced](bug-restore-kept-what-an-expired-record-had-replaced.md) | fixed | none |
 |  | [Short timeouts kept a stale map](bug-short-timeouts-kept-a-stale-map.md) | fixed | a client whose writes time out asks for the map up to 50 times a second, as one whose writes are late already did |
 |  | [`gimbal shutdown` exited with 0 while the only copies were out of reach](bug-shutdown-said-ok-with-the-only-copies-out-of-reach.md) | fixed | a cluster with unavailable slots stops only with `--force` |
 |  | [`SLOTLOAD` stored a hash that had a field twice](bug-slotload-stored-a-hash-with-a-field-twice.md) | fixed | a restore or an import reads the fields of each hash once more, which was not measured |
 |  | [Strangers could take all of a coordinator's descriptors](bug-strangers-took-a-coordinators-descriptors.md) | fixed | none |
 |  | [The balancer handed the same slots back and forth at a light load](bug-the-balancer-swung-at-a-light-load.md) | fixed | at a light load, slots may stay uneven where evening them would give a shard 150 requests a second |
 |  | [The client's clock stopped while its machine was suspended](bug-the-clients-clock-stopped-in-a-suspension.md) | fixed | none |
+|  | [The proxy held some reads to the deadline of writes](bug-the-proxy-held-reads-to-the-deadline-of-writes.md) | fixed | none |
 |  | [Three tests had races of their own](bug-three-tests-had-races.md) | fixed | none |

@@ -11,4 +11,5 @@ A server gives up its room to serve only after 5 s, but the coordinator moved a 
 
 A copy that fits where it is, on a server no fuller than the repairs make necessary, now goes only to a server that grants the room at once.
 
-This follows the review's account of the seed. The seed was not run again, since it stands for another run at any later commit, and no story shows the bounce yet.
+This follows the review's account of the seed. The seed passes now, but it stands for another run at any later commit. No story shows the bounce, with the change or without it.
+So no case of it is known to be left, and nothing shows that it is gone. That is all that "partly fixed" means here.

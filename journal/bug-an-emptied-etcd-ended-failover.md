@@ -18,3 +18,5 @@ expected the refusal. One now has a server that is not heard, and the other, whi
 
 If that coordinator has stopped too, or a server fails before the map is back, or etcd was put back from a snapshot, nothing is written. The way back
 in `docs/operations.md` is then still needed. In the first case the servers have the map, but we did not try to take it from them.
+
+`tests/known/scripts/forgetful_etcd_ends_failover.py` shows the first case and the last.

@@ -1,7 +1,7 @@
 # A server that nobody could dial was given slots
 
 - Row: H25
-- State: fixed
+- State: partly fixed
 - Found by: the outside review of 3e19b13
 - Cost: coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets
 
@@ -12,3 +12,5 @@ Older installations need not let coordinators reach servers, so nobody is blamed
 
 The check does not take tablets away, so a server that gets some in its first 1.5 s, from `gimbal init` or a repair, keeps them until it is restarted with the right address. It also cannot tell what clients can reach.
 The tests are `Planning.AServerThatCannotBeDialledIsGivenNothingUntilItCan` and `test_a_server_that_announces_a_wrong_address_is_given_no_slots`.
+
+`tests/known/scripts/wrong_address_keeps_its_first_tablets.py` shows what is left. The server was listed as `unreachable` and kept 3,280 slots, 126 of 600 reads failed, and the status said `healthy`.

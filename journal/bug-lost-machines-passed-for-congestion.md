@@ -1,7 +1,7 @@
 # Lost machines and zones passed for congestion
 
 - Row: H3, P2
-- State: fixed
+- State: partly fixed
 - Found by: the outside review of 3e19b13
 - Cost: a machine or a zone that is silent for over 0.7 s is now replaced, where ten servers used to get 3.1 s or more, so a long blip causes a repair; unmeasured on a congested network and with 1,000 servers
 
@@ -13,5 +13,6 @@ Three rules keep real congestion from taking servers one by one. A place explain
 And the last of a crowd to come back get a second more, since they look confined as soon as the others have returned.
 
 A server that crashes while three or more other machines are silent is still waited for, since nothing tells it from them. That is more than two faults.
+`tests/known/scripts/crash_among_silent_machines_takes_over_2_s.py` shows it: beside nine machines that stalled for 4 s, a tablet with no member among them was out for 4.16 s.
 
 The tests are in `src/coordinator/tests/crowd_test.cc`.

@@ -15,3 +15,5 @@ The story is `deletions-keep-a-waiting-filler-within-its-memory`.
 
 **What is left.** This is done only where servers that are down have already left the tablet's older writes with as few copies. In a move, or after every member has come back, it would make two more crashes lose acknowledged writes. There the tombstones are still stored whatever the room,
 until the coordinator has given the copy to another server.
+
+`tests/known/scripts/deletions_take_a_full_move_target_past_its_memory.py` shows that for a move that passes ownership first. With the coordinator paused, the target reached 1.17 times its `--memory`.
