@@ -27,9 +27,35 @@ bool IsPresent(const Context& context, NodeId member) {
 
 // It has ended or fallen silent. That is told before any verdict, which can take 30 s: whoever asks
 // may be about to stop another server on the strength of the answer.
-bool IsInDoubt(const Context& context, NodeId member) {
-  return context.reports.HasHungUp(member.server, Duration{}) ||
-         context.reports.Unheard(member.server) >= kUnheard;
+bool IsSilent(const Context& context, ServerId id) {
+  return context.reports.HasHungUp(id, Duration{}) || context.reports.Unheard(id) >= kUnheard;
+}
+
+// A member that only the coordinator cannot hear is alive all the same: the others ping it, and
+// would have complained. This is the age of the latest report that says so, if there is one.
+std::optional<Duration> VouchedAgo(const Context& context, const Tablet& tablet, NodeId member) {
+  if (!tablet.started || context.detector.IsAccused(member.server) ||
+      context.reports.HasHungUp(member.server, Duration{})) {
+    return std::nullopt;
+  }
+  for (const NodeId other : tablet.members) {
+    if (context.reports.Hears(other.server) &&
+        context.reports.Find(other.server)->steady_since <= context.clock.Now() - kUnheard) {
+      return context.reports.Unheard(other.server);
+    }
+  }
+  return std::nullopt;
+}
+
+bool IsInDoubt(const Context& context, const Tablet& tablet, NodeId member) {
+  return IsSilent(context, member.server) && !VouchedAgo(context, tablet, member);
+}
+
+// Since it was last known to run. A complaint comes within kUnheard of a silence.
+Duration Unseen(const Context& context, const Tablet& tablet, NodeId member) {
+  const Duration unheard = context.reports.Unheard(member.server);
+  if (unheard < kUnheard) return unheard;
+  return std::min(unheard, VouchedAgo(context, tablet, member).value_or(unheard) + kUnheard);
 }
 
 // With fewer, a tablet that has lost a member cannot get another, and so cannot serve.
@@ -52,7 +78,7 @@ TabletState StateOf(const Context& context, const Tablet& tablet) {
     return TabletState::kUnavailable;
   }
   const bool one_is_in_doubt = std::ranges::any_of(
-      tablet.members, [&](NodeId member) { return IsInDoubt(context, member); });
+      tablet.members, [&](NodeId member) { return IsInDoubt(context, tablet, member); });
   if (missing > 0 || one_is_in_doubt || context.detector.AnyBroken(tablet.members)) {
     return TabletState::kRepairing;
   }
@@ -71,7 +97,7 @@ bool HasThreeCopies(const Context& context, const Tablet& tablet, TabletState st
 
 uint32_t CopiesMissing(const Context& context, const Tablet& tablet) {
   const auto runs = [&](NodeId node) {
-    return IsPresent(context, node) && !IsInDoubt(context, node);
+    return IsPresent(context, node) && !IsInDoubt(context, tablet, node);
   };
   const size_t complete = std::ranges::count_if(tablet.members, [&](NodeId member) {
     return runs(member) && !Includes(tablet.filling, member);
@@ -121,7 +147,7 @@ ServerStatus DescribeServer(const Context& context, const ServerInfo& info) {
   const Reports::Server* heard = context.reports.Find(info.id);
   if (heard != nullptr) status.disk = DescribeDisk(info, *heard);
   if (heard == nullptr || status.info.state == ServerState::kDown) return status;
-  status.silent = IsInDoubt(context, {info.id});
+  status.silent = IsSilent(context, info.id);
   status.unreachable = context.detector.IsUnreachable(info.id);
   status.limping = context.detector.IsLimping(info.id);
   status.memory_used = heard->memory_used;
@@ -206,7 +232,7 @@ ClusterStatus DescribeCluster(const Context& context) {
     shown.shares_a_machine = knows_three_machines && map.SharesAMachine(tablet);
 
     for (const NodeId member : tablet.members) {
-      status.unheard = std::max(status.unheard, context.reports.Unheard(member.server));
+      status.unheard = std::max(status.unheard, Unseen(context, tablet, member));
     }
 
     ServerStatus& owner = servers[shown.owner];

@@ -347,6 +347,17 @@ TEST_F(Failure, SilenceIsToldThoughNobodyIsDeclaredDown) {
                              Field(&TabletStatus::copies_missing, kCopies))));
 }
 
+TEST_F(Failure, AServerThatOnlyItsPeersHearIsHealthyUntilTheyDoNot) {
+  Form(5);
+  server("s1").heard = false;
+  Run(2s);
+  EXPECT_TRUE(StatusOf("s1").silent);
+  EXPECT_TRUE(admin().Status().healthy);
+  EXPECT_LT(admin().Status().unheard, 600ms);
+  server("s1").running = false;
+  EXPECT_TRUE(RunUntil([&] { return !admin().Status().healthy; }, 300ms));
+}
+
 TEST_F(Failure, CongestionIsNotRepairedButLinksThatStaySilentAre) {
   Form(8);
   for (int i = 0; i < 3; ++i) {
