@@ -43,4 +43,4 @@ They have one cause. Nobody knew how much memory a fill still needed, so nobody 
 
 **Afterwards**, in the same three runs: all 2,818 keys of the moving tablet were read; none of 100 writes was refused after the two crashes; and the paused server's cluster was healthy at the first look, a second after its return, with 235 MiB on each server.
 
-**Limits.** A deletion leaves a tombstone in an incomplete copy, which is stored whatever the room, [unless the slot can start again](bug-tombstones-outgrow-a-waiting-filler.md). A request at a member without room can gather at most 4 MiB of pulled records, or a 64th of the shard's share of the memory if that is more; a larger one gets `TRYAGAIN` until the coordinator has made a complete member the owner. `SCAN` waits for that too. While no member has a complete copy, the size comes from a donor, and so does not fall when keys are deleted.
+**Limits.** A deletion leaves a tombstone in an incomplete copy, which is stored whatever the room. A request at a member without room can gather at most 4 MiB of pulled records, or a 64th of the shard's share of the memory if that is more; a larger one gets `TRYAGAIN` until the coordinator has made a complete member the owner. `SCAN` waits for that too. While no member has a complete copy, the size comes from a donor, and so does not fall when keys are deleted.

@@ -253,6 +253,14 @@ def test_sighup_does_not_adopt_an_expired_certificate(secure):
     assert credentials_in_force(secure, [], []) == before
 
 
+def test_sighup_does_not_adopt_a_chain_with_an_expired_issuer(secure):
+    files = secure.secrets
+    expired = subprocess.check_output(["openssl", "x509", "-in", files["ca.pem"], "-signkey", files["ca.key"], "-days", "-1"])
+    files["node.pem"].write_bytes(files["node.pem"].read_bytes() + expired)
+    outcome = reload(secure["s1"])
+    assert outcome.startswith("the old credentials stay in force") and "issuer" in outcome
+
+
 def test_sighup_reloads_the_certificate_that_a_coordinator_shows_to_etcd(secure, foreign):
     coordinator = secure["c1"]
     coordinator.kill()

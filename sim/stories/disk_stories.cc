@@ -291,10 +291,11 @@ void AShutdownWaitsForTheOnlyCopies(Story& s) {
   s.See("SET k kept", "+OK");
   LetTheDisksCatchUp(s);
   s.losses = Losses::kBeyondPromise;
-  for (const NodeId member : Nodes(s.tablet().members)) s.Pause(member);
+  const Nodes members = s.tablet().members;
+  for (const NodeId member : members) s.Pause(member);
   s.Await("all three to be called down", [&] {
     return std::ranges::none_of(
-        s.tablet().members, [&](NodeId member) { return s.cluster.map().IsLive(member.server); });
+        members, [&](NodeId member) { return s.cluster.map().IsLive(member.server); });
   });
   const absl::Status told = s.Insist([](Admin& admin, auto done) { admin.ShutDown(false, done); });
   Expect(told.ToString().find("out of reach") != std::string::npos, "the shutdown said {}",

@@ -181,33 +181,30 @@ void ARepairThatBarelyFitsEnds(Story& s) {
   s.AwaitSettled();
 }
 
-// The keys are most of the data, so their tombstones are as large as they were.
-void DeletionsKeepAWaitingFillerWithinItsMemory(Story& s) {
+// Fillers without room are the only ones besides the owner that know of the deletions.
+void FullFillersKeepTheWritesThatPausedMembersMissed(Story& s) {
   constexpr int kKeys = 2000;
   const auto key = [](int i) { return KeyIn(Story::kSlot, fmt::format("{:k<1000}", i)); };
   for (int i = 0; i < kKeys; ++i) s.See(s.console.Send({"SET", key(i), "1"}), "+OK");
   Ballast ballast = BallastEverywhere(s);
   ballast.FillTo(1);
   const Tablet before = s.tablet();
-  s.Crash(before.members[1]);
-  s.Crash(before.members[2]);
-  s.AwaitEpochAfter(before.epoch);
+  auto bulk = s.Lose<SlotPull>();
+  s.Pause(before.members[1]);
+  s.Pause(before.members[2]);
+  s.Await("both to be replaced",
+          [&] { return s.tablet().started && s.tablet().filling.size() == 2; });
   s.RunFor(2s);
   for (int i = 1; i < kKeys; ++i) {
     s.See(s.console.Send({"DEL", key(i)}), ":1");
     s.RunFor(500us);
   }
-  s.RunFor(200ms);
-  for (ServerProcess& server : s.cluster.servers()) {
-    Expect(!server.alive() || server.pool().Used() <= kBudget + kBudget / 32, "{} uses {} bytes",
-           server.name(), server.pool().Used());
-  }
-  s.Saw("fill.started_again_to_shed_tombstones");
-  for (const NodeId member : s.tablet().members) {
-    s.See(s.console.Send(Address::Of(member), {"EXISTS", key(0), key(1), key(kKeys - 1)},
-                         /*read_only=*/true),
-          ":1");
-  }
+  s.faults.EndAll();
+  s.RunFor(1s);
+  s.Crash(s.tablet().Owner());
+  s.RunFor(kRecoveryBound);
+  bulk.Lift();
+  s.See(s.console.Send({"EXISTS", key(0), key(1), key(kKeys - 1)}), ":1");
   ballast.Delete(0.3);
 }
 
@@ -223,8 +220,8 @@ std::vector<Script> ProgressStories() {
            AMemberCatchesUpALargeSlotInPlace, small_with_disks},
           {"a-slot-that-cannot-fit-beside-its-old-copy-is-not-begun",
            ASlotThatCannotFitBesideItsOldCopyIsNotBegun, small},
-          {"deletions-keep-a-waiting-filler-within-its-memory",
-           DeletionsKeepAWaitingFillerWithinItsMemory, small},
+          {"full-fillers-keep-the-writes-that-paused-members-missed",
+           FullFillersKeepTheWritesThatPausedMembersMissed, small},
           {"a-late-answer-to-a-priority-pull-counts", ALateAnswerToAPriorityPullCounts},
           {"a-full-cluster-heals-when-its-servers-are-back", AFullClusterHealsWhenItsServersAreBack,
            small},

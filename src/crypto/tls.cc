@@ -109,6 +109,24 @@ const char* FlawInDates(const X509* certificate) {
   return is_early ? "it is not valid yet" : nullptr;
 }
 
+// Only the leaf's own issuer is looked at, since clients bear an old cross-signature further up.
+const char* FlawInDates(SSL_CTX* context) {
+  X509* leaf = SSL_CTX_get0_certificate(context);
+  STACK_OF(X509)* chain = nullptr;
+  if (leaf == nullptr || FlawInDates(leaf) != nullptr ||
+      SSL_CTX_get0_chain_certs(context, &chain) != 1) {
+    return FlawInDates(leaf);
+  }
+  const char* flaw = nullptr;
+  for (int i = 0; i < sk_X509_num(chain); ++i) {
+    X509* issuer = sk_X509_value(chain, i);
+    if (X509_check_issued(issuer, leaf) != X509_V_OK) continue;
+    if (FlawInDates(issuer) == nullptr) return nullptr;
+    flaw = "its issuer's certificate has expired, or is not valid yet";
+  }
+  return flaw;
+}
+
 // Returns the file that could not be used, if any.
 std::string Load(SSL_CTX* context, const TlsFiles& files) {
   if (!files.ca.empty() && SSL_CTX_load_verify_file(context, files.ca.c_str()) != 1) {
@@ -243,7 +261,7 @@ TlsContext::TlsContext(const TlsFiles& files)
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   if (const std::string file = Load(context, files); !file.empty()) {
     error_ = "cannot use " + file + ": " + TakeLibraryError();
-  } else if (const char* flaw = FlawInDates(SSL_CTX_get0_certificate(context))) {
+  } else if (const char* flaw = FlawInDates(context)) {
     error_ = "cannot use " + files.certificate + ": " + flaw;
   }
   if (!error_.empty()) shared_.reset();

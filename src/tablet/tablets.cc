@@ -30,7 +30,7 @@ Tablets::Tablets(Context& context, int shards, size_t chunk_bytes)
       peers_(context, replicas_),
       fills_(context, slots_, replicas_),
       flow_(context.clock),
-      reservations_(context, slots_, fills_, shards),
+      reservations_(context, slots_, fills_),
       bulk_puller_(context, slots_, fills_, flow_),
       key_puller_(context, slots_, fills_, shards),
       donor_(context, slots_, flow_, chunk_bytes),

@@ -40,6 +40,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="GimbalServerLimping"}', value: 1}
 
+  - name: copies share a machine for a moment, and then for long
+    interval: 1m
+    input_series:
+      - {series: gimbal_coordinator_active, values: 1x20}
+      - {series: 'gimbal_coordinator_active{instance="c2"}', values: 0x20}
+      - {series: gimbal_tablets_sharing_a_machine, values: 0 4 0x7 4x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m}
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="GimbalCopiesShareAMachine"}', value: 1}
+
   - name: the last coordinator loses etcd
     interval: 1m
     input_series:

@@ -21,10 +21,6 @@ constexpr Duration kSqueezeAfter = 5s;
 // A fill that ran into the pool's limit counts as short of memory for this long, so that one which
 // gets a little room now and then does not pass for healthy.
 constexpr Duration kShortOfMemoryFor = 1s;
-// On a full server, the tombstones of fills that cannot go on may take one part in this many of the
-// memory. Counting them looks at every incomplete slot.
-constexpr size_t kTombstoneShare = 64;
-constexpr Duration kTombstoneInterval = 50ms;
 
 // A fill has no reservation until it hears its size. So while it waits for that answer, it pulls
 // only if less than half of the budget is used or reserved.
@@ -108,10 +104,6 @@ void FillReservations::Tick(Instant now) {
     OnMapChanged(context_.map.tablets());
   }
   if (!fills_.AnyIncomplete()) return;
-  if (context_.pool.Room() == 0 && now >= next_look_at_tombstones_) {
-    next_look_at_tombstones_ = now + kTombstoneInterval;
-    ShedTombstones();
-  }
   // Tablets with the fewest complete copies get the first choice of the room.
   std::vector<std::pair<size_t, Fill*>> due;
   for (auto& [ref, fill] : fills_.all()) {
@@ -140,45 +132,6 @@ void FillReservations::Review(Fill& fill, Instant now) {
   if (now >= fill.next_size_query_at) Ask(fill, now);
 }
 
-bool FillReservations::LacksMemory(const Fill& fill) const {
-  return fill.waits_for_memory ||
-         context_.clock.Now() < fills_.lacked_room_at() + kShortOfMemoryFor;
-}
-
-// Starting again takes one copy from the writes since the fill began. So it is done only where
-// faults have left the older writes with no more copies than these will have.
-bool FillReservations::MayStartAgain(const Fill& fill) const {
-  const Tablet* tablet = fills_.Lineage(fill);
-  if (tablet == nullptr || tablet->recovery || !tablet->started) return false;
-  const size_t complete = context_.map.CountCompleteCopies(*tablet);
-  const size_t down = std::ranges::count_if(
-      tablet->donors, [&](NodeId donor) { return !context_.map.IsLive(donor.server); });
-  return complete > 0 && complete + down >= kCopies;
-}
-
-// Deleting a stored key is never refused, but a copy that lacks the key frees nothing, and must
-// keep a tombstone until it is complete. A copy that starts after the deletion needs none.
-void FillReservations::ShedTombstones() {
-  std::vector<SlotTask*> tasks;
-  size_t bytes = 0;
-  const auto consider = [&](SlotTask& task) {
-    const size_t tombstone_bytes = slots_[task.slot].copy->records->TombstoneBytes();
-    if (tombstone_bytes > 0) tasks.push_back(&task);
-    bytes += tombstone_bytes;
-  };
-  for (auto& [ref, fill] : fills_.all()) {
-    if (fill.slots_incomplete == 0 || !LacksMemory(fill) || !MayStartAgain(fill)) continue;
-    std::ranges::for_each(fill.ready, consider);
-    std::ranges::for_each(fill.stuck, consider);
-  }
-  if (bytes < context_.pool.Budget() / shards_ / kTombstoneShare) return;
-  Mark("fill.started_again_to_shed_tombstones");
-  for (SlotTask* task : tasks) {
-    slots_.StartCopyAgain(task->slot);
-    *task = {task->slot};
-  }
-}
-
 size_t FillReservations::CountCompleteCopies(const Fill& fill) const {
   const Tablet* tablet = fills_.Lineage(fill);
   return tablet == nullptr ? kCopies : context_.map.CountCompleteCopies(*tablet);
@@ -204,13 +157,14 @@ std::vector<CopySize> FillReservations::CopySizes() const {
   std::vector<CopySize> sizes;
   for (const auto& [first, size] : kept_) sizes.push_back(size);
   if (!fills_.AnyIncomplete()) return sizes;
+  const bool hit_the_limit = context_.clock.Now() < fills_.lacked_room_at() + kShortOfMemoryFor;
   for (const auto& [ref, fill] : fills_.all()) {
     if (fill.slots_incomplete == 0) continue;
     const uint64_t whole = fill.bytes_whole.value_or(0);
     sizes.push_back({.tablet = ref,
                      .bytes_held = whole - fill.reservation->bytes(),
                      .bytes_whole = whole,
-                     .lacks_memory = LacksMemory(fill)});
+                     .lacks_memory = fill.waits_for_memory || hit_the_limit});
   }
   return sizes;
 }

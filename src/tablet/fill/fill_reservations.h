@@ -19,8 +19,8 @@ namespace gimbal {
 //   format, or the data may be lost, which only pulling can show.
 class FillReservations {
  public:
-  FillReservations(Context& context, SlotTable& slots, Fills& fills, int shards)
-      : context_(context), slots_(slots), fills_(fills), shards_(shards) {}
+  FillReservations(Context& context, SlotTable& slots, Fills& fills)
+      : context_(context), slots_(slots), fills_(fills) {}
 
   void OnQuery(NodeId from, const SizeQuery& query);
   void OnReply(const SizeReply& reply);
@@ -38,22 +38,17 @@ class FillReservations {
   // Grants its reservation if that fits now, and asks for its size if that is due.
   void Review(Fill& fill, Instant now);
   void Ask(Fill& fill, Instant now);
-  bool LacksMemory(const Fill& fill) const;
-  bool MayStartAgain(const Fill& fill) const;
-  void ShedTombstones();
   size_t CountCompleteCopies(const Fill& fill) const;
   uint64_t BytesHeld(SlotRange slots) const;
 
   Context& context_;
   SlotTable& slots_;
   Fills& fills_;
-  int shards_;
   // By first slot.
   std::map<Slot, CopySize> kept_;
   size_t loaded_when_measured_ = 0;
   Instant next_measuring_at_;
   Instant next_freeing_at_;
-  Instant next_look_at_tombstones_;
 };
 
 }  // namespace gimbal

@@ -59,15 +59,6 @@ Copy& SlotTable::StartCopy(Slot slot, Version commit) {
   return *slots_[slot].copy;
 }
 
-void SlotTable::StartCopyAgain(Slot slot) {
-  const Copy& before = *slots_[slot].copy;
-  Copy& copy = StartCopy(slot, slots_[slot].CommitOf(before));
-  copy.installed = before.installed;
-  copy.sole_owner = before.sole_owner;
-  copy.NoteAdvance();
-  FreeIf(copy.older, [id = before.id](const Copy& older) { return older.id == id; });
-}
-
 void SlotTable::NoteAdopted(Copy& copy) {
   if (std::exchange(copy.loaded, false)) {
     Mark("disk.copy_adopted");

@@ -52,9 +52,6 @@ class SlotTable {
   // An empty copy that follows the log from `commit`; any present one becomes its `older`.
   Copy& StartCopy(Slot slot, Version commit);
 
-  // Replaces a member's incomplete copy with an empty one that follows the log from here on.
-  void StartCopyAgain(Slot slot);
-
   // The copy has been installed in a new epoch.
   void NoteAdopted(Copy& copy);
 

@@ -1,0 +1,13 @@
+# A hot slot makes the files grow on a disk that is under twice as fast as its writes
+
+- Row: H20
+- State: open
+- Found by: an independent tester
+- Cost: none
+
+One slot of 44 MiB got 20 MB/s of overwrites, and the disk took 36 MB/s. The files grew by 34 MiB a second, with no alarm. The same writes over 64 slots stayed at 120 MiB. 3e19b13 does the same.
+
+A sweep saves every later write to its slot a second time, so it ends only if the disk takes twice that slot's rate, and no file can go until it ends.
+The tester suggests that it export only the versions up to the commit point at its start, with care for incomplete copies, whose pulled records are not logged. That has not been tried.
+
+`tests/known/scripts/files_grow_on_a_disk_under_twice_the_write_rate.py` shows it.
