@@ -26,23 +26,29 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 
 | row | bug | state | what the fix cost |
 |---|---|---|---|
+| W4 | [One server's wrong wall clock made it forget `ONCE` outcomes](bug-a-wall-clock-ended-outcomes.md) | partly fixed | a new member of a tablet, or a server that has been restarted or paused, keeps outcomes for up to 75 s longer |
 | W18 | [FLUSHALL and SCAN missed a slot that moved between two primaries' turns](bug-sweeps-missed-slots-that-moved.md) | partly fixed | for ten minutes after some moves and faults, each node that lost slots fails one sweep, and one on each older connection; `Seal` has two more flags |
 | H2 | [Clients that fetched the map prolonged a failover](bug-map-reloads-prolonged-a-failover.md) | partly fixed | `GIMBAL MAP <known>` may be answered with `TRYAGAIN`. A client with a large map learns of a change later, and meanwhile some of its requests take one more round trip. That cost was not measured |
 | H3, P2 | [Lost machines and zones passed for congestion](bug-lost-machines-passed-for-congestion.md) | partly fixed | a machine or a zone that is silent for over 0.7 s is now replaced, where ten servers used to get 3.1 s or more, so a long blip causes a repair; unmeasured on a congested network and with 1,000 servers |
 | H8 | [Donors hold the memory that their own fills wait for](bug-donors-hold-what-their-fills-need.md) | open | none |
 | H9 | [Catching up a large slot filled the server for good](bug-catching-up-a-large-slot-fills-the-server.md) | partly fixed | with a disk, a slot that is caught up in place is on two disks until it has been saved again; while its records move, the server cannot be a donor of its older keys |
-| H17 | [Deletions took a filler that had no room past its memory](bug-tombstones-outgrow-a-waiting-filler.md) | partly fixed | when a slot starts again, the writes since its fill began lose their copy on that server until the slot is filled, and what had been pulled of it is pulled again |
+| H16 | [A server refused to start on the files of its clean stop](bug-a-clean-stop-did-not-load-again.md) | partly fixed | a shard rewrites its files when the server's files might no longer load, and a stop waits for that, at up to 200 MB/s for each shard |
+| H17 | [Deletions take a filler that has no room past its memory](bug-tombstones-outgrow-a-waiting-filler.md) | open | none |
+| H20 | [A hot slot makes the files grow on a disk that is under twice as fast as its writes](bug-a-hot-slot-makes-files-grow-on-a-slow-disk.md) | open | none |
 | H25 | [A server that nobody could dial was given slots](bug-an-unreachable-server-was-given-slots.md) | partly fixed | coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets |
 | H25 | [Several new servers with wrong addresses passed for a firewall](bug-several-wrong-addresses-passed-for-a-firewall.md) | partly fixed | none |
 | H26 | [An emptied etcd ended all failover, though the coordinator still had the map](bug-an-emptied-etcd-ended-failover.md) | partly fixed | format 4 adds one byte to a report; a coordinator keeps the notes of its last term in memory |
 | P1 | [p99 in a move can exceed 1.5 times its steady value](bug-p99-rises-in-a-move.md) | open | none |
 | P5 | [A server whose link is nearly silent answers after more than 2 s](bug-answers-are-late-on-a-slow-link.md) | open | none |
+| P6 | [A full cluster refuses a deletion under the caller's own `ONCE`](bug-a-deletion-under-the-callers-name-needs-room.md) | open | none |
+| P8 | [Hoarders of watched keys got an innocent client closed](bug-hoarders-got-an-innocent-client-closed.md) | partly fixed | none |
 | P9 | [Legal requests made a sound link look broken](bug-legal-requests-made-a-link-look-broken.md) | partly fixed | none |
 | P22 | [A copy bounced between full servers](bug-a-copy-bounces-between-full-servers.md) | partly fixed | a copy may now stay on a server that is a little fuller than another, by at most the 5% that repairs allow |
 | P26 | [An overloaded server refuses pipelined requests after more than 2 s](bug-an-overloaded-server-answers-late.md) | open | none |
 | P27 | [A server that no fault has hit is now and then declared down](bug-a-sound-server-is-declared-down.md) | open | none |
 |  | [While no new epoch can start, a dead owner's last acknowledged writes are on no disk](bug-a-dead-owners-last-writes-are-on-no-disk.md) | open | none |
 |  | [A third machine that was over 90% full does not get all its copies back after a restart](bug-a-full-third-machine-never-gets-all-its-copies-back.md) | open | none |
+|  | [A move without faults shows some requests other errors than `MOVED`](bug-a-move-shows-sweeps-other-errors-than-moved.md) | open | none |
 |  | [A server may refuse writes for a repair that cannot end](bug-a-repair-takes-the-room-to-serve.md) | open | none |
 |  | [A slot can run out of epochs](bug-a-slot-runs-out-of-epochs.md) | open | none |
 |  | [HMGET indexed a whole hash, which the meter undercharged](bug-hmget-indexed-a-whole-hash.md) | partly fixed | none |
@@ -73,7 +79,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | W1 | [After an accepted loss, backups kept keys that their owner lacked](bug-backups-kept-keys-that-an-accepted-loss-took.md) | fixed | after an accepted loss the backups copy the whole tablet from the owner, even slots that they had; `Install` has two more fields |
 | W2 | [A server that returned after an accepted loss made the copies differ](bug-a-server-that-returned-after-a-loss-split-the-copies.md) | fixed | if the first owner after a loss leaves the tablet before it has passed a slot on, the command must be run again; pulls have one more field |
 | W3 | [The proxy's retries carried a user's repeat past the life of its outcome](bug-the-proxy-carried-a-users-repeat-too-far.md) | fixed | a write with the caller's own `ONCE` is tried for at most 8 s, whatever the timeout; for a second after a proxy has been paused for over 8 s, such writes get `UNCERTAIN` |
-| W4 | [One server's wrong wall clock made it forget `ONCE` outcomes](bug-a-wall-clock-ended-outcomes.md) | fixed | a new member of a tablet, or a server that has been restarted or paused, keeps outcomes for up to 75 s longer |
 | W5 | [The repeat of an applied write with a long reply got `OOM`](bug-the-repeat-of-a-long-reply-got-oom.md) | fixed | such a repeat may take 16 MiB for its reply at a full server, where other replies get 8 |
 | W6 | [FLUSHALL, SCAN and DBSIZE passed over slots that were down](bug-sweeps-passed-over-slots-that-were-down.md) | fixed | while a tablet has no live member, every node's own `SCAN`, `DBSIZE` and `FLUSHALL` fail |
 | W7 | [A scan passed over slots that its node had lost since it began](bug-a-scan-passed-over-slots-that-its-node-had-lost.md) | fixed | a scan fails with `ERR` if a slot ahead of it leaves its node; cursors grow from 46 to 53 bits |
@@ -112,7 +117,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | H13 | [The cleaner stalled the survivors of a crash](bug-the-cleaner-stalled-the-survivors-of-a-crash.md) | fixed | on a nearly full server, very large writes in every turn may outrun the cleaner and get `OOM` for a moment; not measured |
 | H14 | [Keys in the order of a scan stalled all three copies](bug-keys-in-scan-order-stalled-all-copies.md) | fixed | a slot with crowded keys searches a tree for each lookup, and merges bulk data more slowly; not measured |
 | H15 | [Expired keys kept a server full](bug-expired-keys-kept-a-server-full.md) | fixed | every 3 s, a slot with any expired record has the descriptors of all its segments read in the background; not measured |
-| H16 | [A server refused to start on the files of its clean stop](bug-a-clean-stop-did-not-load-again.md) | fixed | a shard rewrites its files when the server's files might no longer load, and a stop waits for that, at up to 200 MB/s for each shard |
 | H18 | [The descriptors of segments were neither counted nor freed](bug-descriptors-of-segments-were-never-freed.md) | fixed | a slot with very many tiny segments has its records copied once more in the background; not measured |
 | H19 | [Writes that had been given up filled the proxy's memory](bug-abandoned-writes-filled-the-proxys-memory.md) | fixed | none |
 | H20 | [Files grew without bound during a move](bug-files-grew-without-bound-during-a-move.md) | fixed | a filling shard sweeps faster than 25 MB/s if it logs faster; a shard whose stream is over three times its data sweeps up to 1 MiB in each turn, even when it is busy; the effect on latency is not measured |
@@ -125,7 +129,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P4 | [The proxy's timeout began anew for what had waited to be parsed](bug-the-proxys-timeout-began-anew.md) | fixed | an `MGET` of many small values that takes longer than the timeout now has errors for its last keys, even without a fault |
 | P6 | [A full cluster refused deletions that came through the proxy or the library](bug-a-full-cluster-refused-deletions-through-the-proxy.md) | fixed | at a full server a deletion can take two round trips, and is then `UNCERTAIN` if its reply is lost, where it would have been repeated |
 | P7 | [A crowd that read large values shut another client out of the proxy](bug-a-crowd-shut-a-client-out-of-the-proxy.md) | fixed | through the proxy, a reply of over 64 KiB or a costly command takes one more round trip, and there is a second connection to each server; `CLIENT CAPA` has a new word |
-| P8 | [Hoarders of watched keys got an innocent client closed](bug-hoarders-got-an-innocent-client-closed.md) | fixed | none |
 | P10 | [Reads of large values were refused in a move without a fault](bug-late-priority-pulls-are-thrown-away.md) | fixed | fewer bulk pulls are in flight while records are larger than the pulls; unmeasured |
 | P11 | [Servers that had long gone delayed a client's failover](bug-retired-servers-delayed-a-failover.md) | fixed | none |
 | P12 | [A restarted server redirected clients to itself](bug-a-restarted-server-redirected-to-itself.md) | fixed | none |
@@ -136,6 +139,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P17 | [A backup failed during a capped move](bug-a-backup-failed-during-a-capped-move.md) | fixed | a backup or a flush waits for as long as an owner is filling a slot, with no limit |
 | P18 | [`gimbal shutdown` reported a loss while a server was still saving](bug-shutdown-reported-a-loss-that-was-none.md) | fixed | none |
 | P19 | [SIGHUP adopted an expired certificate](bug-a-reload-adopted-an-expired-certificate.md) | fixed | a process does not start with a certificate that has expired or is not valid yet |
+| P19 | [A reload adopted a chain whose issuer had expired](bug-a-reload-adopted-an-expired-issuer.md) | fixed | none |
 | P20 | [A legal token or address locked the operator out](bug-legal-credentials-locked-the-operator-out.md) | fixed | none |
 | P21 | [A returning server was recalled across a cut link](bug-recalled-across-a-cut-link.md) | fixed | members also ping a former member that has returned |
 | P23 | [Servers without the command `ONCE` refused the library's writes](bug-older-servers-refused-the-librarys-writes.md) | fixed | at such a server these writes take two round trips, and one whose reply is lost is `kUncertain` |
@@ -155,6 +159,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A repeat that waited behind its client's unread replies was applied twice](bug-a-repeat-waited-behind-unread-replies.md) | fixed | a connection that is ahead of the proxy for 8 s on end gets `UNCERTAIN` for its own `ONCE` writes until the proxy has caught up |
 |  | [A replaced owner that was full answered `OOM` to the repeat of an applied write](bug-a-replaced-owner-refused-a-repeat.md) | fixed | a full owner that cannot reach a backup holds writes and says `TRYAGAIN`, where it said `OOM` at once |
 |  | [A full member that returned asked for the room to hold each slot twice](bug-a-returning-member-asked-for-twice-the-room.md) | fixed | none |
+|  | [A cluster was not healthy while only its peers heard a server](bug-a-server-that-only-its-peers-heard-was-unhealthy.md) | fixed | `gimbal status` takes about 0.3 s longer while such a cut lasts |
 |  | [A server without a map said OK to FLUSHALL, and gave an empty scan](bug-a-server-without-a-map-said-ok-to-flushall.md) | fixed | the three commands get `TRYAGAIN` before `gimbal init`, as requests for keys do |
 |  | [After 5 s without a write, `WATCH` through the proxy failed for good](bug-a-stamp-was-held-to-an-old-deadline.md) | fixed | a `WATCH` or `Stamp()` on a connection that has been quiet for 25 s takes one more round trip, as a write does |
 |  | [A client that streamed requests and read its replies steadily was closed](bug-a-steady-reader-of-a-long-stream-was-closed.md) | fixed | a pipeline of over 32 MiB that is sent whole can wait a second longer |
@@ -168,6 +173,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [etcd's history was no longer compacted after etcd had been emptied](bug-compaction-stopped-after-etcd-was-emptied.md) | fixed | none |
 |  | [A move's donors kept acknowledged writes off their disks](bug-donors-kept-their-last-writes-off-their-disks.md) | fixed | an earlier member looks once at each slot of a tablet that it has left, which was not measured |
 |  | [`gimbal drain` said that a server held nothing while etcd had no map](bug-drain-said-that-a-loaded-server-held-nothing.md) | fixed | none |
+|  | [Fillers threw acknowledged writes away while two members were only paused](bug-fillers-threw-acknowledged-writes-away.md) | fixed | [the bug that the shedding had mended](bug-tombstones-outgrow-a-waiting-filler.md) is back |
 |  | [Idle backups never forgot their `ONCE` outcomes](bug-idle-backups-kept-outcomes-for-good.md) | fixed | none |
 |  | [A slow import made keys live longer than in Redis](bug-import-made-keys-live-longer.md) | fixed | none |
 |  | [`INFO` said that no key expires](bug-info-said-that-no-key-expires.md) | fixed | a few instructions for each write, which were not measured |

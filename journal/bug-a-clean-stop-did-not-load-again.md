@@ -1,7 +1,7 @@
 # A server refused to start on the files of its clean stop
 
 - Row: H16
-- State: fixed
+- State: partly fixed
 - Found by: the outside review of 3e19b13
 - Cost: a shard rewrites its files when the server's files might no longer load, and a stop waits for that, at up to 200 MB/s for each shard
 

@@ -1,7 +1,7 @@
 # One server's wrong wall clock made it forget `ONCE` outcomes
 
 - Row: W4
-- State: fixed
+- State: partly fixed
 - Found by: the outside review of 3e19b13
 - Cost: a new member of a tablet, or a server that has been restarted or paused, keeps outcomes for up to 75 s longer
 

@@ -1,7 +1,7 @@
 # Hoarders of watched keys got an innocent client closed
 
 - Row: P8
-- State: fixed
+- State: partly fixed
 - Found by: the outside review of 3e19b13
 - Cost: none
 
@@ -15,3 +15,6 @@ We first favoured connections that were more than a second old. The review's cli
 
 The tests are `TheTimeThatTheServerKeepsAClientWaitingIsNotItsStall` and `ACrowdOfNewcomersGoesBeforeALargerRequestThatHasWaitedAsLong` in `src/shard/client_memory_test.cc`.
 A client that connects in the middle of such an attack, and at once holds as much as an attacker, cannot be told from one.
+
+**The review's script still fails.** A tester ran it four times on a crowded machine, and the innocent client was closed 4 to 12 times in 15 s, against 6 at 3e19b13. Once closed, it comes back as the newest, and so goes first again.
+`tests/known/scripts/watchers_get_an_innocent_client_closed.py` shows that.

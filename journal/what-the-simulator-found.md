@@ -83,7 +83,7 @@ coordinator start 200 ms early, which gave every seed a new meaning.
   The delay now goes with the chunk size. Looking into this is what led to bug 3.
 - One story wrote its "new" value through a redirect, at the old owner before the seal, and so tested nothing on one seed
   in five. Its mark gave it away.
-- `two-sweeps-of-one-pull-are-not-mixed` fails on seeds 7 and 53 of the first 100, at 2598842 and 787afb7 alike. Its mark is not reached, so it tests nothing there; no answer is wrong. **Not mended.**
+- `two-sweeps-of-one-pull-are-not-mixed` fails on seeds 7 and 53 of the first 100, at 2598842 and 787afb7 alike. Its mark is not reached, so it tests nothing there; no answer is wrong. It has since been mended, and passes on all 100.
 
 ## Planted bugs
 
