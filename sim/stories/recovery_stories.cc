@@ -140,6 +140,50 @@ void ARecoveryThatLapsedBeforeItStartedIsRunAgain(Story& s) {
   s.See("GET k", "kept");
 }
 
+// No pull gets through, so no member can find out that its slots are lost again.
+void ARecoveryIsRunAgainBeforeTheLossShows(Story& s) {
+  s.losses = Losses::kBeyondPromise;
+  s.See("SET k kept", "+OK");
+  s.traffic.Hush();
+  s.RunFor(2s);
+  s.faults.CrashEveryServer();
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  auto bulk = s.Lose<SlotPull>();
+  s.Recover();
+  s.RunFor(500ms);
+  s.Crash(s.tablet().members.back());
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  Expect(!s.tablet().accept_loss && !ShowsALoss(s), "the recovery is not silently interrupted");
+  s.Recover();
+  bulk.Lift();
+  s.AwaitSettled();
+  s.See("GET k", "kept");
+}
+
+// Were the dead process admitted under another name, a recovery would wait for that name for ever.
+void LateReportsBringNobodyBack(Story& s) {
+  const Nodes members = SetSlotApart(s);
+  s.See("SET k kept", "+OK");
+  s.RunFor(1s);
+  auto reports = s.Hold<Report>(2s, From(members.front()));
+  s.Await("a report", [&] { return reports.hits() > 0; });
+  s.RunFor(250ms);
+  reports.Lift();
+  // A crash might take the reports with it, so until they have arrived the process only pauses.
+  ServerProcess& old = s.ServerOf(members.front());
+  for (const NodeId member : members) s.Pause(member);
+  s.cluster.StartNamesake(NumberOf(members.front()));
+  s.RunFor(3s);
+  old.Crash();
+  Expect(ShowsALoss(s), "the status shows no loss");
+  Expect(!s.HasReached("coordinator.admitted_under_another_name"), "a dead server was admitted");
+  s.faults.EndAll();
+  s.AwaitSettled();
+  s.See("GET k", "kept");
+}
+
 // Empty servers have taken the names of the three that are paused.
 void HoldersReturnToFindTheirNamesTaken(Story& s) {
   const Nodes members = SetSlotApart(s);
@@ -253,6 +297,9 @@ std::vector<Script> RecoveryStories() {
           {"an-interrupted-recovery-is-run-again", AnInterruptedRecoveryIsRunAgain, kDisks},
           {"a-recovery-that-lapsed-before-it-started-is-run-again",
            ARecoveryThatLapsedBeforeItStartedIsRunAgain, kDisks},
+          {"a-recovery-is-run-again-before-the-loss-shows", ARecoveryIsRunAgainBeforeTheLossShows,
+           kDisks},
+          {"late-reports-bring-nobody-back", LateReportsBringNobodyBack},
           {"holders-return-to-find-their-names-taken", HoldersReturnToFindTheirNamesTaken},
           {"a-useless-holder-ends-no-loss", AUselessHolderEndsNoLoss},
           {"an-emptied-etcd-gets-the-map-back", AnEmptiedEtcdGetsTheMapBack},

@@ -80,6 +80,14 @@ absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet) {
       Describe(tablet.slots));
 }
 
+// Nobody has all of it, and nobody may skip a gap any more. It is called unavailable only once
+// every holder has refused some slot, which can take a busy member seconds.
+bool IsInterrupted(const Context& context, const Tablet& tablet) {
+  return tablet.recovery && context.map().CountCompleteCopies(tablet) == 0 &&
+         (!tablet.accept_loss || !Includes(tablet.members, tablet.recovery->decider)) &&
+         !Planted("recover.passes_over_the_interrupted");
+}
+
 // Where the holders change, so that each copy can stay where it is; and often enough to share out.
 std::set<Slot> RebuiltTabletEnds(const Context& context, const std::vector<Holder>& holders) {
   std::set<Slot> ends;
@@ -181,11 +189,17 @@ absl::StatusOr<std::vector<SlotRange>> RecoverFromDisks(const Context& context, 
     if (server.state == ServerState::kDown || context.reports.Hears(id)) continue;
     return Refusal("{} is not back, nor known to be down yet", server.name);
   }
+  std::vector<Tablet> lost;
   for (const Tablet& tablet : context.map().tablets()) {
-    if (!NeedsAnAcceptance(context, tablet)) continue;
-    if (absl::Status enough = CheckDisksSuffice(context, tablet); !enough.ok()) return enough;
+    const bool is_needed = NeedsAnAcceptance(context, tablet);
+    if (!is_needed && !IsInterrupted(context, tablet)) continue;
+    const absl::Status enough = CheckDisksSuffice(context, tablet);
+    // One that is only interrupted may yet end by itself, so it must not hold up the others.
+    if (!enough.ok() && is_needed) return enough;
+    if (enough.ok() && HasEpochsLeft(tablet)) lost.push_back(tablet);
   }
-  return repair.AcceptLoss(kAllSlots);
+  if (lost.empty()) return Refusal("none of {} is unavailable", Describe(kAllSlots));
+  return repair.AcceptLossOf(lost);
 }
 
 }  // namespace gimbal::coordination

@@ -232,6 +232,10 @@ absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLoss(SlotRange slots) {
   if (lost.empty()) {
     return Refusal("none of {} is unavailable", Describe(slots));
   }
+  return AcceptLossOf(lost);
+}
+
+absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLossOf(const std::vector<Tablet>& lost) {
   for (const Tablet& tablet : lost) {
     if (const std::optional<NodeId> holder = FindReturningHolder(context_, tablet)) {
       return absl::UnavailableError(fmt::format("{} is coming back, and may have {}",

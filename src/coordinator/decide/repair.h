@@ -32,6 +32,8 @@ class Repair {
   // Logs how many of this round's changes got no event of their own.
   void EndRound();
   absl::StatusOr<std::vector<SlotRange>> AcceptLoss(SlotRange slots);
+  // Of those tablets, whether or not they are known to be unavailable.
+  absl::StatusOr<std::vector<SlotRange>> AcceptLossOf(const std::vector<Tablet>& lost);
 
  private:
   // `parts` are the next epochs of some or all of the slots of `old`, in order.

@@ -158,6 +158,9 @@ void Roster::AdmitTheHeard() {
       Admit(server.info);
     } else if (context_.reports.HeardAt(holder->id) <= server.steady_since + kUnheard) {
       continue;  // It may be the holder's next incarnation.
+    } else if (context_.reports.HeardAt(id) <= server.steady_since + kUnheard &&
+               !Planted("roster.admits_late_reports")) {
+      continue;  // It may be an earlier one, whose last reports were held up on their way.
     } else if (MayEndALoss(context_, server) && !Planted("roster.refuses_the_only_copies")) {
       AdmitToGiveUpItsCopies(server.info);
     } else if (refused_.insert(id).second) {
