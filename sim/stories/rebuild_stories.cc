@@ -79,6 +79,28 @@ void ARebuiltMapKeepsTheClustersNumber(Story& s) {
   s.MoveTo(NumberOf(s.tablet().members[1]));
 }
 
+// Its disks may be copies, and the clients of their cluster must not take it for their own.
+void ARebuiltMapHasATagOfItsOwn(Story& s) {
+  const auto tag_at = [&](NodeId node) {
+    return IntegerIn(s.Await(s.console.Send(Address::Of(node), {"GIMBAL", "CLUSTER"}, false)));
+  };
+  const int64_t before = tag_at(s.tablet().Owner());
+  LetTheDisksCatchUp(s);
+  ShutDown(s);
+  EmptyEtcd(s);
+  Recover(s);
+  const int64_t after = tag_at(s.tablet().Owner());
+  Expect(after != before, "the rebuilt cluster has the tag of the old one");
+  s.faults.CrashEveryCoordinator();
+  s.Crash(s.tablet().members.back());
+  s.faults.EndAll();
+  s.RunFor(2 * kRecoveryBound);
+  s.AwaitSettled();
+  for (const NodeId member : Nodes(s.tablet().members)) {
+    Expect(tag_at(member) == after, "the servers have different tags");
+  }
+}
+
 // The coordinator changes the old map more often than the forgotten one was changed, before any
 // server is back. The first to return has given the story's slots away.
 void AnOldEtcdIsNoticedHoweverFarItHasCounted(Story& s) {
@@ -173,6 +195,7 @@ std::vector<Script> RebuildStories() {
       {"the-map-is-rebuilt-from-the-disks", TheMapIsRebuiltFromTheDisks},
       {"a-rebuilt-map-keeps-pending-entries", ARebuiltMapKeepsPendingEntries},
       {"a-rebuilt-map-drops-what-only-one-backup-has", ARebuiltMapDropsWhatOnlyOneBackupHas},
+      {"a-rebuilt-map-has-a-tag-of-its-own", ARebuiltMapHasATagOfItsOwn},
       {"a-rebuilt-map-keeps-the-clusters-number", ARebuiltMapKeepsTheClustersNumber, kTight},
       {"an-old-etcd-is-noticed-however-far-it-has-counted",
        AnOldEtcdIsNoticedHoweverFarItHasCounted},

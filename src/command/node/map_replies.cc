@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/keyed_hash.h"
+#include "base/marks.h"
 
 namespace gimbal {
 namespace {
@@ -235,10 +236,15 @@ uint16_t PortOfRole(const ServerInfo& server, uint16_t shard, Role role) {
   return role == Role::kBackup ? server.PeerPort(shard) : server.ClientPort(shard);
 }
 
-// It must not give the cluster's number away, and must fit in a double, as versions do.
+// It must not give the cluster's number away, and must fit in a double, as versions do. A rebuilt
+// map has the number of its disks, which may be copies of those of a cluster that is still running.
+// The number that it had before is its own.
 int64_t MapReplies::ClusterTag() {
   if (const ClusterMap& map = node_.Map(); tag_ == 0 && !map.tablets().empty()) {
-    tag_ = static_cast<int64_t>(HashWith(StretchSecret(map.cluster()), "tag") >> 11 | 1);
+    const uint64_t own = map.former_cluster() != 0 && !Planted("rebuild.keeps_the_tag")
+                             ? map.former_cluster()
+                             : map.cluster();
+    tag_ = static_cast<int64_t>(HashWith(StretchSecret(own), "tag") >> 11 | 1);
   }
   return tag_;
 }

@@ -163,7 +163,7 @@ absl::StatusOr<std::vector<SlotRange>> RebuildMap(const Context& context) {
   if (!tablets.ok()) return tablets.status();
 
   Mark("coordinator.rebuilt_the_map");
-  // So the files stay the cluster's own, its keys keep their order, and its clients stay with it.
+  // So the files stay the cluster's own, and its keys keep their order.
   const uint64_t cluster = context.reports.Latest(all.front().node)->disk.cluster;
   if (!Planted("rebuild.keeps_the_drawn_number")) {
     context.draft.ContinueCluster(cluster, NewestMapOnDisks(context, cluster));
