@@ -103,6 +103,33 @@ void ARecoveryNeedsNoSlotTwice(Story& s) {
   for (size_t i = 0; i < count; ++i) s.See(s.console.Send({"GET", key(i)}), value);
 }
 
+// The backups pull what their disks already have, and neither has room for the slot twice.
+void ARecoveryLeavesEachSlotOnTwoDisks(Story& s) {
+  const std::string value(20'000, 'v');
+  for (size_t i = 0; i < kTight.memory_budget * 6 / 10 / value.size(); ++i) {
+    s.See(s.console.Send({"SET", KeyIn(Story::kSlot, std::to_string(i)), value}), "+OK");
+  }
+  LetTheDisksCatchUp(s);
+  s.RunFor(3s);
+  CrashEveryServer(s);
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  s.Recover();
+  s.Await("the recovery to start", [&] { return s.tablet().recovery && s.tablet().started; });
+  const Nodes members = s.tablet().members;
+  const auto has_it_on_disk = [&](NodeId backup) {
+    auto& shard = s.ServerOf(backup).loop(0).shard();
+    const Copy* copy = shard.tablets().slots()[Story::kSlot].copy.get();
+    while (copy != nullptr && !copy->loaded) copy = copy->older.get();
+    return copy != nullptr || shard.disk()->StateOf({Story::kSlot, Story::kSlot}) == OnDisk::kYes;
+  };
+  const bool is_on_one_disk =
+      s.RunUntil([&] { return !has_it_on_disk(members[1]) && !has_it_on_disk(members[2]); }, 5s);
+  Expect(!is_on_one_disk, "neither backup has the slot on its disk");
+  s.AwaitSettled();
+  s.Saw("disk.made_way_for_a_better_copy");
+}
+
 void ARestartLeavesNoFourthMember(Story& s) {
   const auto bulk = s.Lose<SlotPull>();
   s.Move({.slots = Story::kSlots, .to = NameOf(s.Outsider()), .way = Way::kCopyFirst});
@@ -329,6 +356,7 @@ std::vector<Script> DiskStories() {
       {"a-recovery-from-the-first-disk-needs-no-slot-twice", ARecoveryNeedsNoSlotTwice<0>, kTight},
       {"a-recovery-from-the-second-disk-needs-no-slot-twice", ARecoveryNeedsNoSlotTwice<1>, kTight},
       {"a-recovery-from-the-third-disk-needs-no-slot-twice", ARecoveryNeedsNoSlotTwice<2>, kTight},
+      {"a-recovery-leaves-each-slot-on-two-disks", ARecoveryLeavesEachSlotOnTwoDisks, kTight},
       {"a-restart-leaves-no-fourth-member", ARestartLeavesNoFourthMember},
       {"an-empty-server-finds-its-disk-mended", AnEmptyServerFindsItsDiskMended},
       {"a-damaged-disk-is-no-heir", ADamagedDiskIsNoHeir},

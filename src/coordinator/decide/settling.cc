@@ -8,16 +8,22 @@
 namespace gimbal::coordination {
 namespace {
 
-bool ReportsComplete(const Context& context, NodeId member, const Tablet& tablet) {
-  const ReplicaStatus* status = context.reports.StatusOf(member, tablet);
-  return status != nullptr && status->slots_incomplete == 0;
-}
-
 // Null unless the shard is heard and has a disk.
 const DiskStatus* DiskOf(const Context& context, NodeId node) {
   const Report* report = context.reports.Latest(node);
   if (report == nullptr || !context.reports.Hears(node.server)) return nullptr;
   return report->disk.state == DiskState::kNone ? nullptr : &report->disk;
+}
+
+// In a recovery the others free the copies that they loaded, and so drop them from their disks, on
+// the strength of this. So there a copy counts once it is saved, unless its disk may never do that.
+bool ReportsComplete(const Context& context, NodeId member, const Tablet& tablet) {
+  const ReplicaStatus* status = context.reports.StatusOf(member, tablet);
+  if (status == nullptr || status->slots_incomplete > 0) return false;
+  if (!tablet.recovery || status->on_disk != OnDisk::kSoon) return true;
+  const DiskStatus* disk = DiskOf(context, member);
+  return (disk != nullptr && disk->trouble.starts_with(kDiskIsSlow)) ||
+         Planted("recover.counts_unsaved_copies");
 }
 
 // Whether settling would drop the tablet from a disk that works, while a member's may be mended.

@@ -1,0 +1,19 @@
+# A recovery left slots on one disk for seconds
+
+- Row: none
+- State: fixed
+- Found by: an independent tester
+- Cost: `gimbal recover` returns only when all three copies are saved, and members that lack the room for two copies wait for each other's disks. Slots serve as early as before. It was not measured at scale
+
+Three servers that were 60% full lost power, and lost it again, together with one disk, as the recovery ended. Keys that had been written long before were gone.
+
+A backup pulls the decider's copy, and frees the one that it loaded if it needs the room, which also drops that from its disk. The backups took turns, but a turn ended
+when the pulled copy was complete in memory, seconds before it was saved.
+
+In a recovery the coordinator now takes a member off `filling` only when its disk has the copy. The turns, the early freeing of old copies and the settling all go by that list.
+A disk with an alarm for being slow or failing is not waited for, or it could keep the tablet from ever having three copies in memory.
+
+The story `a-recovery-leaves-each-slot-on-two-disks` fails with `recover.counts_unsaved_copies` planted.
+
+The tester also saw one run in about fifteen lose 402 keys with no disk lost, under load at the first cut, and could not repeat it. The decider pulled there too, so all three disks may have been in that gap,
+which this change closes. That was not confirmed.
