@@ -64,6 +64,34 @@ void RecoverAwaitsTheDonors(Story& s) {
   s.See("GET k", "new");
 }
 
+// No pull gets through, so the new members do not find out that the slot is lost.
+void AShutdownAwaitsTheDonors(Story& s) {
+  // No other tablet may be on the same three servers, or the shutdown would be refused for that.
+  const auto has_a_twin = [&] {
+    return std::ranges::count_if(s.cluster.map().tablets(), [&](const Tablet& other) {
+             return std::ranges::is_permutation(other.members, s.tablet().members);
+           }) > 1;
+  };
+  for (SetSlotApart(s); has_a_twin(); s.AwaitSettled()) {
+    s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider())});
+    s.RunFor(10ms);
+  }
+  const Nodes donors = s.tablet().members;
+  s.See("SET k kept", "+OK");
+  auto bulk = s.Lose<SlotPull>();
+  MoveSlotAlone(s);
+  for (const NodeId donor : donors) s.Pause(donor);
+  s.RunFor(kRecoveryBound);
+  Expect(!ShowsALoss(s), "the loss shows already");
+  const absl::Status told = s.Insist([](Admin& admin, auto done) { admin.ShutDown(false, done); });
+  Expect(told.message().find("out of reach") != std::string::npos, "the shutdown said {}",
+         told.ToString());
+  bulk.Lift();
+  s.faults.EndAll();
+  s.AwaitSettled();
+  s.See("GET k", "kept");
+}
+
 void RecoverTakesNoReplacedServersDisk(Story& s) {
   ReplaceAMember(s);
   for (const NodeId member : Nodes(s.tablet().members)) {
@@ -293,6 +321,7 @@ void NoMapIsWrittenBackPastASeal(Story& s) {
 
 std::vector<Script> RecoveryStories() {
   return {{"recover-awaits-the-donors", RecoverAwaitsTheDonors, kDisks},
+          {"a-shutdown-awaits-the-donors", AShutdownAwaitsTheDonors, kDisks},
           {"recover-takes-no-replaced-servers-disk", RecoverTakesNoReplacedServersDisk, kDisks},
           {"an-interrupted-recovery-is-run-again", AnInterruptedRecoveryIsRunAgain, kDisks},
           {"a-recovery-that-lapsed-before-it-started-is-run-again",

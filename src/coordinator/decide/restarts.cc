@@ -28,9 +28,21 @@ bool HasSaved(const Context& context, ServerId id) {
          });
 }
 
+// Members that are all filling may take long to find out that their donors are gone. Every write is
+// on three servers, so none is out of reach unless as many are down.
+bool MayHaveLostItsDonors(const Context& context, const Tablet& tablet) {
+  Nodes holders = NotIn(tablet.members, tablet.donors);
+  holders.insert(holders.end(), tablet.members.begin(), tablet.members.end());
+  if (tablet.recovery) holders = NotIn(tablet.recovery->given_up, holders);
+  return context.map().CountCompleteCopies(tablet) == 0 &&
+         holders.size() - context.Live(holders).size() >= kCopies &&
+         !Planted("shutdown.trusts_members_that_fill");
+}
+
 // A server that is called down may only be paused or cut off, with writes that no disk has yet.
 absl::Status CheckThatItIsInReach(const Context& context, const Tablet& tablet) {
-  if (!context.IsUnavailable(tablet)) return absl::OkStatus();
+  if (!context.IsUnavailable(tablet) && !MayHaveLostItsDonors(context, tablet))
+    return absl::OkStatus();
   Nodes holders = tablet.members;
   holders.insert(holders.end(), tablet.donors.begin(), tablet.donors.end());
   for (const Membership& earlier : tablet.history) {
