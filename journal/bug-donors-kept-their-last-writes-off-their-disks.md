@@ -11,4 +11,4 @@ The old backups were sealed before they heard that the last round of entries had
 
 An earlier member now applies them when the new owner's `Outcome` gives it the commit point. The story `donors-save-the-last-writes-of-their-epoch` shows it.
 
-That message is sent once. If the links to both old backups break just then, those entries are again only in their memory and on the source's disk, until they are pulled.
+That message is sent once, and can be lost. So a member now also [saves its pending entries when it is sealed](bug-a-dead-owners-last-writes-are-on-no-disk.md).

@@ -314,6 +314,104 @@ void DonorsSaveTheLastWritesOfTheirEpoch(Story& s) {
   s.See("GET k", "kept");
 }
 
+void DonorsSaveTheirLastWritesWithoutAnOutcome(Story& s) {
+  const auto outcomes = s.Lose<Outcome>();
+  DonorsSaveTheLastWritesOfTheirEpoch(s);
+}
+
+// Only the owner knows that the write has committed, and its disk does not get it.
+void KillTheOwnerAfterAWrite(Story& s) {
+  LetTheDisksCatchUp(s);
+  const NodeId owner = s.tablet().Owner();
+  SetHealth(s.cluster.disk(NumberOf(owner)), FakeFolder::Health::kHung);
+  const auto commits = s.Lose<Append>([&](const Envelope& envelope) {
+    return envelope.from == owner && envelope.As<Append>()->entries.empty();
+  });
+  s.See(s.BeginAt(owner, "SET k acknowledged"), "+OK");
+  s.Crash(owner);
+  SetHealth(s.cluster.disk(NumberOf(owner)), FakeFolder::Health::kSound);
+}
+
+void BackupsSaveADeadOwnersLastWrite(Story& s) {
+  s.faults.CrashEveryCoordinator();
+  KillTheOwnerAfterAWrite(s);
+  s.RunFor(1s);
+  CrashEveryServer(s);
+  Recover(s);
+  s.See("GET k", "acknowledged");
+}
+
+void AnEpochThatNeverStartsKeepsWhatItInherited(Story& s) {
+  s.faults.CrashEveryCoordinator();
+  KillTheOwnerAfterAWrite(s);
+  s.RunFor(1s);
+  auto acks = s.Lose<Ack>();
+  s.cluster.StartCoordinator(0);
+  s.AwaitMark("install.inherited_an_entry");
+  // The disks have the install by then, and the backups' logs do not count as stalled yet.
+  s.RunFor(200ms);
+  CrashEveryServer(s);
+  acks.Lift();
+  Recover(s);
+  s.See("GET k", "acknowledged");
+}
+
+// The checker's writes are under way when the owner dies, so the backups' logs may differ.
+void APowerCutLongAfterAStallLosesNothing(Story& s) {
+  Random& random = s.world.random;
+  s.RunFor(random.Scale(100ms, 2s));
+  const Nodes members = s.tablet().members;
+  s.faults.CrashEveryCoordinator();
+  {
+    const auto appends = s.Lose<Append>(To(members[random.Between(1, 2)]));
+    if (random.Chance(0.5)) s.RunFor(random.Scale(1ms, 600ms));
+    s.Crash(members[0]);
+  }
+  LetTheDisksCatchUp(s);
+  CrashEveryServer(s);
+  if (random.Chance(0.5)) {
+    Disk& disk = s.cluster.disk(NumberOf(members[random.Below(kCopies)]));
+    disk = Disk(disk.size());
+  }
+  if (random.Chance(0.5)) {
+    s.faults.EndAll();
+    s.RunFor(kRecoveryBound);
+    s.Recover();
+    s.RunFor(random.Scale(1ms, 1s));
+    CrashEveryServer(s);
+  }
+  Recover(s);
+}
+
+// One disk has the write as a pending entry. Others know of a later epoch, but of no commit in it.
+void ARecoveryRevivesNoAbandonedEntry(Story& s) {
+  s.See("SET k old", "+OK");
+  LetTheDisksCatchUp(s);
+  s.losses = Losses::kBeyondPromise;
+  const Nodes members = s.tablet().members;
+  s.faults.CrashEveryCoordinator();
+  auto appends = s.Lose<Append>(To(members[1]));
+  s.SeeWaiting(s.BeginAt(members[0], "SET k abandoned"));
+  s.RunFor(1s);
+  s.Crash(members[0]);
+  s.Crash(members[2]);
+  s.RunFor(100ms);
+  appends.Lift();
+  const Epoch stalled = s.tablet().epoch;
+  auto bulk = s.Lose<SlotPull>();
+  s.cluster.StartCoordinator(0);
+  auto commits = s.Lose<Append>();
+  const ServerNumber successor = NumberOf(s.AwaitEpochAfter(stalled));
+  s.See("GET k", "old");
+  s.RunFor(1s);
+  CrashEveryServer(s);
+  bulk.Lift();
+  commits.Lift();
+  s.cluster.disk(successor) = Disk(s.cluster.disk(successor).size());
+  Recover(s);
+  s.See("GET k", "old");
+}
+
 void AShutdownWaitsForTheOnlyCopies(Story& s) {
   s.See("SET k kept", "+OK");
   LetTheDisksCatchUp(s);
@@ -370,6 +468,13 @@ std::vector<Script> DiskStories() {
       {"a-restart-does-not-make-old-copies-look-fresh", ARestartDoesNotMakeOldCopiesLookFresh},
       {"a-bad-disk-costs-requests-nothing", ABadDiskCostsRequestsNothing},
       {"donors-save-the-last-writes-of-their-epoch", DonorsSaveTheLastWritesOfTheirEpoch},
+      {"donors-save-their-last-writes-without-an-outcome",
+       DonorsSaveTheirLastWritesWithoutAnOutcome},
+      {"backups-save-a-dead-owners-last-write", BackupsSaveADeadOwnersLastWrite},
+      {"an-epoch-that-never-starts-keeps-what-it-inherited",
+       AnEpochThatNeverStartsKeepsWhatItInherited},
+      {"a-power-cut-long-after-a-stall-loses-nothing", APowerCutLongAfterAStallLosesNothing},
+      {"a-recovery-revives-no-abandoned-entry", ARecoveryRevivesNoAbandonedEntry},
       {"a-shutdown-waits-for-the-only-copies", AShutdownWaitsForTheOnlyCopies},
       {"an-old-disk-revives-nothing", AnOldDiskRevivesNothing}};
   for (Script& script : scripts) script.shape.disks = true;

@@ -111,7 +111,9 @@ Loaded Loader::Run() {
   const std::vector<std::string> ours = ChooseFiles(*names);
   if (!GoesOn()) return {.refusal = loaded_.refusal};
 
-  near_the_end_from_ = EndOfStream(folder_, ours) - kOutcomesHeldMs;
+  const WallMs ended_at = EndOfStream(folder_, ours);
+  replay_.SetEnd(ended_at);
+  near_the_end_from_ = ended_at - kOutcomesHeldMs;
   folder_.ReadEach(ours, [&](const std::string& name, const auto& bytes) {
     if (!GoesOn()) return;
     if (!bytes.ok()) {

@@ -105,8 +105,12 @@ struct PendingEntry {
 // If one frame cannot hold it, the pending entries go first, in items of this kind whose `copies`
 // is kPart, and the last has kHasParts added to its count. A program that does not know this finds
 // the count wrong, and so takes the stop for a crash rather than for one without those entries.
+//
+// If `copies` is kTail, nothing was closed: the item has all the entries that were pending in one
+// copy at that moment. A program that does not know this finds the count wrong too, and goes on.
 struct Closed {
   static constexpr uint64_t kPart = ~uint64_t{0};
+  static constexpr uint64_t kTail = kPart - 1;
   static constexpr uint64_t kHasParts = uint64_t{1} << 62;
 
   // The incarnation that it belonged to, then those that this one was the heir of.

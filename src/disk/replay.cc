@@ -26,6 +26,18 @@ bool Is(const Copy* copy, const CopyName& name) {
   return copy != nullptr && CopyName{copy->slot, copy->id} == name;
 }
 
+void AdvanceTo(Version through, Copy& copy) {
+  copy.through = through;
+  copy.pending.erase(copy.pending.begin(),
+                     std::ranges::upper_bound(copy.pending, through, {}, &Entry::version));
+}
+
+// An install replaces the pending entries.
+void AdvanceTo(Epoch installed, Version through, Copy& copy) {
+  if (std::exchange(copy.installed, installed) != installed) copy.pending.clear();
+  AdvanceTo(through, copy);
+}
+
 }  // namespace
 
 bool Replay::Take(std::string_view items, StreamPosition position) {
@@ -119,6 +131,27 @@ bool Replay::LeavesOut(const Record& record) {
   return expired_bytes_loaded_ > store_.pool().Budget() / kExpiredOutcomesShare;
 }
 
+// Even an image near the end has ONCE records that were erased before the stream ended.
+bool Replay::LeavesOutOfAnImage(const Record& record) {
+  if (record.key.space != KeySpace::kOnce || !record.ExpiredAt(std::min(now_, ended_at_))) {
+    return false;
+  }
+  if (!near_the_end_) return true;
+  expired_image_bytes_loaded_ += EncodedSize(record);
+  return expired_image_bytes_loaded_ > store_.pool().Budget() / kExpiredOutcomesShare;
+}
+
+bool Replay::MergeIntoSweep(std::string_view run) {
+  std::string kept;
+  std::string_view rest = run;
+  while (const std::optional<Record> record = TakeRecord(rest)) {
+    if (!LeavesOutOfAnImage(*record)) continue;
+    kept += run.substr(0, run.size() - rest.size() - EncodedSize(*record));
+    run = rest;
+  }
+  return sweep_->records->MergeBulk(kept.empty() ? run : kept.append(run));
+}
+
 void Replay::Restore(std::string_view run, Copy& copy) {
   std::string_view rest = run;
   while (const std::optional<Record> record = TakeRecord(rest)) {
@@ -134,8 +167,7 @@ bool Replay::On(const item::Image& image) {
     sweep_.reset();
     redundant_sweep_.reset();
     if (Copy* same = Following(image.copy); same != nullptr && same->IsComplete()) {
-      same->installed = image.installed;
-      same->through = image.through;
+      AdvanceTo(image.installed, image.through, *same);
       redundant_sweep_ = {image.copy, item_position_};
       return true;
     }
@@ -164,7 +196,7 @@ bool Replay::On(const item::Swept& swept) {
     if (Copy* copy = Following(name)) copy->saved.image_at = image_at;
   }
   if (sweep_ == nullptr) return true;
-  if (!sweep_->records->MergeBulk(swept.records)) return false;
+  if (!MergeIntoSweep(swept.records)) return false;
   if (swept.last) Finish(std::move(sweep_));
   return true;
 }
@@ -173,16 +205,14 @@ bool Replay::On(const item::Applied& applied) {
   for (Copy* copy : {Following(applied.copy), BeingSwept(applied.copy)}) {
     if (copy == nullptr) continue;
     Restore(applied.records, *copy);
-    copy->through = std::max(copy->through, applied.version);
+    AdvanceTo(std::max(copy->through, applied.version), *copy);
   }
   return true;
 }
 
 bool Replay::On(const item::Advanced& advanced) {
   for (Copy* copy : {Following(advanced.copy), BeingSwept(advanced.copy)}) {
-    if (copy == nullptr) continue;
-    copy->installed = advanced.installed;
-    copy->through = advanced.through;
+    if (copy != nullptr) AdvanceTo(advanced.installed, advanced.through, *copy);
   }
   return true;
 }
@@ -193,7 +223,23 @@ bool Replay::On(const item::Dropped& dropped) {
   return true;
 }
 
+void Replay::RestoreTail(const std::vector<item::PendingEntry>& tail) {
+  if (tail.empty()) return;
+  const CopyName name{tail.front().entry.slot, tail.front().copy};
+  for (Copy* copy : {Following(name), BeingSwept(name)}) {
+    if (copy == nullptr) continue;
+    copy->pending.clear();
+    for (const item::PendingEntry& pending : tail) {
+      if (pending.entry.version > copy->through) copy->pending.push_back(pending.entry);
+    }
+  }
+}
+
 bool Replay::On(item::Closed closed) {
+  if (closed.copies == item::Closed::kTail) {
+    RestoreTail(closed.pending);
+    return true;
+  }
   if (closed.copies == item::Closed::kPart) {
     std::ranges::move(closed.pending, std::back_inserter(closing_parts_));
     return true;
@@ -212,6 +258,12 @@ bool Replay::On(item::Closed closed) {
   // These were dropped during a gap.
   for (Copies& copies : slots_) {
     copies.erase(std::remove_if(copies.begin(), copies.end(), is_behind), copies.end());
+    for (const auto& copy : copies) copy->pending.clear();
+  }
+  // They also count if the next incarnation crashes.
+  for (item::PendingEntry& pending : std::exchange(closed.pending, {})) {
+    Copy* copy = Following({pending.entry.slot, pending.copy});
+    if (copy != nullptr) copy->pending.push_back(std::move(pending.entry));
   }
   closed_ = std::move(closed);
   return true;
@@ -229,18 +281,11 @@ WallMs Replay::SavedAt() const {
   return oldest;
 }
 
-void Replay::RestoreTails() {
-  for (item::PendingEntry& pending : closed_->pending) {
-    Copy* copy = Following({pending.entry.slot, pending.copy});
-    if (copy != nullptr) copy->pending.push_back(std::move(pending.entry));
-  }
-  for (const CopyName& name : closed_->lacking_tails) {
+std::vector<std::unique_ptr<Copy>> Replay::TakeCopies() {
+  const item::Closed closed = closed_.value_or(item::Closed{});
+  for (const CopyName& name : closed.lacking_tails) {
     if (Copy* copy = Following(name)) copy->lacks_tail = true;
   }
-}
-
-std::vector<std::unique_ptr<Copy>> Replay::TakeCopies() {
-  if (closed_) RestoreTails();
   std::vector<std::unique_ptr<Copy>> all;
   for (Copies& copies : slots_) std::ranges::move(copies, std::back_inserter(all));
   for (const auto& copy : all) {

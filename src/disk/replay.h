@@ -24,6 +24,9 @@ class Replay {
   // held then. Those are loaded whatever `now` is, since the wall clock may be wrong.
   void SetNearTheEnd(bool near) { near_the_end_ = near; }
 
+  // When the last block of the stream was written.
+  void SetEnd(WallMs ended_at) { ended_at_ = ended_at; }
+
   // False if they are malformed, which is a gap.
   bool Take(std::string_view items, StreamPosition position);
 
@@ -56,15 +59,19 @@ class Replay {
   Copy* Following(const CopyName& name) const;
   Copy* BeingSwept(const CopyName& name) const;
   bool LeavesOut(const Record& record);
+  bool LeavesOutOfAnImage(const Record& record);
+  bool MergeIntoSweep(std::string_view run);
   void Restore(std::string_view run, Copy& copy);
   void Remove(const CopyName& name);
-  void RestoreTails();
+  void RestoreTail(const std::vector<item::PendingEntry>& tail);
   void Finish(std::unique_ptr<Copy> copy);
 
   Store& store_;
   WallMs now_;
   bool near_the_end_ = false;
+  WallMs ended_at_ = 0;
   size_t expired_bytes_loaded_ = 0;
+  size_t expired_image_bytes_loaded_ = 0;
   std::vector<Copies> slots_;
   std::vector<std::pair<StreamPosition, Item>> ahead_;
   // The image that is being read is one of these two. A complete copy that has missed nothing

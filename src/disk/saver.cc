@@ -48,15 +48,65 @@ bool Saver::Follows(const Copy& copy) const {
                       (sweep_ && sweep_->image.run == run && sweep_->image.copy.id == copy.id));
 }
 
+size_t Saver::AddWithTail(const Item& item, const Copy& copy) {
+  item::Closed tail{.copies = item::Closed::kTail};
+  size_t bytes = 0;
+  const auto add = [&](const Entry& entry) {
+    if (entry.slot != copy.slot) return;
+    tail.pending.push_back({copy.id, entry});
+    bytes += entry.records.size() + kImageBytes;
+  };
+  const Replica* replica = slots_[copy.slot].replica;
+  if (replica != nullptr && replica->ref().epoch == copy.installed) {
+    std::ranges::for_each(replica->log().entries(), add);
+  } else {
+    std::ranges::for_each(copy.pending, add);
+  }
+  if (tail.pending.empty() || Planted("disk.logs_no_tails")) {
+    stream_.Add(item);
+    return 0;
+  }
+  stream_.AddTogether(item, std::move(tail));
+  return bytes;
+}
+
+void Saver::SaveStalledEntries(const Replicas& replicas) {
+  std::map<TabletRef, LogEnds> known = std::exchange(log_ends_, {});
+  std::map<Slot, item::Closed> tails;
+  for (const Replica& replica : replicas.All()) {
+    // An owner applies an entry before it acknowledges it.
+    if (replica.IsOwner() || replica.log().empty()) continue;
+    const LogEnds ends = known[replica.ref()];
+    log_ends_[replica.ref()] = {ends.latest, replica.last()};
+    for (const Entry& entry : replica.log().entries()) {
+      if (entry.version > ends.latest) break;
+      if (entry.version > ends.earlier) tails[entry.slot].copies = item::Closed::kTail;
+    }
+    for (const Entry& entry : replica.log().entries()) {
+      const auto tail = tails.find(entry.slot);
+      if (tail != tails.end()) tail->second.pending.push_back({slots_[entry.slot].copy->id, entry});
+    }
+  }
+  if (Planted("disk.forgets_stalled_entries")) return;
+  for (auto& [slot, tail] : tails) {
+    if (Follows(*slots_[slot].copy)) stream_.Add(std::move(tail));
+  }
+}
+
 void Saver::AddImage(const Copy& copy, bool swept) {
   images_.push_back({NameOf(copy), stream_.position(), stream_.run()});
   const SlotState& state = slots_[copy.slot];
-  stream_.Add(item::Image{.copy = NameOf(copy),
+  const item::Image image{.copy = NameOf(copy),
                           .installed = copy.installed,
                           .since = copy.since,
                           .through = state.CommitOf(copy),
                           .record_count = static_cast<uint32_t>(copy.records->IndexSize()),
-                          .swept = swept});
+                          .swept = swept};
+  // What was logged of its pending entries goes with the files before this image.
+  const size_t tail_bytes = AddWithTail(image, copy);
+  images_.back().tail_bytes = tail_bytes;
+  tail_bytes_ += tail_bytes;
+  allowance_ -= static_cast<int64_t>(tail_bytes);
 }
 
 void Saver::OnStarted(Copy& copy) {
@@ -79,7 +129,7 @@ void Saver::OnApplied(const Copy& copy, const Entry& entry) {
 }
 
 void Saver::OnAdvanced(const Copy& copy) {
-  if (Follows(copy)) stream_.Add(item::Advanced{NameOf(copy), copy.installed, copy.through});
+  if (Follows(copy)) AddWithTail(item::Advanced{NameOf(copy), copy.installed, copy.through}, copy);
 }
 
 void Saver::OnCompleted(const Copy& copy, bool by_pulling) {
@@ -113,7 +163,7 @@ bool Saver::WantsToSweep() const {
 }
 
 size_t Saver::HeldBytes() const {
-  return context_.store.LiveBytes() + images_.size() * kImageBytes;
+  return context_.store.LiveBytes() + images_.size() * kImageBytes + tail_bytes_;
 }
 
 size_t Saver::ExcessBytes() const {
@@ -180,7 +230,10 @@ bool Saver::IsReplaced(const Image& image) const {
 }
 
 void Saver::ForgetReplacedImages() {
-  while (!images_.empty() && IsReplaced(images_.front())) images_.pop_front();
+  while (!images_.empty() && IsReplaced(images_.front())) {
+    tail_bytes_ -= images_.front().tail_bytes;
+    images_.pop_front();
+  }
   keeps_everything_ = keeps_everything_ && IsCatchingUp();
   if (!keeps_everything_) needed_from_ = images_.empty() ? stream_.position() : images_.front().at;
   history_.ForgetThrough(needed_from_);

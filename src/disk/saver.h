@@ -1,12 +1,14 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "disk/history.h"
 #include "disk/stream_writer.h"
+#include "tablet/log/replicas.h"
 #include "tablet/slots/slot_table.h"
 #include "wire/disk_status.h"
 
@@ -25,6 +27,10 @@ class Saver final : public CopyWatcher {
   void OnAdvanced(const Copy& copy) override;
   void OnCompleted(const Copy& copy, bool by_pulling) override;
   void OnDropped(const Copy& copy) override;
+
+  // Logs the entries that backups have had pending since the last call. Their owner may have
+  // acknowledged them and died.
+  void SaveStalledEntries(const Replicas& replicas);
 
   // Lets the sweep go on for that many bytes. It keeps up with what is logged in any case.
   void Allow(size_t bytes);
@@ -62,6 +68,13 @@ class Saver final : public CopyWatcher {
     // A stream that has fallen behind stands still, so the position alone does not tell an image
     // that was never written from the one that makes up for it.
     uint64_t run;
+    // Of the pending entries that were logged with it.
+    size_t tail_bytes = 0;
+  };
+  // Where a backup's log ended at the last two calls of SaveStalledEntries().
+  struct LogEnds {
+    Version earlier{};
+    Version latest{};
   };
   struct Completed {
     CopyName copy;
@@ -79,6 +92,8 @@ class Saver final : public CopyWatcher {
   Copy* Find(const CopyName& name) const;
   // Whether the stream has followed the copy since its image began.
   bool Follows(const Copy& copy) const;
+  // Logs the item together with the copy's pending entries, and returns the size of their records.
+  size_t AddWithTail(const Item& item, const Copy& copy);
   void AddImage(const Copy& copy, bool swept);
   void BeginSweep(const Copy& copy);
   void FinishImage(Copy& copy, Image image);
@@ -97,6 +112,8 @@ class Saver final : public CopyWatcher {
 
   // Oldest first; at least one for each copy, and the first is some copy's latest.
   std::deque<Image> images_;
+  size_t tail_bytes_ = 0;
+  std::map<TabletRef, LogEnds> log_ends_;
   // Copies that have become complete since their image. Pulled records are not logged.
   std::deque<Completed> completed_;
   std::optional<Sweep> sweep_;

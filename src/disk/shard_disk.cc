@@ -11,6 +11,8 @@ namespace gimbal {
 namespace {
 
 constexpr Duration kFlushInterval = 100ms;
+// An entry that stays pending is logged after one or two of these.
+constexpr Duration kStallInterval = 2 * kFlushInterval;
 
 // A sweep gets this much in each of its beats: 200 MB/s, or 25 while a move or repair needs the
 // core. It takes more if more is logged.
@@ -116,7 +118,8 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
       load_status_(StatusOf(loaded)),
       awaits_map_(!loaded.copies.empty() || !load_status_.ok()),
       next_beat_(context.clock.Now()),
-      flushed_at_(next_beat_) {
+      flushed_at_(next_beat_),
+      next_look_for_stalls_(next_beat_) {
   tablets.slots().SetWatcher(&saver_);
 }
 
@@ -156,6 +159,10 @@ void ShardDisk::Advance(Instant now) {
   if (closing_ && IsWriting() && saver_.IsExact() && (awaits_map_ || !saver_.HasTooMuchHistory()))
     WriteClosed();
   if (IsWriting()) stream_.RetryIfFailing();
+  if (IsWriting() && now >= next_look_for_stalls_) {
+    saver_.SaveStalledEntries(tablets_.replicas());
+    next_look_for_stalls_ = now + kStallInterval;
+  }
   if (now - flushed_at_ >= kFlushInterval || closing_) {
     stream_.Flush();
     flushed_at_ = now;

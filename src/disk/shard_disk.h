@@ -70,6 +70,7 @@ class ShardDisk {
 
   Instant next_beat_;
   Instant flushed_at_;
+  Instant next_look_for_stalls_;
   Instant progressed_at_;
   int failures_while_closing_ = 0;
   bool closing_ = false;

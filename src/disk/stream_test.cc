@@ -221,6 +221,39 @@ TEST_F(StreamTest, OnceRecordsThatHaveExpiredAreNotLoaded) {
   EXPECT_EQ(loaded.copies.front()->records->IndexSize(), 4);
 }
 
+TEST_F(StreamTest, AnImagesOnceRecordsThatExpiredBeforeTheEndTakeLittleMemory) {
+  constexpr size_t kOutcomes = 20;
+  Copy& copy = slots_.StartCopy(kSlots, StartOf(Epoch{1}));
+  const std::string value(100, 'v');
+  for (size_t i = 0; i < kOutcomes; ++i) {
+    copy.records->Merge(
+        {{std::to_string(i), KeySpace::kOnce}, value, Version{1}, ValueType::kString, 30'000});
+  }
+  copy.records->Merge({{"key"}, value, Version{1}, ValueType::kString, 30'000});
+  copy.Extend(Version{});
+  Run(20);
+  const auto count_loaded = [&](size_t budget) {
+    MemoryPool pool(budget, MemoryPool::Backing::kHeap);
+    Store store(pool);
+    const Loaded loaded = LoadFolder(folder_, {"s1"}, store, /*now=*/1'000'000);
+    const auto found =
+        std::ranges::find(loaded.copies, kSlots, [](const auto& any) { return any->slot; });
+    EXPECT_EQ((*found)->records->RecordCount(), 1);
+    return (*found)->records->IndexSize() - 1;
+  };
+  constexpr size_t kSmallBudget = 32 * 1024;
+  // The clock may be wrong now, and they had not expired when the stream ended.
+  EXPECT_EQ(count_loaded(kSmallBudget), kOutcomes);
+
+  around_.wall += 40'000;
+  copy.NoteAdvance();
+  stream_.Flush();
+  scribe_.WriteQueued();
+  EXPECT_LE(count_loaded(kSmallBudget), kOutcomes / 2);
+  // The clock may have been wrong then too.
+  EXPECT_EQ(count_loaded(pool_.Budget()), kOutcomes);
+}
+
 TEST_F(StreamTest, AFoldedCopyIsSavedWithTheCommitPointOfItsRecords) {
   const TabletRef tablet{{0, 0}, Epoch{3}};
   const Nodes members{{ServerId{2}}, context_.self, {ServerId{3}}};

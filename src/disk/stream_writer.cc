@@ -61,6 +61,12 @@ void StreamWriter::Flush() {
   }
 }
 
+void StreamWriter::AddTogether(const Item& first, const Item& second) {
+  if (payload_.empty()) BeginBlock();
+  Encode(first, payload_);
+  Add(second);
+}
+
 void StreamWriter::AddClosed(item::Closed closed) {
   // Nothing is left out however long the backlog gets, since the entries are in memory anyway.
   const uint64_t run = run_;

@@ -45,6 +45,8 @@ class StreamWriter {
     // A block is not in the cache, and what follows a store that misses is soon held up by it.
     PrefetchLines(payload_.data() + payload_.size(), 2 * kLinesPerRecord);
   }
+  // Like Add(), but a loss of power leaves both or neither.
+  void AddTogether(const Item& first, const Item& second);
   // Like Add(), for an item of any size.
   void AddClosed(item::Closed closed);
   // Lets the scribe remove what is before that, once all that was added so far is safe.

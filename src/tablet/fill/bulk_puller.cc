@@ -47,12 +47,19 @@ Version NewerOrShorter(Version log_end, Version other) {
 // A rebuilt map has no history whose logs a handover could choose from, and yet an acknowledged
 // write may be only a pending entry on the backups' disks. It is in the log of every member, so the
 // shortest has it; and no copy of that epoch can be taken to that point without having it.
+//
+// After a crash a log may lack its end, so of those the longest counts, as far as no whole log ends
+// before it. Entries of an earlier epoch than the newest were inherited by that, or abandoned.
 Version WhereToGoOnFrom(const Tablet& lineage, const SlotTask& task) {
   const bool is_rebuilt = lineage.settled == Epoch{};
   const bool has_a_tail = task.shortest_log != EndOf(EpochOf(task.shortest_log));
-  if (!is_rebuilt || !has_a_tail || Planted("rebuild.drops_pending_entries"))
+  if (is_rebuilt && has_a_tail && !Planted("rebuild.drops_pending_entries"))
+    return std::max(task.best_offer, task.shortest_log);
+  if (EpochOf(task.longest_crashed_log) != EpochOf(task.shortest_log) &&
+      !Planted("loss.revives_abandoned_entries")) {
     return task.best_offer;
-  return std::max(task.best_offer, task.shortest_log);
+  }
+  return std::max(task.best_offer, std::min(task.longest_crashed_log, task.shortest_log));
 }
 
 }  // namespace
@@ -321,6 +328,7 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     again.refused.push_back(pull.donor);
     again.best_offer = std::max(task.best_offer, part.version);
     again.shortest_log = NewerOrShorter(task.shortest_log, part.commit);
+    again.longest_crashed_log = std::max(task.longest_crashed_log, part.next.after);
     fill.ready.push_back(std::move(again));
     pull.tasks.pop_front();
     return true;

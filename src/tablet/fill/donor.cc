@@ -56,19 +56,24 @@ Copy* Donor::BestCopy(Slot slot, Version since, Epoch first_epoch) {
 Version Donor::FurthestBefore(Slot slot, Version since) const {
   Version furthest{};
   for (const Copy* copy = slots_[slot].copy.get(); copy != nullptr; copy = copy->older.get()) {
-    if (copy->since < copy->through && copy->through < since) {
-      furthest = std::max(furthest, copy->through);
-    }
+    // Even a copy with no write counts. It shows a commit point, which pending entries may reach.
+    if (copy->through < since) furthest = std::max(furthest, copy->through);
   }
   return furthest;
 }
 
-Version Donor::LoadedLogEnd(Slot slot, Version since) const {
-  Version end{};
-  for (const Copy* copy = slots_[slot].copy.get(); copy != nullptr; copy = copy->older.get()) {
-    if (copy->loaded && copy->since < since) end = std::max(end, copy->LogEnd());
+// A refusal has no sweep to go on with, so `next.after` says how far the pending entries go that
+// were loaded after a crash.
+void Donor::DescribeLogs(Version since, SlotPart& refusal) const {
+  const SlotState& state = slots_[refusal.slot];
+  for (const Copy* copy = state.copy.get(); copy != nullptr; copy = copy->older.get()) {
+    const bool is_members = state.replica != nullptr && copy == state.copy.get();
+    if (is_members || copy->since >= since) continue;
+    refusal.commit = std::max(refusal.commit, copy->LogEnd());
+    if (copy->lacks_tail && !copy->pending.empty() && copy->Reach() < since) {
+      refusal.next.after = std::max(refusal.next.after, copy->Reach());
+    }
   }
-  return end;
 }
 
 void Donor::OnKeyPull(NodeId from, const KeyPull& pull) {
@@ -112,11 +117,12 @@ SlotPart Donor::NextPart(SlotAsk& ask, Epoch first_epoch, size_t bytes, GatherLi
   const Copy* copy = BestCopy(ask.slot, ask.since, first_epoch);
   if (copy == nullptr) {
     Mark("donor.refused");
-    return {.status = SlotPart::Status::kRefused,
-            .version = FurthestBefore(ask.slot, ask.since),
-            .slot = ask.slot,
-            .from = from,
-            .commit = LoadedLogEnd(ask.slot, ask.since)};
+    SlotPart refusal{.status = SlotPart::Status::kRefused,
+                     .version = FurthestBefore(ask.slot, ask.since),
+                     .slot = ask.slot,
+                     .from = from};
+    DescribeLogs(ask.since, refusal);
+    return refusal;
   }
   const bool suffices = copy->horizon <= ask.kept && copy->horizon < ask.since;
   const Version after = suffices ? copy->horizon : Version{};

@@ -41,7 +41,7 @@ class Donor {
   Copy* BestCopy(Slot slot, Version since, Epoch first_epoch);
   bool Reaches(SlotState& state, Copy& copy, Version since);
   Version FurthestBefore(Slot slot, Version since) const;
-  Version LoadedLogEnd(Slot slot, Version since) const;
+  void DescribeLogs(Version since, SlotPart& refusal) const;
   SlotPart NextPart(SlotAsk& ask, Epoch first_epoch, size_t bytes, GatherList& records);
 
   Context& context_;

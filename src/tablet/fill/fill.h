@@ -26,9 +26,10 @@ struct SlotTask {
   Nodes refused;
   // The furthest that those who refused could reach.
   Version best_offer{};
-  // Of the logs that they loaded from disk, the end of the shortest among those of the newest
-  // epoch.
+  // Of their sealed logs, the end of the shortest among those of the newest epoch.
   Version shortest_log{};
+  // The furthest that pending entries go which they loaded from disk after a crash.
+  Version longest_crashed_log{};
 };
 
 // What one replica still lacks.

@@ -1,6 +1,7 @@
 #include "tablet/log/replica.h"
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <ranges>
 #include <utility>
@@ -40,8 +41,8 @@ Replica::Replica(Context& context, SlotTable& slots, const Install& install)
 
 // A copy that was last installed before `first_epoch` is not carried on.
 void Replica::Adopt(const LogTail& tail, Epoch first_epoch) {
-  std::vector<bool> inherits(tail.slots.Size());
-  for (const Entry& entry : tail.pending) inherits[entry.slot - tail.slots.first] = true;
+  std::multimap<Slot, const Entry*> inherited;
+  for (const Entry& entry : tail.pending) inherited.emplace(entry.slot, &entry);
   for (const Slot slot : tail.slots.Each()) {
     SlotState& state = slots_[slot];
     CHECK(state.replica == nullptr);
@@ -55,12 +56,19 @@ void Replica::Adopt(const LogTail& tail, Epoch first_epoch) {
     }
     // If the chosen log is from this copy's epoch, no epoch in between has served.
     const bool own_log = copy->sole_owner && copy->installed == tail.installed;
-    copy->sole_owner = IsOwner() && (own_log || !inherits[slot - tail.slots.first]);
+    const auto [first, end] = inherited.equal_range(slot);
+    copy->sole_owner = IsOwner() && (own_log || first == end);
     copy->pending = {};
     copy->promises = nullptr;
     copy->RememberDeletions();
     copy->installed = ref_.epoch;
+    // The disk gets the new epoch together with the entries that it inherits, or it would show them
+    // as abandoned.
+    for (auto at = first; at != end && copy->watcher != nullptr; ++at) {
+      if (at->second->version > copy->through) copy->pending.push_back(*at->second);
+    }
     slots_.NoteAdopted(*copy);
+    copy->pending = std::vector<Entry>();
     state.fence = ref_.epoch;
     state.replica = this;
   }
@@ -76,6 +84,10 @@ void Replica::Adopt(const LogTail& tail, Epoch first_epoch) {
 
 void Replica::Seal() {
   const auto promises = std::make_shared<const GivenPromises>(promises_.Outstanding());
+  while (!log_.empty()) {
+    Entry entry = log_.PopFront();
+    slots_[entry.slot].copy->pending.push_back(std::move(entry));
+  }
   for (const Slot slot : ref_.slots.Each()) {
     SlotState& state = slots_[slot];
     state.replica = nullptr;
@@ -83,10 +95,6 @@ void Replica::Seal() {
     state.copy->promises = promises;
     state.copy->sole_owner |= IsOwner() && HasStarted();
     state.copy->NoteAdvance();
-  }
-  while (!log_.empty()) {
-    Entry entry = log_.PopFront();
-    slots_[entry.slot].copy->pending.push_back(std::move(entry));
   }
 }
 

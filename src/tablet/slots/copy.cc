@@ -8,7 +8,11 @@
 
 namespace gimbal {
 
-Version Copy::Reach() const { return lacks_tail ? through : EndOf(installed); }
+Version Copy::Reach() const {
+  if (!lacks_tail) return EndOf(installed);
+  // The pending entries on a disk have no holes, and include all that the epoch inherited.
+  return pending.empty() ? through : std::max(StartOf(installed), pending.back().version);
+}
 
 Version Copy::LogEnd() const {
   if (lacks_tail) return EndOf(installed);
@@ -50,7 +54,7 @@ void Copy::Apply(const Entry& entry, TabletEvents& events) {
 
 bool Copy::CatchUp(Version commit, TabletEvents& events) {
   if (commit <= through) return true;
-  if (lacks_tail && !Planted("disk.passes_for_up_to_date")) return false;
+  if (lacks_tail && commit > Reach() && !Planted("disk.passes_for_up_to_date")) return false;
   // Every log installed in an epoch that served, or after it, agrees up to its commit points.
   if (installed < EpochOf(commit) && !Planted("copy.applies_abandoned_entries")) {
     Mark("copy.missed_an_epoch");
