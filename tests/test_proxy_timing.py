@@ -1,5 +1,6 @@
 """When `gimbal proxy` gives up, and how it stops."""
 
+import threading
 import time
 
 import pytest
@@ -48,6 +49,23 @@ def test_input_does_not_age_while_its_client_takes_no_replies(cluster):
     proxy.socket.sendall(b"".join(encode(*words) for words in [("GET", "k"), ("WATCH", "k")] * 20))
     time.sleep(3.5)
     assert [proxy.read() for _ in range(40)] == [value, "OK"] * 20
+
+
+def test_a_pipeline_does_not_age_behind_its_own_large_replies(cluster):
+    proxy, value, keys = connect_to_proxy(cluster, "--timeout-ms", 9000), "v" * 500_000, range(60)
+    assert all(proxy.call("SET", key, value) == "OK" for key in keys)
+    # The proxy learns that replies are large, and so asks for only a few at a time.
+    assert proxy.call("GET", 0) == value
+    replies = []
+    # Two stalls stand in for a slow link. Each is well within the timeout, and together they are beyond it.
+    for request, count in [(b"".join(encode("GET", key) for key in keys), 1), (b"", len(keys) - 1)]:
+        pause_together(cluster.servers)
+        ending = threading.Timer(5, lambda: [server.resume() for server in cluster.servers])
+        ending.start()
+        proxy.socket.sendall(request)
+        replies += [proxy.read() for _ in range(count)]
+        ending.join()
+    assert [reply for reply in replies if reply != value] == []
 
 
 def test_a_repeat_behind_a_pipeline_at_a_paused_proxy_is_not_passed_on(cluster):

@@ -51,6 +51,8 @@ struct RelayedRequest {
   Instant too_old_at = Instant::max();
   // The session's time lost to others when this arrived.
   Duration lost_before{};
+  // The session's excused time when `deadline` was set.
+  Duration excused_before{};
   HeldArgs args;
   std::string reply;
   // What the session has counted for it.

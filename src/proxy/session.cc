@@ -73,6 +73,10 @@ bool MayBeARepeat(RelayedRequest::Form form, Args args) {
   return is_named;
 }
 
+bool KeepsItsDeadline(const RelayedRequest& request, const Timeouts& timeouts) {
+  return request.is_read && timeouts.read;
+}
+
 bool IsSameRead(const RelayedRequest& one, const RelayedRequest& other) {
   return one.is_read && other.is_read && std::ranges::equal(one.args.args(), other.args.args());
 }
@@ -148,9 +152,9 @@ void Session::NoteFlushed() {
 // Their wait for other connections is, so a crowd that asks for too much is refused in time.
 void Session::ResendFirst() {
   for (RelayedRequest& request : requests_) {
-    const bool keeps_its_deadline = request.is_read && services_.timeouts.read;
-    if (&request == &requests_.front() || !keeps_its_deadline) {
+    if (&request == &requests_.front() || !KeepsItsDeadline(request, services_.timeouts)) {
       request.deadline = DeadlineFor(request, now_) - (lost_to_others_ - request.lost_before);
+      request.excused_before = excused_;
     }
   }
   requests_.front().state = State::kBlocked;
@@ -274,6 +278,7 @@ RelayedRequest& Session::Enqueue(Form form, Args args, bool is_read) {
         std::min(request.too_old_at, arrival.earliest + client::kTimeoutOfARepeatMax);
   }
   request.lost_before = lost_to_others_;
+  request.excused_before = excused_;
   request.args.Assign(args);
   return request;
 }
@@ -303,6 +308,12 @@ void Session::Send(RelayedRequest& request) {
     Finish(request, request.round,
            {.outcome = Outcome::kUncertain, .error = "this attempt is too old to be run"});
     return;
+  }
+  // It may have waited for its turn behind the connection's own large replies.
+  if (!KeepsItsDeadline(request, services_.timeouts)) {
+    request.deadline =
+        std::min(request.deadline + (excused_ - std::exchange(request.excused_before, excused_)),
+                 DeadlineFor(request, now_));
   }
   const bool may_go = now_ < request.deadline && (request.bytes <= kSmallBytesMax ||
                                                   services_.orphaned_bytes < kOrphanedBytesMax);
