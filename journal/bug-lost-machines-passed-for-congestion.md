@@ -3,7 +3,7 @@
 - Row: H3, P2
 - State: partly fixed
 - Found by: the outside review of 3e19b13
-- Cost: a machine or a zone that is silent for over 0.7 s is now replaced, where ten servers used to get 3.1 s or more, so a long blip causes a repair; unmeasured on a congested network and with 1,000 servers
+- Cost: a machine or a zone that is silent for over 0.7 s is now replaced, where ten servers used to get 3.1 s or more, so a long blip causes a repair, and [a blip of two machines changes the layout](bug-a-blip-of-two-machines-changes-the-layout.md); unmeasured on a congested network and with 1,000 servers
 
 When two of four machines with ten servers each lost power, their tablets took no write for 30 s. A lost zone of ten cost 3.2 s, and one crash just after a stall of ten servers 2.3 s or more.
 The detector counted silent servers and not what they had in common, and in congestion it made every silent server wait, even one that was alone.

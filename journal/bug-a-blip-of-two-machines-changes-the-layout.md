@@ -1,0 +1,15 @@
+# A blip of two machines changes the layout
+
+- Row: none
+- State: open
+- Found by: an independent tester
+- Cost: none
+
+Four machines had six servers each, and two of them were silent for 1.5 s. Afterwards 46 of 96 tablets were on other servers, and stayed there. No key was lost, and a blip of one machine changed nothing.
+That breaks the [promise](../docs/promises.md) that a silence of a second or two copies little and leaves the layout as it was.
+
+It is a cost of [counting a silent machine as one fault](bug-lost-machines-passed-for-congestion.md), before which such a silence was sat out. A tablet that has lost two members has one complete copy left, so
+`Absentees::IsWorthAwaiting` lets it copy at once, and a replacement that is nearly complete is not given up for the server that returns.
+
+Copying at once is kept on purpose: nothing tells a blip from a loss of power, and waiting would leave the data on one server for longer. Undoing the earlier fix would bring back 30 s without writes when two machines are lost.
+Moving the copies back afterwards would restore the layout, but copy still more. No fix has been tried. `tests/known/scripts/blip_of_two_machines_reshuffles_the_cluster.py` shows it.
