@@ -126,8 +126,10 @@ bool ClusterMap::KnowsThreeMachines(const Nodes& expected_back) const {
 
 bool ClusterMap::IsOnThreeMachines(const Tablet& tablet) const {
   Nodes complete = NotFilling(tablet);
-  // If there are more donors than it takes, some of them may have left before they were complete.
-  if (complete.size() + tablet.donors.size() <= kCopies) {
+  // A move that was sent on has more donors than it takes, and the map does not say which of them
+  // are complete. All count, since a move is refused if only an incomplete one would add a machine.
+  if (complete.size() < kCopies &&
+      (tablet.move != MoveId{} || complete.size() + tablet.donors.size() <= kCopies)) {
     complete.insert(complete.end(), tablet.donors.begin(), tablet.donors.end());
   }
   return CountMachines(tablet.members) >= kCopies && CountMachines(complete) >= kCopies;

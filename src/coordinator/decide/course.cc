@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "coordinator/decide/placement.h"
 #include "coordinator/decide/proposal.h"
 
 namespace gimbal::coordination {
@@ -33,13 +34,21 @@ void Seat(const Context& context, const Tablet& tablet, const Nodes& wanted, siz
   }
 }
 
-// A cancelled move may find that some of the members it came from are gone. Others then stay.
+// A cancelled move may find that some of the members it came from are gone. Others then stay, first
+// those that are on machines of their own.
 Nodes Destination(const Context& context, const Course& course, const Leg& leg,
                   const Tablet& tablet) {
   if (!course.cancelled) return leg.to;
   Nodes members;
-  for (const Nodes& wanted : {leg.to, CompleteMembers(tablet), tablet.members}) {
-    Seat(context, tablet, wanted, kCopies, members);
+  Seat(context, tablet, leg.to, kCopies, members);
+  for (const bool may_share : {false, true}) {
+    for (const Nodes& others : {CompleteMembers(tablet), tablet.members}) {
+      for (const NodeId other : others) {
+        Nodes joined = members;
+        Seat(context, tablet, {other}, kCopies, joined);
+        if (may_share || IsOnFewerMachines(context, members, joined)) members = joined;
+      }
+    }
   }
   return members.size() == kCopies ? members : ServingMembers(tablet);
 }

@@ -44,6 +44,13 @@ absl::Status CheckTablet(const Context& context, const Tablet& tablet) {
   return absl::OkStatus();
 }
 
+// A member that leaves before it is complete becomes a donor, and the map cannot tell it from the
+// complete ones. It must not pass for the third machine of copies that are only on two.
+bool HidesSharing(const ClusterMap& map, const Tablet& old, Tablet piece, MoveId id) {
+  piece.move = id;
+  return !piece.filling.empty() && map.SharesAMachine(old) && !map.SharesAMachine(piece);
+}
+
 class Planner {
  public:
   Planner(const Context& context, const MoveRequest& request, MoveId id)
@@ -116,6 +123,9 @@ class Planner {
     Tablet piece = Propose(old, slots, *members);
     if (context_.detector.AnyBroken(piece.members)) {
       return Refusal("a link is broken among {}", context_.List(piece.members));
+    }
+    if (HidesSharing(context_.map(), old, piece, id_)) {
+      return Refusal("copies of {} share a machine, and are still being parted", Describe(slots));
     }
     return piece;
   }

@@ -175,7 +175,8 @@ void Repair::ReplaceLeavers() {
         tablet, tablet.slots, KeptWithout(context_, placement.census(), tablet, leaver),
         Placement::Need::kOptional, tablet.members);
     if (!members) continue;
-    Replace(placement, tablet, {Propose(tablet, tablet.slots, *members)},
+    const Nodes apart = KeptApart(context_, placement, tablet, *members);
+    Replace(placement, tablet, {Propose(tablet, tablet.slots, apart)},
             context_.Server(leaver.server).name + " is leaving");
   }
 }

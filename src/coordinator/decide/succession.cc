@@ -86,7 +86,7 @@ std::optional<Nodes> ChooseMembersExcept(const Context& context, const Placement
     auto members =
         placement.Complete(tablet, tablet.slots, kept.empty() ? WhereItWas(context, tablet) : kept,
                            Placement::Need::kVital, not_recruited);
-    if (members) return members;
+    if (members) return KeptApart(context, placement, tablet, *members);
   }
   return std::nullopt;
 }
@@ -121,6 +121,36 @@ std::optional<Nodes> ChooseMembersAfterLoss(const Context& context, const Placem
   holders = OwnedBy(ChooseOwner(context, placement.census(), tablet, holders), holders);
   const auto members = placement.Complete(tablet, tablet.slots, holders, Placement::Need::kVital);
   return members ? members : ChooseMembers(context, placement, tablet);
+}
+
+Nodes KeptApart(const Context& context, const Placement& placement, const Tablet& tablet,
+                Nodes chosen) {
+  if (tablet.members.size() <= kCopies) return chosen;
+  const Nodes complete = NotIn(tablet.filling, tablet.members);
+  const auto count_complete = [&](const Nodes& nodes) {
+    return std::min(kCopies - 1, nodes.size() - NotIn(complete, nodes).size());
+  };
+  for (size_t seat = kCopies - 1; seat > 0; --seat) {
+    if (!IsOnFewerMachines(context, chosen, tablet.members)) break;
+    const Nodes others = Without(chosen, chosen[seat]);
+    const auto take_if_better = [&](const Nodes& nodes) {
+      if (IsOnFewerMachines(context, chosen, nodes) && !context.detector.AnyBroken(nodes) &&
+          count_complete(nodes) >= count_complete(chosen)) {
+        chosen = nodes;
+      }
+    };
+    for (const NodeId spare : NotIn(chosen, tablet.members)) {
+      if (!context.IsWilling(spare.server) || context.detector.IsAccused(spare.server)) continue;
+      Nodes joined = others;
+      joined.push_back(spare);
+      take_if_better(joined);
+    }
+    if (const std::optional<Nodes> recruited = placement.Complete(
+            tablet, tablet.slots, others, Placement::Need::kOptional, tablet.members)) {
+      take_if_better(*recruited);
+    }
+  }
+  return chosen;
 }
 
 Nodes KeptWithout(const Context& context, const Census& census, const Tablet& tablet,

@@ -21,6 +21,12 @@ std::optional<Nodes> ChooseMembers(const Context& context, const Placement& plac
 std::optional<Nodes> ChooseMembersAfterLoss(const Context& context, const Placement& placement,
                                             const Tablet& tablet);
 
+// A move's extra members may share machines with the others, so three that were chosen from them
+// may too. This exchanges such a one for another member or for a recruit, if that gains a machine.
+// The owner stays, and so do two complete copies.
+Nodes KeptApart(const Context& context, const Placement& placement, const Tablet& tablet,
+                Nodes chosen);
+
 // Those that go on without `member`, owner first.
 Nodes KeptWithout(const Context& context, const Census& census, const Tablet& tablet,
                   NodeId member);

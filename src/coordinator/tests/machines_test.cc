@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <array>
 
 #include "coordinator/tests/rig.h"
 
@@ -32,6 +33,25 @@ class Machines : public Rig {
       if (hosts.size() < kCopies) slots += tablet.slots.Size();
     }
     return slots;
+  }
+
+  // Adds a server that never completes a copy, on the machine of that one.
+  void AddBeside(const std::string& neighbour, const std::string& name) {
+    hosts_[name] = hosts_[neighbour];
+    AddServer(name).fills = false;
+    Run(1s);
+  }
+
+  // Of the members that stay when a move ends.
+  bool EverSharesWithin(Duration duration) {
+    return RunUntil(
+        [&] {
+          return std::ranges::any_of(map().tablets(), [&](const Tablet& tablet) {
+            const Nodes& next = tablet.next_members;
+            return map().CountMachines(next.empty() ? tablet.members : next) < kCopies;
+          });
+        },
+        duration);
   }
 
   void ExpectNeverHealthyWhileSharing(Duration duration) {
@@ -124,6 +144,86 @@ TEST_F(Machines, NewBackupsThatWouldShareOneAreRefused) {
       StartMove({.slots = {0, 99}, .to = Outsider(0), .new_backups = true}).status();
   EXPECT_THAT(status.ToString(), HasSubstr("would share a machine"));
   EXPECT_EQ(SlotsSharing(), 0);
+}
+
+TEST_F(Machines, ACancelKeepsCopiesApartIfADonorDrains) {
+  FormOn("aabbcc");
+  const TabletStatus old = TabletAt(0);
+  AddBeside(old.backups[0], "target");
+  const MoveId id = *StartMove(
+      {.slots = {0, 99}, .to = "target", .new_backups = true, .way = Way::kOwnershipFirst});
+  for (auto& [unused, server] : servers_) server.fills = false;
+  Run(100ms);
+  ASSERT_TRUE(Drain(old.owner).ok());
+  ASSERT_TRUE(Call([&](auto done) { admin().CancelMove(id, done); }).ok());
+  EXPECT_FALSE(EverSharesWithin(1s));
+  for (auto& [unused, server] : servers_) server.fills = true;
+  EXPECT_FALSE(EverSharesWithin(3s));
+  EXPECT_EQ(EndOf(id).state, MoveState::kCancelled);
+}
+
+TEST_F(Machines, ACrashInACopyFirstMoveWithinOneKeepsCopiesApart) {
+  FormOn("aabbcc");
+  const TabletStatus old = TabletAt(0);
+  AddBeside(old.owner, "target");
+  ASSERT_TRUE(StartMove({.slots = {0, 99}, .to = "target", .way = Way::kCopyFirst}).ok());
+  Run(100ms);
+  Kill(old.backups[0]);
+  EXPECT_FALSE(EverSharesWithin(3s));
+  EXPECT_EQ(TabletAt(0).owner, old.owner);
+  EXPECT_THAT(TabletAt(0).backups, Not(Contains(old.backups[0])));
+}
+
+TEST_F(Machines, ACrashInACopyFirstMoveToNewBackupsKeepsCopiesApart) {
+  FormOn("aabbccdd");
+  const TabletStatus old = TabletAt(0);
+  AddBeside(old.owner, "target");
+  const MoveRequest request{
+      .slots = {0, 99}, .to = "target", .new_backups = true, .way = Way::kCopyFirst};
+  for (auto& [unused, server] : servers_) server.fills = false;
+  ASSERT_TRUE(StartMove(request).ok());
+  Run(100ms);
+  Kill(old.backups[0]);
+  EXPECT_FALSE(EverSharesWithin(3s));
+  EXPECT_THAT(TabletAt(0).backups, Not(Contains(old.backups[0])));
+}
+
+TEST_F(Machines, AStopInACopyFirstMoveWithinOneKeepsCopiesApart) {
+  FormOn("aabbcc");
+  const TabletStatus old = TabletAt(0);
+  AddBeside(old.owner, "target");
+  ASSERT_TRUE(StartMove({.slots = {0, 99}, .to = "target", .way = Way::kCopyFirst}).ok());
+  Run(100ms);
+  server(old.backups[0]).leaving = true;
+  EXPECT_FALSE(EverSharesWithin(3s));
+  EXPECT_THAT(TabletAt(0).backups, Not(Contains(old.backups[0])));
+}
+
+TEST_F(Machines, AMoveThatIsSentOnLeavesItsCopiesOnThree) {
+  FormOn("abcdef");
+  const std::array targets{Outsider(0), Outsider(0, 1)};
+  for (const std::string& target : targets) {
+    server(target).fills = false;
+    ASSERT_TRUE(StartMove({.slots = {0, 99}, .to = target, .way = Way::kOwnershipFirst}).ok());
+    Run(100ms);
+  }
+  ASSERT_EQ(TabletAt(0).donors.size(), 2);
+  EXPECT_TRUE(map().IsOnThreeMachines(*map().FindTablet(0)));
+}
+
+TEST_F(Machines, AMoveThatIsSentOnDoesNotHideThatCopiesShareOne) {
+  FormOn("aabb");
+  const std::array targets{"s5", "s6", "s7", "s8"};
+  for (const char* target : targets) AddServer(target).fills = false;
+  Run(100ms);
+  absl::Status last;
+  for (const char* target : targets) {
+    last = StartMove({.slots = {0, 99}, .to = target, .way = Way::kOwnershipFirst}).status();
+    Run(100ms);
+    EXPECT_FALSE(map().IsOnThreeMachines(*map().FindTablet(0)));
+    EXPECT_TRUE(TabletAt(0).shares_a_machine);
+  }
+  EXPECT_THAT(last.ToString(), HasSubstr("are still being parted"));
 }
 
 TEST_F(Machines, ADrainThatWouldCostOneNeedsForceWhichOutlivesItsCoordinator) {
