@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 
-from harness import GIMBAL, encode, key_in, load, run_gimbal, wait_until
+from harness import GIMBAL, encode, key_in, load, pause_together, run_gimbal, wait_until
 
 KEYS = 20_000
 NOWHERE = ("--servers", "127.0.0.1:1")
@@ -68,6 +68,26 @@ def test_a_restore_after_a_loss_mends_only_the_lost_slots_and_keeps_later_writes
     client.pipeline([("DEL", keys[0]), ("SET", keys[1], "later"), ("DEL", keys[2]), ("DEL", keys[3])])
     assert transfer(cluster, "restore", "--slots", "0-6,900", file, "--keep-newer").returncode == 0
     assert client.pipeline([("GET", key) for key in keys]) == ["saved", "later", None, "saved"]
+
+
+def test_accepting_a_loss_in_a_move_names_only_the_slots_that_had_not_arrived(new_cluster):
+    cluster = new_cluster(servers=6, disks=False)
+    # Slot 0 arrives at once, and the others would take minutes.
+    cluster.client().pipeline([("SET", key_in(slot, f"k{i}"), "v" * 10_000) for slot in (1, 2, 3) for i in range(1000)])
+    tablet = cluster.tablet(0)
+    target = cluster.outsiders(tablet)[0]
+    cluster.admin("move", "0-3", "--to", target, "--new-backups", "--max-rate", "50K", "--ownership-first", "--no-wait")
+    owner = cluster.connect(target)
+    wait_until(lambda: cluster.tablet(0)["owner"] == target and cluster.tablet(0)["started"], "the handover")
+    wait_until(lambda: isinstance(owner.call("SLOTDUMP", key_in(0), 0), list), "slot 0 to arrive")
+    donors = [cluster[name] for name in (tablet["owner"], *tablet["backups"])]
+    pause_together(donors)
+    for donor in donors:
+        donor.kill()
+    wait_until(lambda: all(str(owner.call("GET", key_in(slot, "absent"))).startswith("CLUSTERDOWN") for slot in (1, 2, 3))
+               and cluster.tablet(0)["state"] == "unavailable", "the loss")
+    result = cluster.admin("accept-loss", "0-3")
+    assert (result["slots"], result["lost"], result["unknown"]) == ([[0, 3]], [[1, 3]], [])
 
 
 def test_a_flush_too_large_for_one_request_ends_despite_faults(new_cluster):
