@@ -82,7 +82,10 @@ class Swarm {
   }
 
   Tally Run() {
-    scenario_.cluster.on_new_map = [this] { Crowd(); };
+    scenario_.cluster.on_new_map = [this] {
+      if (scanner_) scanner_->OnNewMap();
+      Crowd();
+    };
     // A chunk for each round trip must still outrun the writes, or no copy could ever complete.
     const Duration slowest = std::min<Duration>(30ms, 30us * scenario_.cluster.shape().chunk_bytes);
     if (random_.Chance(0.5)) {

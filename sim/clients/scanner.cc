@@ -1,5 +1,8 @@
 #include "sim/clients/scanner.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "client/resp_reader.h"
 #include "sim/world/describe.h"
 #include "sim/world/failure.h"
@@ -10,7 +13,42 @@ namespace {
 // A scan visits thousands of slots, which is dear beside the rest of a run.
 constexpr int kRunningMax = 2;
 
+// Whether the node is the owner, or calls itself the primary because the owner is down.
+bool IsPrimary(NodeId node, const Tablet& tablet, const ClusterMap& map) {
+  if (node == tablet.Owner()) return true;
+  for (const NodeId member : tablet.members) {
+    if (map.IsLive(member.server)) return member == node;
+  }
+  return true;
+}
+
+bool HasLostASlot(NodeId node, const ClusterMap& before, const ClusterMap& after) {
+  return std::ranges::any_of(before.tablets(), [&](const Tablet& old) {
+    const auto is_kept = [&](const Tablet& tablet) { return IsPrimary(node, tablet, after); };
+    return IsPrimary(node, old, before) &&
+           !std::ranges::all_of(after.Overlapping(old.slots), is_kept);
+  });
+}
+
 }  // namespace
+
+Scanner::Scanner(World& world, Cluster& cluster, std::vector<std::string> keys)
+    : world_(world),
+      cluster_(cluster),
+      client_(world, cluster),
+      keys_(std::move(keys)),
+      map_(cluster.SharedMap()) {
+  for (const Tablet& tablet : map_->tablets()) losses_[tablet.Owner()].latest = 0;
+}
+
+void Scanner::OnNewMap() {
+  const std::shared_ptr<const ClusterMap> before = std::exchange(map_, cluster_.SharedMap());
+  for (const auto& [id, server] : before->servers()) {
+    for (NodeId node{id, 0}; node.shard < server.shards; ++node.shard) {
+      if (HasLostASlot(node, *before, *map_)) losses_[node].latest = map_->version();
+    }
+  }
+}
 
 void Scanner::ScanSoon(Duration delay) {
   world_.scheduler.After(delay, [this] { Begin(); });
@@ -21,7 +59,23 @@ void Scanner::Begin() {
   ++running_;
   const NodeId node = cluster_.TabletOf(SlotOfKey(world_.random.Pick(keys_))).Owner();
   const std::string count = world_.random.OneOf({"3", "30", "1000"});
-  GoOn(std::make_shared<Scan>(Scan{node, count, OwnedBy(node)}), "0");
+  const auto scan = std::make_shared<Scan>(Scan{node, count, OwnedBy(node)});
+  const ServerProcess& server = cluster_.server(NumberOf(node));
+  if (server.alive() && server.info().id == node.server) {
+    scan->map_version = cluster_.ShardOf(node).map().version();
+  }
+  GoOn(scan, "0");
+}
+
+bool Scanner::IsExcused(const Scan& scan, std::string_view error) {
+  const bool has_no_map = error.starts_with("-TRYAGAIN 50 this node has no map");
+  if (!has_no_map && !error.starts_with("-ERR slots have left")) return false;
+  // Another process has answered, which started without slots.
+  if (cluster_.server(NumberOf(scan.node)).info().id != scan.node.server) return true;
+  if (has_no_map) return scan.map_version == 0 && !scan.has_begun;
+  Losses& losses = losses_[scan.node];
+  if (losses.latest > scan.map_version) return true;
+  return !scan.has_begun && losses.latest > std::exchange(losses.reported, scan.map_version);
 }
 
 void Scanner::GoOn(const std::shared_ptr<Scan>& scan, const std::string& cursor) {
@@ -31,9 +85,7 @@ void Scanner::GoOn(const std::shared_ptr<Scan>& scan, const std::string& cursor)
 }
 
 void Scanner::OnReply(const std::shared_ptr<Scan>& scan, std::string_view reply) {
-  if (reply.empty() || reply.starts_with("-CLUSTERDOWN") ||
-      reply.starts_with("-ERR slots have left") ||
-      reply.starts_with("-TRYAGAIN 50 this node has no map")) {
+  if (reply.empty() || reply.starts_with("-CLUSTERDOWN") || IsExcused(*scan, reply)) {
     --running_;
     return;
   }
