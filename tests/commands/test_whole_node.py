@@ -122,6 +122,30 @@ def test_the_sum_of_dbsize_misses_no_slot_that_moves_between_two_counts(cluster)
     assert not isinstance(second, int) or first + second == 1
 
 
+def shut_down_and_start(cluster):
+    cluster.admin("shutdown")
+    for server in cluster.servers:
+        server.wait()
+    for server in cluster.servers:
+        server.start()
+    cluster.wait_for(lambda status: all(server["state"] == "up" for server in status["servers"]), "the restart")
+    cluster.wait_settled()
+
+
+def test_a_clean_restart_of_the_cluster_fails_no_sweep(cluster):
+    shut_down_and_start(cluster)
+    for server in cluster.servers:
+        assert cluster.connect(server.name).call("SCAN", 0)[1] == []
+        assert cluster.connect(server.name).call("FLUSHALL") == "OK"
+
+
+@pytest.mark.xfail(strict=True, reason="a node's files do not say which slots it had lost before it stopped")
+def test_a_sweep_that_spans_a_move_and_then_a_restart_of_the_cluster_fails(cluster):
+    _, giver = move_a_slot_between_two_turns(cluster, ["SCAN", 0])
+    shut_down_and_start(cluster)
+    assert "slots have left this node" in cluster.connect(giver).call("SCAN", 0)
+
+
 def test_the_balancer_waits_for_a_scan(new_cluster):
     cluster = new_cluster(servers=3)
     records = load(cluster.client(), (0, 16383), 2000)

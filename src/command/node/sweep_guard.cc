@@ -10,6 +10,16 @@ namespace {
 
 // Stands for whatever an earlier process at this address owned.
 constexpr TabletRef kPredecessors{kAllSlots, Epoch{}};
+// The same, from a start after `gimbal shutdown` until the map lists this process. If it is an
+// heir, that map gives it the slots that the earlier one stopped with.
+constexpr TabletRef kStoppedPredecessors{{0, 0}, Epoch{}};
+
+bool IsReturningFromAShutdown(NodeId self, const ClusterMap& map) {
+  return map.FindServer(self.server) == nullptr &&
+         std::ranges::any_of(map.servers(), [](const auto& entry) {
+           return entry.second.state == ServerState::kStopping;
+         });
+}
 
 }  // namespace
 
@@ -38,10 +48,16 @@ void SweepGuard::OnMapChanged(NodeId self, const ClusterMap& map, std::span<cons
   } else if (!owner_since_) {
     owner_since_ = is_first ? Instant::min() : now;
   }
+  if (map.FindServer(self.server) != nullptr) {
+    auto earlier = losses_.extract(kStoppedPredecessors);
+    if (earlier && !owner_since_) losses_[kPredecessors] = earlier.mapped();
+  }
   if (!is_first) return;
   // So that a cursor from an earlier process is unlikely to be taken.
   tag_ = static_cast<uint64_t>(self.server) % kTagMax;
-  if (!owner_since_) losses_[kPredecessors] = {now, ++losses_seen_};
+  if (owner_since_) return;
+  const bool may_inherit = IsReturningFromAShutdown(self, map);
+  losses_[may_inherit ? kStoppedPredecessors : kPredecessors] = {now, ++losses_seen_};
 }
 
 void SweepGuard::Update(const Tablet& tablet, Part part, Instant now) {
@@ -85,7 +101,7 @@ Unswept SweepGuard::Advance(Instant now) {
 
 bool SweepGuard::IsMadeGood(const TabletRef& loss) {
   // The slots that it has been given since need not be those.
-  if (loss == kPredecessors) return false;
+  if (loss == kPredecessors || loss == kStoppedPredecessors) return false;
   return std::ranges::min(PartsOf(loss.slots)) != Part::kNone;
 }
 

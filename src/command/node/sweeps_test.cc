@@ -47,6 +47,30 @@ TEST_F(SweepGuardTest, AProcessThatStartsWithoutSlotsMayHaveReplacedAPrimary) {
   EXPECT_TRUE(guard_.HasLostSince(/*tag=*/5, /*slot=*/0));
 }
 
+TEST_F(SweepGuardTest, AnHeirOfAShutdownThatJoinsWithItsSlotsHasLostNone) {
+  Give(kOther, ServerState::kStopping);
+  Give(kSelf);
+  EXPECT_FALSE(WarnsANewConnection());
+}
+
+TEST_F(SweepGuardTest, AProcessThatHasYetToJoinAfterAShutdownWarns) {
+  Give(kOther, ServerState::kStopping);
+  EXPECT_TRUE(WarnsANewConnection());
+}
+
+TEST_F(SweepGuardTest, AProcessThatJoinsWithoutSlotsAfterAShutdownWarnsThoughItGetsSome) {
+  Give(kOther, ServerState::kStopping);
+  Give({kSelf.server, 1});
+  Give(kSelf);
+  EXPECT_TRUE(WarnsANewConnection());
+}
+
+TEST_F(SweepGuardTest, AProcessThatRestartedAloneWarnsThoughItJoinsWithSlots) {
+  Give(kOther);
+  Give(kSelf);
+  EXPECT_TRUE(WarnsANewConnection());
+}
+
 TEST_F(SweepGuardTest, ANewPrimaryMayBeUnknownToClients) {
   Give(kOther);
   Give(kSelf);
