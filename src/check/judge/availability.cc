@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
+#include <tuple>
 #include <utility>
 
 namespace gimbal::check {
@@ -11,6 +13,10 @@ namespace {
 
 // If nobody asked for a range for this long, nobody knows that it was unavailable meanwhile.
 constexpr Duration kSilenceMax = 500ms;
+
+// Fewer for one slot may be bad luck, since a recorder sends some requests by an old map on
+// purpose.
+constexpr uint32_t kSlotRequestsMin = 10;
 
 // A request that fails shows that the range was unavailable when it was sent, but not for as long
 // as it waited: a deposed owner may hold it while another serves.
@@ -50,16 +56,64 @@ class SlotMeter {
     if (served) return;
     if (outage_.requests++ == 0) outage_.from = at;
     outage_.length = at - outage_.from;
-    if (outage_.requests >= kRequestsMin && outage_.length > longest.length) longest = outage_;
+    if (outage_.requests >= kSlotRequestsMin && outage_.length > longest.length) longest = outage_;
   }
 
  private:
   // The workload leaves a key alone for 500 ms while its requests are held, and probes every 200.
   static constexpr Duration kGapMax = 750ms;
-  // Fewer may be bad luck, since a recorder sends some requests by an old map on purpose.
-  static constexpr uint32_t kRequestsMin = 10;
 
   Unavailability outage_;
+};
+
+// A server holds a request for over a second before it refuses it, and only then do probes begin;
+// those of an outage's last second are held and served. SlotMeter sees neither end, and this does.
+// It is sure of what it reports: from the first request's sending to the last one's, one server
+// held or refused them all, and no server served the slot.
+class HoldMeter {
+ public:
+  // Takes operations in order of ShownAt(). They must outlive it.
+  void Add(const Operation& op, bool is_reachable) {
+    if (op.Answered()) served_at_[{op.slot, op.IsRead()}].push_back(op.completed);
+    const bool was_put_off =
+        op.Answered() ? op.completed - op.invoked >= kHeldMin
+                      : op.outcome == Outcome::kTryAgain || op.outcome == Outcome::kUncertain;
+    if (was_put_off && is_reachable) put_off_[{op.slot, op.IsRead(), op.endpoint}].push_back(&op);
+  }
+
+  void Finish(Verdict& verdict) {
+    for (auto& [key, requests] : put_off_) {
+      const auto& [slot, is_read, endpoint] = key;
+      auto& longest = is_read ? verdict.reads_unavailable : verdict.writes_unavailable;
+      std::ranges::sort(requests, {}, &Operation::invoked);
+      Follow(requests, served_at_[{slot, is_read}], longest[slot / kSlotsPerRange]);
+    }
+  }
+
+ private:
+  static constexpr Duration kHeldMin = 300ms;
+  // From a refusal to the next request, with probes every 200 ms.
+  static constexpr Duration kGapMax = 300ms;
+
+  static void Follow(const std::vector<const Operation*>& requests,
+                     const std::vector<Instant>& served_at, Unavailability& longest) {
+    Unavailability outage;
+    Instant held_until = Instant::min();
+    for (const Operation* op : requests) {
+      const auto served = std::ranges::lower_bound(served_at, outage.from);
+      if (op->invoked > held_until + kGapMax ||
+          (served != served_at.end() && *served <= op->invoked)) {
+        outage = {.from = op->invoked};
+        held_until = op->completed;
+      }
+      held_until = std::max(held_until, op->completed);
+      outage.length = op->invoked - outage.from;
+      if (++outage.requests >= kSlotRequestsMin && outage.length > longest.length) longest = outage;
+    }
+  }
+
+  absl::flat_hash_map<std::pair<Slot, bool>, std::vector<Instant>> served_at_;
+  std::map<std::tuple<Slot, bool, EndpointId>, std::vector<const Operation*>> put_off_;
 };
 
 // One MOVED only shows that the client's map was old. Another, when it had had the first and no
@@ -86,6 +140,7 @@ void Measure(std::vector<Operation>& history, const JudgeOptions& options, Verdi
   std::array<std::array<Meter, 2>, kRangeCount> with_redirects;
   std::array<std::array<Meter, 2>, kRangeCount> without;
   absl::flat_hash_map<std::pair<Slot, bool>, SlotMeter> slots;
+  HoldMeter holds;
   Redirects redirects;
   for (const Operation& op : history) {
     // A failed condition is neither a committed write nor a sign that none could be made.
@@ -108,7 +163,9 @@ void Measure(std::vector<Operation>& history, const JudgeOptions& options, Verdi
     add_to(with_redirects);
     if (op.outcome != Outcome::kMoved) add_to(without);
     slots[{op.slot, op.IsRead()}].Add(ShownAt(op), op.Answered(), longest[range]);
+    holds.Add(op, reachable && !stranded);
   }
+  holds.Finish(verdict);
 }
 
 }  // namespace

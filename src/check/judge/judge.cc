@@ -40,6 +40,13 @@ auto LongestMs(const std::array<Unavailability, kRangeCount>& ranges) {
   return std::ranges::max(ranges, {}, &Unavailability::length).length / 1.0ms;
 }
 
+std::string DescribeDurability(const Verdict& verdict) {
+  if (verdict.keys_out_of_reach == 0) return "kept";
+  if (verdict.keys_read_back == 0) return "not judged";
+  return fmt::format("not judged for {} keys that got CLUSTERDOWN; kept for {}",
+                     verdict.keys_out_of_reach, verdict.keys_read_back);
+}
+
 }  // namespace
 
 std::string_view NameOf(Promise promise) {
@@ -98,6 +105,7 @@ std::string Describe(const Verdict& verdict) {
     const auto promise = static_cast<Promise>(i);
     std::string state = count == 0 ? "kept" : fmt::format("BROKEN {} times", count);
     if (promise == Promise::kAvailable && !verdict.availability_judged) state = "not judged";
+    if (promise == Promise::kDurable && count == 0) state = DescribeDurability(verdict);
     text += fmt::format("  {:<20}{}\n", NameOf(promise), state);
   }
   for (const Violation& violation : verdict.examples) {

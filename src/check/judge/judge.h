@@ -81,6 +81,9 @@ struct Verdict {
 
   uint64_t operations = 0;
   uint64_t keys = 0;
+  uint64_t keys_read_back = 0;
+  // Their last reading got CLUSTERDOWN, which was allowed, so nobody knows whether they were kept.
+  uint64_t keys_out_of_reach = 0;
   uint64_t acknowledged_writes = 0;
   std::array<uint64_t, kOutcomeCount> outcomes{};
   std::array<uint64_t, kPromiseCount> violations{};

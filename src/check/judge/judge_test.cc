@@ -91,6 +91,16 @@ TEST_F(JudgeTest, KeyThatCannotBeReadBack) {
   EXPECT_THAT(Broken(), ElementsAre(kDurable));
 }
 
+TEST_F(JudgeTest, KeyInALostSlotIsNotCalledDurable) {
+  options_.cluster_down_allowed = true;
+  Set(1), Ask({.read_back = true}, "-CLUSTERDOWN lost");
+  EXPECT_THAT(Broken(), IsEmpty());
+  EXPECT_THAT(Describe(Judge(history_, options_)), testing::ContainsRegex("durable +not judged\n"));
+  Ask({.key = 1, .read_back = true}, "$-1");
+  EXPECT_THAT(Describe(Judge(history_, options_)),
+              testing::ContainsRegex("durable +not judged for 1 keys .* kept for 1\n"));
+}
+
 TEST_F(JudgeTest, WrittenKeyThatNobodyTriedToReadBack) {
   options_.ends_with_read_back = options_.cluster_down_allowed = true;
   Get("");
@@ -283,6 +293,44 @@ TEST_F(JudgeTest, AServedSlotDoesNotEndTheOutageOfItsNeighbour) {
   // These may be separate outages, or a few requests that an old map sent to a dead server.
   EXPECT_THAT(story(15, 1s), IsEmpty());
   EXPECT_THAT(story(6, 500ms), IsEmpty());
+}
+
+TEST_F(JudgeTest, ANarrowOutageIsMeasuredThoughItsRequestsAreHeld) {
+  constexpr Duration kHold = 1400ms;
+  const auto ask = [&](Duration at, Duration until) {
+    now_ = Instant{} + at;
+    Operation& op = Ask({.key = 1, .slot = 1}, at + kHold < until ? "-TRYAGAIN 10 held" : "$-1");
+    op.completed = std::max(op.completed, Instant{} + std::min(at + kHold, until));
+  };
+  // The neighbour is always served. Probes begin when the first request has been refused.
+  const auto story = [&](Duration length, Duration first_probe, Duration apart) {
+    history_.clear();
+    for (now_ = {}; now_ < Instant{} + 8s; now_ += 50ms) Get("");
+    ask(0s, length);
+    for (Duration at = first_probe; at < length + 1s; at += apart) ask(at, length);
+  };
+  const auto measured = [&] { return Judge(history_).reads_unavailable[0].length; };
+  for (Duration length = 100ms; length < 6s; length += 100ms) {
+    for (const Duration apart : {10ms, 200ms}) {
+      story(length, kHold + 150ms, apart);
+      EXPECT_LE(measured(), length);
+      if (length >= 3600ms) {
+        EXPECT_GE(measured(), length - 500ms);
+      }
+    }
+  }
+  // A first request that went to another server, or long before, is no part of the outage.
+  story(3500ms, kHold + 150ms, 10ms);
+  EXPECT_GT(measured(), 3s);
+  std::ranges::find(history_, 1, &Operation::slot)->endpoint = 9;
+  EXPECT_LT(measured(), 2s);
+  story(3500ms, kHold + 400ms, 10ms);
+  EXPECT_LT(measured(), 2s);
+  // Nor is one that was held while another was served.
+  story(3500ms, kHold + 150ms, 10ms);
+  now_ = Instant{} + 1s;
+  Ask({.key = 1, .endpoint = 9, .slot = 1}, "$-1");
+  EXPECT_LT(measured(), 2s);
 }
 
 TEST_F(JudgeTest, BeingSentRoundInCirclesIsAnOutage) {

@@ -27,7 +27,10 @@ class KeyJudge {
     const Operation* attempt = nullptr;
     for (const Operation& op : sent) {
       if (!op.read_back) continue;
-      if (op.Answered() || op.outcome == Outcome::kTorn) return;
+      if (op.Answered() || op.outcome == Outcome::kTorn) {
+        ++verdict_.keys_read_back;
+        return;
+      }
       attempt = &op;
     }
     if (attempt == nullptr) {
@@ -35,7 +38,10 @@ class KeyJudge {
       if (!options_.ends_with_read_back || write == sent.end()) return;
       return Report(Promise::kDurable, "was never read back", *write, {});
     }
-    if (attempt->outcome == Outcome::kClusterDown && options_.cluster_down_allowed) return;
+    if (attempt->outcome == Outcome::kClusterDown && options_.cluster_down_allowed) {
+      ++verdict_.keys_out_of_reach;
+      return;
+    }
     Report(Promise::kDurable, "could not be read back", *attempt, {});
   }
 

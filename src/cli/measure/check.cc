@@ -67,6 +67,7 @@ json ToJson(const check::Verdict& verdict) {
   json result = {{"passed", verdict.Passed()},
                  {"operations", verdict.operations},
                  {"keys", verdict.keys},
+                 {"keys_out_of_reach", verdict.keys_out_of_reach},
                  {"acknowledged_writes", verdict.acknowledged_writes},
                  {"slowest_answer_ms", verdict.slowest_answer / 1.0ms},
                  {"availability_judged", verdict.availability_judged},
@@ -108,7 +109,11 @@ absl::Status JudgeAndPrint(Flags flags) {
     return absl::UnavailableError("no write was acknowledged, so there is nothing to judge");
   }
   fmt::print("{}", flags.json ? ToJson(*verdict).dump() + "\n" : Describe(*verdict));
-  return verdict->Passed() ? absl::OkStatus() : absl::DataLossError("a promise was broken");
+  if (!verdict->Passed()) return absl::DataLossError("a promise was broken");
+  if (verdict->keys_out_of_reach > 0 && verdict->keys_read_back == 0) {
+    return absl::UnavailableError("no key could be read back, so all of them may be lost");
+  }
+  return absl::OkStatus();
 }
 
 absl::Status Run(Flags flags) {
