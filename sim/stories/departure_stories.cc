@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sim/stories/disk_steps.h"
 #include "sim/stories/stories.h"
 
 namespace gimbal::sim {
@@ -152,6 +153,24 @@ void AServerThatCannotSaveInAShutdownStaysUntilItIsReplaced(Story& s) {
   s.See("GET k", "precious");
 }
 
+void HeirsWithoutAMapStayUntilTheyHaveSaved(Story& s) {
+  s.See("SET k kept", "+OK");
+  ShutDown(s);
+  auto maps = s.Lose<MapUpdate>();
+  s.faults.EndAll();
+  s.RunFor(200ms);
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kFailing);
+  for (ServerProcess& server : s.cluster.servers()) s.faults.Terminate(server);
+  s.RunFor(10s);
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
+  s.Await("the servers to exit",
+          [&] { return std::ranges::none_of(s.cluster.servers(), &ServerProcess::alive); });
+  maps.Lift();
+  s.faults.EndAll();
+  s.AwaitSettled();
+  s.See("GET k", "kept");
+}
+
 void ACappedMoveDoesNotHoldALeaver(Story& s) {
   s.See(fmt::format("SET k {}", std::string(100'000, 'x')), "+OK");
   const NodeId source = s.tablet().Owner();
@@ -227,6 +246,9 @@ std::vector<Script> DepartureStories() {
            {.disks = true}},
           {"a-server-that-cannot-save-in-a-shutdown-stays-until-it-is-replaced",
            AServerThatCannotSaveInAShutdownStaysUntilItIsReplaced,
+           {.disks = true}},
+          {"heirs-without-a-map-stay-until-they-have-saved",
+           HeirsWithoutAMapStayUntilTheyHaveSaved,
            {.disks = true}},
           {"a-capped-move-does-not-hold-a-leaver", ACappedMoveDoesNotHoldALeaver},
           {"a-leaver-is-not-recruited", ALeaverIsNotRecruited},

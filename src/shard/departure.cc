@@ -33,7 +33,10 @@ void Departure::Advance(Instant now) {
 Departure::Stage Departure::FindStoppedStage() const {
   if (disk_ == nullptr || disk_->IsClosed()) return Stage::kMayExit;
   if (!disk_->HasGivenUp() && stage_ != Stage::kCannotSave) return Stage::kSaving;
-  const bool stays = IsNeeded() && !forced_ && !Planted("departure.exits_without_saving");
+  // An heir that never had a map has begun a new file, and is an heir no more unless it ends that.
+  const bool is_heir = disk_->AwaitsMap() && !Planted("departure.heir_exits_unsaved");
+  const bool stays =
+      (IsNeeded() || is_heir) && !forced_ && !Planted("departure.exits_without_saving");
   return stays ? Stage::kCannotSave : Stage::kMayExit;
 }
 
