@@ -1,5 +1,8 @@
 // When what is left after a loss, of servers or of etcd, may be used, and when it may not.
 
+#include <map>
+#include <utility>
+
 #include "sim/stories/disk_steps.h"
 
 namespace gimbal::sim {
@@ -105,6 +108,44 @@ void RecoverTakesNoReplacedServersDisk(Story& s) {
   s.AcceptLoss();
   s.AwaitSettled();
   s.See("GET k", "old");
+}
+
+// The new members of a move come back before their disks are mounted.
+void RecoverTakesNoDonorsDiskAlone(Story& s) {
+  SetSlotApart(s);
+  s.See("SET k old", "+OK");
+  auto bulk = s.Lose<SlotPull>([](const Envelope& envelope) {
+    return std::ranges::count(envelope.As<SlotPull>()->asks, Story::kSlot, &SlotAsk::slot) > 0;
+  });
+  MoveSlotAlone(s);
+  s.See("SET k new", "+OK");
+  const Nodes members = s.tablet().members;
+  // No other tablet may be on only those three, or the recovery would be refused for that.
+  const auto map = s.cluster.SharedMap();
+  for (const Tablet& other : map->tablets()) {
+    if (other.slots == s.tablet().slots || !std::ranges::is_permutation(other.members, members))
+      continue;
+    s.Move({.slots = other.slots, .to = NameOf(s.Outsider())});
+  }
+  LetTheDisksCatchUp(s);
+  CrashEveryServer(s);
+  bulk.Lift();
+  std::map<ServerNumber, Disk> unmounted;
+  for (const NodeId member : members) {
+    unmounted[NumberOf(member)] = std::exchange(s.cluster.disk(NumberOf(member)), Disk(1));
+  }
+  s.RunFor(kRecoveryBound);
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  const absl::Status status = TryToRecover(s);
+  Expect(status.message().find("copies of slots 100-100") != std::string::npos, "recover said {}",
+         status.ToString());
+  for (const auto& [server, disk] : unmounted) {
+    s.faults.Crash(s.cluster.server(server));
+    s.cluster.disk(server) = disk;
+  }
+  Recover(s);
+  s.See("GET k", "new");
 }
 
 // Only the owner's disk is left. A new member fails when the owner has done some of the slots,
@@ -323,6 +364,7 @@ std::vector<Script> RecoveryStories() {
   return {{"recover-awaits-the-donors", RecoverAwaitsTheDonors, kDisks},
           {"a-shutdown-awaits-the-donors", AShutdownAwaitsTheDonors, kDisks},
           {"recover-takes-no-replaced-servers-disk", RecoverTakesNoReplacedServersDisk, kDisks},
+          {"recover-takes-no-donors-disk-alone", RecoverTakesNoDonorsDiskAlone, kDisks},
           {"an-interrupted-recovery-is-run-again", AnInterruptedRecoveryIsRunAgain, kDisks},
           {"a-recovery-that-lapsed-before-it-started-is-run-again",
            ARecoveryThatLapsedBeforeItStartedIsRunAgain, kDisks},

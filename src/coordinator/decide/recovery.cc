@@ -59,6 +59,28 @@ size_t CountRecovered(const Context& context, const Tablet& tablet) {
   return most;
 }
 
+// A disk may lack an epoch that began just before the cut. But if all the members of the last one
+// that started are back without their files, it may have served for hours.
+bool HasAnEpochVanished(const Context& context, const Tablet& tablet,
+                        const std::vector<Holder>& holders) {
+  const Membership started = tablet.history.empty()
+                                 ? Membership{tablet.slots, tablet.epoch, tablet.members}
+                                 : tablet.history.back();
+  const auto is_back_empty = [&](NodeId member) {
+    const ServerId now = context.FindByName(context.Server(member.server).name)->id;
+    const Reports::Server* server = context.reports.Find(now);
+    return now != member.server && server != nullptr &&
+           std::ranges::none_of(server->shards, [&](const Reports::Shard& shard) {
+             return shard.report.disk.cluster == context.map().cluster();
+           });
+  };
+  return started.epoch > tablet.settled && !tablet.HasGivenUp(started) &&
+         std::ranges::all_of(started.members, is_back_empty) &&
+         std::ranges::none_of(
+             holders, [&](const Holder& one) { return one.holding.epoch >= started.epoch; }) &&
+         !Planted("recover.forgets_a_started_epoch");
+}
+
 absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet) {
   std::vector<Holder> holders = HoldersOf(context, tablet.slots);
   for (const NodeId node : LastHolders(tablet, holders)) {
@@ -71,7 +93,8 @@ absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet) {
   }
   std::erase_if(holders,
                 [&](const Holder& one) { return IsOfAReplacedServer(context, tablet, one); });
-  if (CountUnheld(holders, tablet.slots, tablet.settled) <= CountRecovered(context, tablet)) {
+  if (CountUnheld(holders, tablet.slots, tablet.settled) <= CountRecovered(context, tablet) &&
+      !HasAnEpochVanished(context, tablet, holders)) {
     return absl::OkStatus();
   }
   return Refusal(

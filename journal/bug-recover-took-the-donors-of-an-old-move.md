@@ -1,0 +1,15 @@
+# `gimbal recover` took a move's donors, though no disk had the epoch that had been serving
+
+- Row: none
+- State: fixed
+- Found by: an independent tester
+- Cost: `recover` refuses in one more case, in which the operator must bring a disk or run `gimbal accept-loss`
+
+The power failed in a slow move to three new servers, and those came back with empty folders. `gimbal recover` exited with 0, and every write since the move began was gone.
+
+It compared the disks only with the settled epoch. It cannot simply demand the last one that started, since a cut may keep a young epoch from every disk.
+
+Now it also refuses if every member of the last epoch that started is back without any file of this cluster, and no other disk has that epoch.
+A member that comes back with an old disk of its own still passes for one that lagged, as docs/disk.md says.
+
+The story `recover-takes-no-donors-disk-alone` fails with `recover.forgets_a_started_epoch` planted.
