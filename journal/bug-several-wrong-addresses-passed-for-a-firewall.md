@@ -10,3 +10,6 @@ Two servers with wrong addresses joined four. A third of the dials failed, which
 Only servers that hold tablets now count as evidence of a firewall. `Planning.SeveralNewServersWithWrongAddressesAreAllBlamed` shows it.
 
 The check still takes any TCP connection for proof, so a `--host` that was copied from another server with the same port passes. `tests/known/scripts/wrong_addresses_are_still_given_slots.py` shows that with `HOW=copied`.
+
+A second tester found that the first version of this blamed a restarted server on a machine behind a firewall, so that a rolling restart emptied that machine. A server is now never blamed if another on its host has tablets
+(`Planning.ANewServerOnAMachineThatServesIsNotBlamed`).

@@ -253,10 +253,21 @@ def test_sighup_does_not_adopt_an_expired_certificate(secure):
     assert credentials_in_force(secure, [], []) == before
 
 
-def test_sighup_does_not_adopt_a_chain_with_an_expired_issuer(secure):
-    files = secure.secrets
-    expired = subprocess.check_output(["openssl", "x509", "-in", files["ca.pem"], "-signkey", files["ca.key"], "-days", "-1"])
-    files["node.pem"].write_bytes(files["node.pem"].read_bytes() + expired)
+def test_sighup_refuses_an_expired_intermediate_but_not_an_old_copy_of_the_root(secure, tmp_path):
+    def openssl(*words, given=None):
+        return subprocess.run(["openssl", *map(str, words)], input=given, check=True, capture_output=True).stdout
+
+    def issue(name, key, issuer, issuers_key, days):
+        request = openssl("req", "-new", "-key", key, "-subj", f"/CN={name}")
+        return openssl("x509", "-req", "-CA", issuer, "-CAkey", issuers_key, "-days", days, given=request)
+
+    files, middle = secure.secrets, tmp_path / "intermediate.pem"
+    old_root = openssl("x509", "-in", files["ca.pem"], "-signkey", files["ca.key"], "-days", -1)
+    files["node.pem"].write_bytes(files["node.pem"].read_bytes() + old_root)
+    assert reload(secure["s1"]).startswith("the credentials have been reloaded")
+
+    middle.write_bytes(issue("intermediate", files["ca.key"], files["ca.pem"], files["ca.key"], -1))
+    files["node.pem"].write_bytes(issue("node", files["node.key"], middle, files["ca.key"], 1) + middle.read_bytes())
     outcome = reload(secure["s1"])
     assert outcome.startswith("the old credentials stay in force") and "issuer" in outcome
 

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kHandoverMax = 500ms;
 // A tablet whose members are all silent for longer than a failover takes is not just delayed.
 constexpr Duration kSilenceMax = 2s;
+// A peer complains after five of its own ticks, and one that is heard has a tick in each kUnheard.
+constexpr Duration kComplaintWithin = 5 * kUnheard;
 
 // A loss is shown as soon as it is known; what is done about it, only when that is recorded.
 bool IsLost(const Context& context, ServerId id) {
@@ -32,30 +34,35 @@ bool IsSilent(const Context& context, ServerId id) {
 }
 
 // A member that only the coordinator cannot hear is alive all the same: the others ping it, and
-// would have complained. This is the age of the latest report that says so, if there is one.
+// would have complained. This is the age of their reports, if those say so.
 std::optional<Duration> VouchedAgo(const Context& context, const Tablet& tablet, NodeId member) {
   if (!tablet.started || context.detector.IsAccused(member.server) ||
       context.reports.HasHungUp(member.server, Duration{})) {
     return std::nullopt;
   }
+  // Only the two ends of a link know of it, so all the others must be heard.
+  Duration ago{};
   for (const NodeId other : tablet.members) {
-    if (context.reports.Hears(other.server) &&
-        context.reports.Find(other.server)->steady_since <= context.clock.Now() - kUnheard) {
-      return context.reports.Unheard(other.server);
+    if (other == member) continue;
+    if (!context.reports.Hears(other.server) ||
+        context.reports.Find(other.server)->steady_since > context.clock.Now() - kUnheard) {
+      return std::nullopt;
     }
+    ago = std::max(ago, context.reports.Unheard(other.server));
   }
-  return std::nullopt;
+  return ago;
 }
 
 bool IsInDoubt(const Context& context, const Tablet& tablet, NodeId member) {
   return IsSilent(context, member.server) && !VouchedAgo(context, tablet, member);
 }
 
-// Since it was last known to run. A complaint comes within kUnheard of a silence.
+// Since it was last known to run.
 Duration Unseen(const Context& context, const Tablet& tablet, NodeId member) {
   const Duration unheard = context.reports.Unheard(member.server);
   if (unheard < kUnheard) return unheard;
-  return std::min(unheard, VouchedAgo(context, tablet, member).value_or(unheard) + kUnheard);
+  return std::min(unheard,
+                  VouchedAgo(context, tablet, member).value_or(unheard) + kComplaintWithin);
 }
 
 // With fewer, a tablet that has lost a member cannot get another, and so cannot serve.

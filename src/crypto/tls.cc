@@ -120,7 +120,8 @@ const char* FlawInDates(SSL_CTX* context) {
   const char* flaw = nullptr;
   for (int i = 0; i < sk_X509_num(chain); ++i) {
     X509* issuer = sk_X509_value(chain, i);
-    if (X509_check_issued(issuer, leaf) != X509_V_OK) continue;
+    // Clients use their own copy of a root.
+    if (X509_check_issued(issuer, leaf) != X509_V_OK || X509_self_signed(issuer, 0) == 1) continue;
     if (FlawInDates(issuer) == nullptr) return nullptr;
     flaw = "its issuer's certificate has expired, or is not valid yet";
   }

@@ -353,9 +353,17 @@ TEST_F(Failure, AServerThatOnlyItsPeersHearIsHealthyUntilTheyDoNot) {
   Run(2s);
   EXPECT_TRUE(StatusOf("s1").silent);
   EXPECT_TRUE(admin().Status().healthy);
-  EXPECT_LT(admin().Status().unheard, 600ms);
+  EXPECT_THAT(admin().Status().unheard, AllOf(Ge(1500ms), Lt(1800ms)));
   server("s1").running = false;
   EXPECT_TRUE(RunUntil([&] { return !admin().Status().healthy; }, 300ms));
+}
+
+TEST_F(Failure, NobodyVouchesForTwoUnheardMembersOfOneTablet) {
+  Form(5);
+  const TabletStatus tablet = TabletAt(0);
+  server(tablet.owner).heard = server(tablet.backups[0]).heard = false;
+  Run(2s);
+  EXPECT_FALSE(admin().Status().healthy);
 }
 
 TEST_F(Failure, CongestionIsNotRepairedButLinksThatStaySilentAre) {

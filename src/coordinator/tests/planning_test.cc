@@ -124,6 +124,15 @@ TEST_F(Planning, SeveralNewServersWithWrongAddressesAreAllBlamed) {
   EXPECT_TRUE(StatusOf("s5").unreachable && StatusOf("s6").unreachable);
 }
 
+TEST_F(Planning, ANewServerOnAMachineThatServesIsNotBlamed) {
+  hosts_["s5"] = hosts_["s6"] = "behind-a-firewall";
+  Form(5);
+  AddServer("s6");
+  Run(1s);
+  Dial({"s5", "s6"});
+  EXPECT_FALSE(StatusOf("s6").unreachable);
+}
+
 TEST_F(Planning, AServerThatALeaverNeedsIsNotBlamed) {
   Form(4);
   Dial({"s4"});

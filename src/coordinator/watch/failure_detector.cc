@@ -51,6 +51,16 @@ size_t CountWithTablets(const ClusterMap& map, std::set<ServerId> servers) {
   return all - servers.size();
 }
 
+// Its address is then no worse than the other's, and the copies may need that machine.
+bool SharesAHostThatServes(const ClusterMap& map, ServerId id) {
+  const std::string& host = map.FindServer(id)->host;
+  std::set<ServerId> neighbours;
+  for (const auto& [other, server] : map.servers()) {
+    if (other != id && server.host == host && map.IsLive(other)) neighbours.insert(other);
+  }
+  return CountWithTablets(map, std::move(neighbours)) > 0;
+}
+
 }  // namespace
 
 void FailureDetector::Take(NodeId from, const Report& report) {
@@ -297,6 +307,7 @@ void FailureDetector::ReviewAddresses(const ClusterMap& map) {
   // A leaver needs three others. And if many of the servers that serve cannot be dialled, then a
   // firewall is in the way.
   if (reached < kCopies || reached <= 2 * CountWithTablets(map, failed)) failed.clear();
+  std::erase_if(failed, [&](ServerId id) { return SharesAHostThatServes(map, id); });
   for (const ServerId id : failed) {
     if (IsUnreachable(id)) continue;
     const ServerInfo& server = reports_.Find(id)->info;
