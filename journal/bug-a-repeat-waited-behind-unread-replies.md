@@ -3,7 +3,7 @@
 - Row: none
 - State: fixed
 - Found by: reading, after [the fix for a paused proxy](bug-a-repeat-behind-a-pipeline-outlived-a-pause.md)
-- Cost: a connection that is ahead of the proxy for 8 s on end gets `UNCERTAIN` for its own `ONCE` writes until the proxy has caught up
+- Cost: a connection that is [over 1 MiB ahead](bug-a-busy-connections-fresh-writes-were-too-old.md) of the proxy for 8 s on end gets `UNCERTAIN` for its own `ONCE` writes until the proxy has caught up
 
 A client repeated its `ONCE` write at once, behind 3,000 reads of 100 KB, and took 85 s over the replies. The proxy read the repeat only then, and it was applied a second time.
 

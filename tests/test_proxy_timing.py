@@ -1,5 +1,6 @@
 """When `gimbal proxy` gives up, and how it stops."""
 
+import itertools
 import threading
 import time
 
@@ -96,6 +97,21 @@ def test_a_repeat_behind_replies_that_its_client_is_slow_to_read_is_not_passed_o
     assert all(proxy.read() == value for _ in range(3099))
     assert str(proxy.read()).startswith("UNCERTAIN")
     wait_until(lambda: proxy.call(*write) == 1, "the connection to have caught up")
+
+
+def test_a_connection_that_is_always_ahead_of_the_proxy_does_not_grow_old(cluster):
+    proxy, value = connect_to_proxy(cluster, "--timeout-ms", 30_000), "v" * 2**20
+    assert proxy.call("SET", "k", value) == "OK"
+    # The proxy cannot get past a round's reads before the client takes their replies, and by then the next has come.
+    rounds = (encode("ONCE", 1, n, 0, "INCR", "n") + (encode("GET", "k") + encode("WATCH", "k")) * 10
+              for n in itertools.count(1))
+    proxy.socket.sendall(next(rounds) + next(rounds))
+    began = time.monotonic()
+    for n in itertools.takewhile(lambda _: time.monotonic() < began + 11, itertools.count(1)):
+        proxy.socket.sendall(next(rounds))
+        assert proxy.read() == n
+        assert all(proxy.read() in (value, "OK") for _ in range(20))
+        time.sleep(0.05)
 
 
 def test_sigterm_in_a_pipeline_ends_the_connection_in_good_order(cluster):

@@ -21,6 +21,15 @@ constexpr size_t kIdleBytesMax = 128 * kKiB;
 constexpr Duration kDrainAheadTime = 500ms;
 // A client that has sent nothing for this long is not in the middle of a pipeline.
 constexpr Duration kQuietTime = 100ms;
+// A busy connection's input is set aside up to this much, to learn when it was sent.
+constexpr size_t kBytesAheadForDates = 1 * kMiB;
+
+bool HasNoInput(const Socket& socket) {
+  int unread = 0;
+  return ioctl(socket.fd(), FIONREAD, &unread) == 0 && unread == 0;
+}
+
+uint64_t BytesRead(const Stream& stream) { return stream.BytesMoved() - stream.BytesSent(); }
 
 }  // namespace
 
@@ -57,6 +66,7 @@ void Connection::OnReady(Readiness ready) {
 }
 
 void Connection::Read() {
+  session_->dates().Advance(BytesRead(stream_));
   input_ended_ |= !stream_.Read([this](std::string_view input) { return session_->Receive(input); },
                                 std::max(kReadBytes, stream_.Unconsumed().size()));
 }
@@ -64,10 +74,21 @@ void Connection::Read() {
 void Connection::NoteBacklog() {
   Backlog& backlog = session_->backlog();
   if (HasInputWaiting()) return backlog.NoteInputWaits();
-  int unread = 0;
-  if (backlog.IsBehind() && ioctl(stream_.socket().fd(), FIONREAD, &unread) == 0 && unread == 0 &&
-      stream_.Unconsumed().empty()) {
+  if (backlog.IsBehind() && stream_.Unconsumed().empty() && HasNoInput(stream_.socket())) {
     backlog.NoteEmpty(services_.sessions.clock.Now());
+  }
+}
+
+void Connection::NoteDates(bool reading) {
+  InputDates& dates = session_->dates();
+  if (!reading || services_.memory.IsExceeded() ||
+      !session_->backlog().NeedsDates(services_.loop.Now())) {
+    return dates.NoteHeldBack();
+  }
+  const Instant now = services_.sessions.clock.Now();
+  if (services_.sessions.pauses.EarliestArrival(now) < now) return dates.NoteHeldBack();
+  if (dates.IsDue(now) && HasNoInput(stream_.socket())) {
+    dates.NoteEmpty(now, BytesRead(stream_) + stream_.BytesAhead());
   }
 }
 
@@ -100,8 +121,10 @@ void Connection::Resume() {
 }
 
 bool Connection::ShouldReadAhead() {
-  if (!stream_.Blocked()) return false;
   const Instant now = services_.loop.Now();
+  if (session_->backlog().NeedsDates(now) && stream_.BytesAhead() < kBytesAheadForDates)
+    return true;
+  if (!stream_.Blocked()) return false;
   if (read_ahead_.Allows(stream_, now)) return true;
   services_.review_at = std::min(services_.review_at, now + ReadAhead::kReviewInterval);
   return false;
@@ -126,7 +149,10 @@ bool Connection::FinishTurn(Instant now) {
     ReleaseSpareMemory();
   }
   NoteBacklog();
-  stream_.SetReading(!input_ended_ && (draining_since_ || !HasInputWaiting() || ShouldReadAhead()));
+  const bool reading =
+      !input_ended_ && (draining_since_ || !HasInputWaiting() || ShouldReadAhead());
+  stream_.SetReading(reading);
+  NoteDates(reading && !draining_since_);
   Recount();
   const bool busy = !answered || !stream_.Unconsumed().empty() || session_->HasOpenTransaction();
   account_.NoteTurn(busy || !account_.admitted(), stream_.BytesMoved(), now);

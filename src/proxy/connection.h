@@ -62,6 +62,7 @@ class Connection final : private Watcher, private Session::Link, private ClientM
     return session_->stalled() || (stream_.BytesAhead() > 0 && !drops_input_ahead_);
   }
   void NoteBacklog();
+  void NoteDates(bool reading);
   void DiscardInput();
   bool Lingers(Instant now);
   bool CanResume() const;

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 #include <utility>
+#include <vector>
 
 #include "base/time.h"
 
@@ -53,6 +55,10 @@ class Backlog {
     return std::min(since_, now);
   }
 
+  // Whether its input has counted as old for a while, and that matters to what it sends.
+  bool NeedsDates(Instant now) const { return has_repeats_ && since_ <= now - Pauses::kInterval; }
+  void NoteRepeat() { has_repeats_ = true; }
+
   // The socket is left unread, because earlier input must wait.
   void NoteInputWaits() { input_waited_ = true; }
   // Whether it needs to hear of an empty socket.
@@ -69,6 +75,48 @@ class Backlog {
   Instant first_empty_at_ = Instant::max();
   bool is_empty_ = false;
   bool input_waited_ = false;
+  bool has_repeats_ = false;
+};
+
+// Dates the input of a connection that never catches up, by its position in the stream. If the
+// socket is empty, is then read without holding back, and is empty again a second later, all that
+// the client had sent at the first moment has come by the second. What follows is newer.
+class InputDates {
+ public:
+  // Whether it needs to hear of an empty socket.
+  bool IsDue(Instant now) const {
+    return empty_at_ == Instant::max() || now - empty_at_ >= Pauses::kInterval;
+  }
+  // `bytes` have been taken off the socket in all.
+  void NoteEmpty(Instant now, uint64_t bytes) {
+    if (!IsDue(now)) return;
+    if (dates_.size() == kDatesMax) dates_.erase(dates_.begin());
+    if (empty_at_ != Instant::max()) dates_.push_back({bytes, empty_at_});
+    empty_at_ = now;
+  }
+  // The socket is not being read, so the client's kernel may be keeping input back.
+  void NoteHeldBack() { empty_at_ = Instant::max(); }
+
+  // The input that is parsed from now on comes after so many bytes.
+  void Advance(uint64_t bytes) {
+    for (; !dates_.empty() && dates_.front().position <= bytes; dates_.erase(dates_.begin())) {
+      sent_after_ = dates_.front().sent_after;
+    }
+  }
+  Instant sent_after() const { return sent_after_; }
+
+ private:
+  // Older ones are too old to let a write pass.
+  static constexpr size_t kDatesMax = 16;
+
+  struct Date {
+    uint64_t position;
+    Instant sent_after;
+  };
+
+  std::vector<Date> dates_;
+  Instant empty_at_ = Instant::max();
+  Instant sent_after_ = Instant::min();
 };
 
 }  // namespace gimbal::proxy

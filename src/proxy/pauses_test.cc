@@ -38,5 +38,30 @@ TEST(Backlog, InputThatNeverRunsOutIsAsOldAsItsFirstWait) {
   }
 }
 
+TEST(InputDates, OnlyWhatFollowsTheSecondEmptySocketIsNewerThanTheFirst) {
+  InputDates dates;
+  const Instant began{1h};
+  dates.NoteEmpty(began, 100);
+  dates.NoteEmpty(began + 500ms, 200);
+  dates.NoteEmpty(began + 1s, 300);
+  dates.NoteEmpty(began + 2s, 400);
+  dates.Advance(299);
+  EXPECT_EQ(dates.sent_after(), Instant::min());
+  dates.Advance(300);
+  EXPECT_EQ(dates.sent_after(), began);
+  dates.Advance(400);
+  EXPECT_EQ(dates.sent_after(), began + 1s);
+}
+
+TEST(InputDates, ASocketThatWasLeftUnreadInBetweenProvesNothing) {
+  InputDates dates;
+  const Instant began{1h};
+  dates.NoteEmpty(began, 100);
+  dates.NoteHeldBack();
+  dates.NoteEmpty(began + 5s, 200);
+  dates.Advance(1000);
+  EXPECT_EQ(dates.sent_after(), Instant::min());
+}
+
 }  // namespace
 }  // namespace gimbal::proxy

@@ -115,7 +115,8 @@ size_t Session::Receive(std::string_view input) {
   now_ = services_.clock.Now();
   if (output_stuck_since_) excused_ += now_ - *std::exchange(output_stuck_since_, now_);
   if (!stalled_ && !input.empty()) {
-    input_arrival_ = {now_, backlog_.EarliestArrival(services_.pauses, now_), excused_};
+    const Instant earliest = backlog_.EarliestArrival(services_.pauses, now_);
+    input_arrival_ = {now_, std::max(earliest, dates_.sent_after()), excused_};
   }
   if (CanResendFirst()) ResendFirst();
   Spread();
@@ -274,6 +275,7 @@ RelayedRequest& Session::Enqueue(Form form, Args args, bool is_read) {
       DeadlineFor(request, std::min(now_, arrival.at + excused_ - arrival.excused_before));
   if (!is_read) request.too_old_at = client_.writes_deadline;
   if (!is_read && MayBeARepeat(form, args)) {
+    backlog_.NoteRepeat();
     request.too_old_at =
         std::min(request.too_old_at, arrival.earliest + client::kTimeoutOfARepeatMax);
   }

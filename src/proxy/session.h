@@ -87,6 +87,7 @@ class Session {
   // Some output has been sent, or the client has taken none.
   void NoteFlushed();
   Backlog& backlog() { return backlog_; }
+  InputDates& dates() { return dates_; }
   // Whether the last Receive() stopped for another reason than the end of the whole requests.
   bool stalled() const { return stalled_; }
   // Whether Receive() would take a request.
@@ -157,6 +158,7 @@ class Session {
   // Of the input that is being parsed.
   Arrival input_arrival_;
   Backlog backlog_;
+  InputDates dates_;
   // The time that does not count against input which waits: that in which the client did not take
   // its replies, or its own large replies and sweeps were under way.
   Duration excused_{};
