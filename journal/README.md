@@ -30,6 +30,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | W18 | [FLUSHALL and SCAN missed a slot that moved between two primaries' turns](bug-sweeps-missed-slots-that-moved.md) | partly fixed | for ten minutes after some moves and faults, each node that lost slots fails one sweep, and one on each older connection; `Seal` has two more flags |
 | H2 | [Clients that fetched the map prolonged a failover](bug-map-reloads-prolonged-a-failover.md) | partly fixed | `GIMBAL MAP <known>` may be answered with `TRYAGAIN`. A client with a large map learns of a change later, and meanwhile some of its requests take one more round trip. That cost was not measured |
 | H3, P2 | [Lost machines and zones passed for congestion](bug-lost-machines-passed-for-congestion.md) | partly fixed | a machine or a zone that is silent for over 0.7 s is now replaced, where ten servers used to get 3.1 s or more, so a long blip causes a repair, and [a blip of two machines changes the layout](bug-a-blip-of-two-machines-changes-the-layout.md); unmeasured on a congested network and with 1,000 servers |
+| H7 | [A full cluster stayed at two copies after all its servers were back](bug-full-cluster-stays-at-two-copies.md) | partly fixed | unmeasured; a repair may now take a server that only makes room beyond 90% |
 | H8 | [Donors hold the memory that their own fills wait for](bug-donors-hold-what-their-fills-need.md) | open | none |
 | H9 | [Cancelling a move of a large slot to three new servers is overtaken for lack of memory](bug-a-large-slot-does-not-come-back-from-new-backups.md) | open | none |
 | H9 | [Catching up a large slot filled the server for good](bug-catching-up-a-large-slot-fills-the-server.md) | partly fixed | with a disk, a slot that is caught up in place is on two disks until it has been saved again; while its records move, the server cannot be a donor of its older keys |
@@ -115,7 +116,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | H4 | [Stopping half of the servers after a drain stopped failovers for good](bug-scaling-in-stopped-failovers.md) | fixed | none |
 | H5 | [Pulls that waited in a queue began their slots again, for ever](bug-pulls-that-wait-begin-again.md) | fixed | a slot that was begun at a donor which is cut off, but not down, waits about 1 s instead of 0.3 s before it goes to another; the effect on the speed of moves is unmeasured |
 | H6 | [A repair crawled on servers under a CPU quota](bug-repair-crawls-under-a-cpu-quota.md) | fixed | one more field in `Echo`, which format 3 does without; the effect on requests during such a repair is unmeasured |
-| H7 | [A full cluster stayed at two copies after all its servers were back](bug-full-cluster-stays-at-two-copies.md) | fixed | unmeasured; a repair may now take a server that only makes room beyond 90% |
 | H10 | [A drain moved a tablet that the same round had already moved](bug-a-drain-moved-a-tablet-twice.md) | fixed | none |
 | H11 | [A wide move deposed every coordinator](bug-a-wide-move-deposed-every-coordinator.md) | fixed | none |
 | H12 | [A wide move made a transaction that etcd refused](bug-a-wide-move-was-too-large-for-etcd.md) | fixed | such a move may write the map in parts, which takes a few more transactions; no format changes |

@@ -22,3 +22,5 @@ Letting the backups commit an entry that all of them have was not tried. It is n
 
 These stories show it: `backups-save-a-dead-owners-last-write`, `donors-save-their-last-writes-without-an-outcome`, `an-epoch-that-never-starts-keeps-what-it-inherited`
 and, with the checker's writes, `a-power-cut-long-after-a-stall-loses-nothing`. The story `a-recovery-revives-no-abandoned-entry` fails with `loss.revives_abandoned_entries` planted.
+
+With pending entries on disk, no story caught the planted bug `fill.ends_ahead_of_the_log` any more. `a-key-rewritten-behind-a-replaced-filler-outlives-a-loss-of-power` was added for it.

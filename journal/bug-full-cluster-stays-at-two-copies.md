@@ -1,7 +1,7 @@
 # A full cluster stayed at two copies after all its servers were back
 
 - Row: H7
-- State: fixed
+- State: partly fixed
 - Found by: the outside review of 3e19b13
 - Cost: unmeasured; a repair may now take a server that only makes room beyond 90%
 
@@ -17,3 +17,6 @@ Stories found two more ways in which such a repair did not end:
 Afterwards the review's cluster healed in 14 s. `a-full-cluster-heals-when-its-servers-are-back` tells the same story with ten servers. It found both of these, but it also passes with the old coordinator, so the first two causes have no test yet that fails without their fix.
 
 The memory swarm hid all this, and still deletes data down to 90% before it demands healing.
+
+**It can still happen.** The review's script passed once after the fix, but in the independent run at f372464 one tablet was short of a copy 40 s after all servers were back, with all of them 98% full or more.
+The cause has not been looked for. `tests/known/scripts/full_cluster_never_heals_after_two_crashes.py` is that script.

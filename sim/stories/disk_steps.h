@@ -14,6 +14,11 @@ inline void SetHealthOfEveryDisk(Story& s, FakeFolder::Health health) {
   }
 }
 
+inline void SetHealthOfMembersDisks(Story& s, FakeFolder::Health health) {
+  for (const NodeId member : s.tablet().members)
+    SetHealth(s.cluster.disk(NumberOf(member)), health);
+}
+
 inline void CrashEveryServer(Story& s) {
   s.losses = Losses::kBeyondPromise;
   s.faults.CrashEveryServer();

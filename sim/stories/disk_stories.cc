@@ -7,11 +7,6 @@
 namespace gimbal::sim {
 namespace {
 
-void SetHealthOfMembersDisks(Story& s, FakeFolder::Health health) {
-  for (const NodeId member : s.tablet().members)
-    SetHealth(s.cluster.disk(NumberOf(member)), health);
-}
-
 void AShutdownLosesNothing(Story& s) {
   const auto bulk = s.Hold<SlotPull>(100ms);
   s.See("SET before 1", "+OK");
@@ -192,27 +187,6 @@ void PulledRecordsOutliveALossOfPower(Story& s) {
   CrashEveryServer(s);
   Recover(s);
   s.See("GET k", "kept");
-}
-
-// The new backup's pull leaves k out, and it never hears that the entry for k has committed. Its
-// disk is the only one that has the new epoch.
-void AKeyRewrittenDuringAFillOutlivesALossOfPower(Story& s) {
-  s.See("SET k value", "+OK");
-  LetTheDisksCatchUp(s);
-  const Tablet before = s.tablet();
-  SetHealthOfMembersDisks(s, FakeFolder::Health::kFailing);
-  auto bulk = s.Lose<SlotPull>();
-  s.Crash(before.members[2]);
-  s.AwaitEpochAfter(before.epoch);
-  s.See("SET k value", "+OK");
-  auto commits = s.Lose<Append>(To(s.tablet().filling.front()));
-  bulk.Lift();
-  s.RunFor(4s);
-  CrashEveryServer(s);
-  commits.Lift();
-  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
-  Recover(s);
-  s.See("GET k", "value");
 }
 
 // The power goes as soon as a disk that was failing removes a file, and it is the only one left.
@@ -459,8 +433,6 @@ std::vector<Script> DiskStories() {
       {"an-empty-server-finds-its-disk-mended", AnEmptyServerFindsItsDiskMended},
       {"a-damaged-disk-is-no-heir", ADamagedDiskIsNoHeir},
       {"pulled-records-outlive-a-loss-of-power", PulledRecordsOutliveALossOfPower},
-      {"a-key-rewritten-during-a-fill-outlives-a-loss-of-power",
-       AKeyRewrittenDuringAFillOutlivesALossOfPower},
       {"donors-wait-for-the-new-members-disks", DonorsWaitForTheNewMembersDisks},
       {"donors-outwait-hung-disks", DonorsOutwaitTroubledDisks<FakeFolder::Health::kHung>},
       {"donors-outwait-failing-disks", DonorsOutwaitTroubledDisks<FakeFolder::Health::kFailing>},

@@ -24,6 +24,7 @@ std::vector<Script> LossStories();
 std::vector<Script> RecoveryStories();
 std::vector<Script> DiskStories();
 std::vector<Script> RebuildStories();
+std::vector<Script> RewriteStories();
 std::vector<Script> MemoryStories();
 std::vector<Script> ProgressStories();
 std::vector<Script> RepeatStories();
