@@ -21,7 +21,7 @@ between identical runs, so believe ratios within one run more than absolute valu
 ## Bugs
 
 There is one file for each bug that was found in or after 3e19b13, those that are still open first. An outside review of that commit numbered its finds:
-L for lost data, W for wrong answers, S for security, H for crashes and hangs, and P for other promises. [The work that did not land](the-work-that-did-not-land.md) found others.
+L for lost data, W for wrong answers, S for security, H for crashes and hangs, and P for other promises. [The work that did not land](the-work-that-did-not-land.md) found others, and [one entry](what-the-fixes-cost.md) times all the fixes together.
 `tools/index_bugs.py` writes this table.
 
 | row | bug | state | what the fix cost |
