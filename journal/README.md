@@ -61,6 +61,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [In the middle of an upgrade, the way back from an emptied etcd hung](bug-recover-waits-for-older-servers.md) | partly fixed | none |
 |  | [After a clean restart of the cluster, a stock client's sweeps failed once for each shard](bug-sweeps-failed-once-for-each-shard-after-a-restart.md) | partly fixed | a sweep of every primary that spans a move and then a whole shutdown and restart can again miss the slot that moved |
 |  | [The proxy sends one key's writes singly](bug-the-proxy-sends-one-keys-writes-singly.md) | open | none |
+|  | [A tablet was out for 2.09 s when its three members were told to stop at once](bug-three-sigterms-at-once-cost-over-2-s.md) | open | none |
 |  | [Two members that reach neither the coordinator nor each other are not replaced](bug-two-unheard-members-that-are-apart-are-not-replaced.md) | open | none |
 | L1 | [Copies came to share a machine while the cluster said that it was healthy](bug-copies-shared-a-machine-in-a-healthy-cluster.md) | fixed | While copies share a machine no server is ready, so a rolling restart waits; parting copies data with the balancer off too; a new note in etcd, `forced-drains`. |
 | L2 | [A move with new backups put all three copies on one machine](bug-a-move-put-all-copies-on-one-machine.md) | fixed | Such a move is refused. |

@@ -20,3 +20,5 @@ The review's script could be run only on a machine with a load average of 100 to
 and after 8.1 s in one run without these changes. So the 2 s were not seen to hold in that setting, even without clients, and the script stays among the known issues.
 
 The tests are in `src/client/maps_test.cc`, with `AClusterThatPutsOffTheMapIsNotLeftForASeeds` and `MapsForClientsThatHaveOneAreHeldToARate`.
+
+At f372464 that script took 3.3 s. The outside check's run with 5,960 tablets, slow links and all its kinds of client still had an outage of 60 s, and did not heal.

@@ -2,6 +2,34 @@
 
 Newest first, roughly. [promises.md](../docs/promises.md#latest-evidence) has the latest.
 
+**At `ded14e3`, an independent check passed in all ten of its clusters, with no wrong answer, lost write or late answer.** It repeated, unchanged, the check of `3cc447b`.
+Its recorder and judge share no code with `gimbal check`, and are not in this repository. Each cluster was run once, for 130 s, and had
+seven servers, three coordinators, five members of etcd and a proxy.
+
+| | |
+|---|---|
+| what was recorded | 24,180,422 operations: at owners, at backups, in pipelines on one key, on multiplexed connections and through the proxy. They included `IFVERSION`, `SINCE`, counters, transactions, expiry, and 498,859 repeats of `ONCE` requests. |
+| faults | 291 kills, 58 pauses, 161 cuts and 95 SIGTERMs, of servers, coordinators and etcd, often two at once. Servers came back on old, older and empty disks. Two clusters were full, and two had links of 100 Mbit/s. |
+| what was going on meanwhile | 201 moves of all three ways, with 108 changes of way and 38 cancellations, and 33 drains |
+| right answers | No violation of linearizability, durability, rising versions, at most once, order on a connection or atomicity. The full clusters refused no read, and no `DEL` of a stored key, for lack of memory. |
+| timely answers | The slowest took 1.81 s, with the proxy at `--timeout-ms 1800`. The longest outage after one or two crashes was 1.31 s, in 115 trials. The machine delayed the recorders by up to 0.04 s. |
+| whether the judge can fail | The same judge caught all 636 violations that were planted in an earlier record. |
+
+What failed in earlier runs:
+
+- **At `3cc447b`, `gimbal shutdown` failed after a cancelled move in one of the ten clusters. This is fixed.** The move's target, left with no copies,
+  still waited to sweep those that it had dropped. No data was lost. `tests/test_disk.py` has the test, and all three shutdowns in the repeat succeeded, one of them after a cancellation.
+- **Answers can take over 2 s on a nearly silent link. This is open.** In a separate trial, one server's link was capped at 1 Mbit/s. It was replaced
+  in time, but 854 answers were late, and the slowest took 3.0 s. Those that were examined came from that server to its own clients. That trial was not repeated.
+- Before `3cc447b` the check had 28 other clusters and 35,057,919 operations, with no wrong answer. In three, pipelines on one key waited over 2 s at the
+  proxy, whose timeout began anew for each command. It now counts from arrival, and those three seeds are among the ten above.
+- In another of those, on slow links and a crowded machine, a probe went 2.09 s without a read after two crashes. The same range had served other clients
+  after 1.26 s, so the delay was probably the probe's own.
+
+The check runs on one machine, with about 19,000 recorded operations a second for each cluster, and 10,000 more from `gimbal bench` where there was room. It does not try TLS,
+hashes, `SCAN`, overload, upgrades, power cuts or faulty clocks, and does not judge p99. It accepts `CLUSTERDOWN` during a shutdown, and in its storms of
+pauses and cuts, which may take more than two servers. It sets no limit on the time that a full cluster takes to repair; twice in earlier runs, and once in the repeat, it was still short of copies after the check had waited for it.
+
 **At `787afb7`, every check passed.** Each was run once.
 
 | check | result |
