@@ -34,6 +34,10 @@ def show(o):
     return " ".join(f"{k}={v:.4f}" if isinstance(v, float) else f"{k}={str(v)[:40]}" for k, v in o.items())
 
 
+def slots_in(ranges):
+    return {n for first, last in ranges for n in range(first, last + 1)}
+
+
 def answer(o):
     return o["out"], o.get("ver"), o.get("n"), o.get("count")
 
@@ -226,8 +230,13 @@ def check_key(ops):
     lapses = {o["v"]: {"f": "del", "k": o["k"], "out": o["out"], "of": o["v"], "t0": o["t0"] + o["px"] / 1000 - RACE_SLACK_S,
                        "t1": o["t1"] + o["px"] / 1000 + RACE_SLACK_S} for o in racing}
     for o in racing:
-        if "any_time" in o:  # wall clocks are wrong, so it may expire whenever it likes; but only once, and for every reader
-            lapses[o["v"]] |= {"out": "unknown", "surely_set": o["out"] == "ok", "t0": o["t0"]}
+        lapse, unsure = lapses[o["v"]], {"out": "unknown", "surely_set": o["out"] == "ok"}
+        steps, due = [s for s in o.get("steps", ()) if o["t0"] < s["t1"]], lapse["t1"] if o["out"] == "ok" else INF
+        back = min((s["t0"] for s in steps if s["ahead"] < 0), default=INF)
+        if any(s["t0"] < due for s in steps):  # a clock was wrong in its life, so it may expire whenever it likes; but only once, and for every reader
+            lapse |= unsure | {"t0": o["t0"]}
+        elif back < INF and not any(r["f"] in READS and r["out"] == "ok" and due < r["t0"] and r["t1"] < back for r in ops):
+            lapse |= unsure  # nobody looked before a clock went back, so it may expire late
     for o in ops:
         if (lapse := lapses.get(o.get("got"))) and lapse["out"] == "ok" and o["t0"] > lapse["t1"]:
             bad("expired-visible", lapse, o)
@@ -371,8 +380,8 @@ def check_answers(ops, faults, meta):
                 yield "proxy-timeout", show(o)
             elif not during(o, "beyond", "strain"):
                 yield "proxy-slow", show(o)
-        if proxied and err in ("MOVED", "BROKEN", "CONNECT") and not (err == "CONNECT" and any(
-                (d := f.get("down", {}).get(o["srv"])) and d["t0"] < o["t1"] and o["t0"] < d["t1"] for f in faults)):  # a paused proxy accepts nobody
+        if proxied and err in ("MOVED", "BROKEN", "CONNECT") and not (err == "CONNECT" and took > ANSWER_S and any(
+                (d := f.get("down", {}).get(o["srv"])) and d["t0"] < o["t1"] and o["t0"] < d["t1"] for f in faults)):  # a paused proxy greets nobody, but refuses nobody
             yield "proxy-leak", show(o)
         if o["srv"] == "p1" and err in ("TRYAGAIN", "UNCERTAIN") and not during(o, "beyond", "strain"):
             if not (meta.get("filled") and during(o, None, "blip") and err == "UNCERTAIN" and "OOM" in o.get("text", "")):  # how it reports a retry that met OOM
@@ -485,13 +494,18 @@ def check(history):
     found += [("scan", f"a scan missed {s['missing']}: {show(s)}") for s in other["scan"] if s["missing"]]
     WORK[:] = sorted(by_key.values(), key=len, reverse=True), [f for f in faults if "t_asked" in f], [f for f in faults if "t_accept" in f]
     found += [(n["kind"], f"{n['wrong']} (t0={n.get('t0', 0):.3f} t1={n['t1']:.3f})") for n in other["node"] if n["wrong"]]
+    found += [("recover", f"accept-loss gave up {len(sound)} slots that had a live copy, from {min(sound)}") for f in WORK[2]
+              if (sound := slots_in(f["lost_slots"]) - slots_in(f["may_lose"]))]
     nodes = collections.Counter(n["what"] for n in other["node"])
     found += [("too-few", f"{nodes[what]} whole '{what}' at the nodes") for what in meta.get("node_need", ()) if nodes[what] < 10]
-    for o in ops if meta.get("clocks") else ():
-        "race" in o and o.update(any_time=True)
+    steps = [s for f in faults for s in f.get("steps", ())]
+    for o in ops if steps else ():
+        "race" in o and o.update(steps=steps)
     if len(ops) > 20_000:
         with multiprocessing.get_context("fork").Pool(min(8, len(os.sched_getaffinity(0)))) as pool:
             per_key = pool.map(check_share, range(SHARES), chunksize=1)
+            pool.close()  # a waiting worker can miss the SIGTERM that would end it, since run.py handles that in Python
+            pool.join()
     else:
         per_key = map(check_share, range(SHARES))
     found += itertools.chain(*per_key, check_answers(ops, faults, meta), check_enough(ops, by_key, other["move"], other["scan"], meta))

@@ -414,6 +414,21 @@ def recover_amid(run, who, mover, *faults):
     power_cut(run, who, mover, recover_harassed)
 
 
+def cut_again(run, who, mover, when):
+    """A power cut, and another 'during' or just 'after' `gimbal recover`. Each may lose only its own last second."""
+    def recover_and_cut(run, f, **fields):
+        f |= fields
+        command = run.store.admin("recover")
+        until(lambda: command.poll() is not None or when == "during" and roles_now(run, who)[1]["state"] != "unavailable", now() + 60, "the recovery", 0)
+        time.sleep(run.rng.uniform(0, 1.5))
+        run.tally["cuts during a recovery" if command.poll() is None else "cuts after a recovery"] += 1
+        command.kill()
+        command.wait()
+        power_cut(run, who, None)
+        f["t1"] = now()
+    power_cut(run, who, mover, recover_and_cut)
+
+
 def accept_amid(run, who, mover, how, *faults):
     """All three copies of a tablet are lost, in a move its three donors; the loss is accepted under load, and faults follow.
 
@@ -421,10 +436,11 @@ def accept_amid(run, who, mover, how, *faults):
     'wake', two were only paused, and wake during the refill.
     """
     store, net = run.store, run.net
-    _, t, _ = roles_now(run, who)
+    _, t, before = roles_now(run, who)
     names = run.rng.sample(lost := [n for n in dict.fromkeys([*t["donors"], t["owner"], *t["backups"]]) if n not in t["filling"]][:3], len(lost))
     paused = names[1:] * (how == "wake")
     f = run.fault(f"lose {' '.join(names)} ({how})", names, mover, style="beyond")
+    f["may_lose"] = [u["slots"] for u in before["tablets"] if {u["owner"], *u["backups"]} <= set(names)] + [run.focus[run.orders["focus"]][:2]] * bool(mover)
     f["down"] = {name: {"t0": f["t0"], "t1": f["t1"]} for name in names}
     for name in names:
         net.procs[name].send_signal(signal.SIGSTOP)
@@ -477,7 +493,7 @@ def long_pause(run, who, mover, *roles):
 def step(run, who, mover, *words):
     """'role=seconds' sets that process's wall clock ahead or back for a few seconds. The other words are faults that strike meanwhile."""
     steps = [{"who": (who | {"proxy": "p1"})[role], "ahead": int(n), "t0": now(), "t1": run.deadline + 999} for role, n in (w.split("=") for w in words if "=" in w)]
-    f = run.fault("step " + " ".join(f"{s['who']} {s['ahead']:+} s" for s in steps), [], mover, ends_at_next=True)
+    f = run.fault("step " + " ".join(f"{s['who']} {s['ahead']:+} s" for s in steps), [], mover, ends_at_next=True, steps=steps)
     run.steps += steps
     for s in steps:
         run.store.set_clock(s["who"], s["ahead"])

@@ -178,7 +178,7 @@ class Run:
         self.meta |= {"t0": now(), **{k: plan[k] for k in ("probes", "readers", "writers")}, "need": ["get", "set", "del"] + ["readonly"] * plan["readonly"]
                       + ["getv", "setv", "delv", "nx", "ifversion", "conflict", "repeat", "multi", "to", "wrap", "since", "pipe", "mget", "proxied incr"] * store.gimbal
                       + ["race"] * args.expiry + ["OOM"] * args.oom_serves + ["stored"] * (args.fill > 0) + ["flood refused"] * args.flood}
-        self.meta |= {"clocks": args.clocks, "node_need": ["scan", "count"] * args.node_sweeps + ["flush", "kept"] * args.flushes}
+        self.meta |= {"node_need": ["scan", "count"] * args.node_sweeps + ["flush", "kept"] * args.flushes}
         if args.flushes:
             self.meta |= {"probes": {}, "readers": {}, "writers": {}, "need": [], "min_ok": 0}
             self.keys, self.expiring, self.host.history = [], {}, []
@@ -401,7 +401,7 @@ class Run:
                       "power": both([node], self.net.ip), "orphan": both([node], store.control), "split": both([node], store.servers),
                       "unlink": both([node], [who.get("target" if role == "source" else "source")])}.get(fault, set())
         alone = sorted(side & set(store.servers))
-        return sorted([a, b] for a, b in pairs if a != b), alone if len(alone) < 3 or self.args.per_machine == 1 else []
+        return sorted([a, b] for a, b in pairs if a != b), alone if len({self.net.ip[s] for s in alone}) < 3 or self.args.per_machine == 1 else []
 
     def strike(self, text, who, mover, note="", already=0, hold=None):
         """Inject, confirm, hold, undo. True if the move was still going when the last fault had struck."""

@@ -105,6 +105,7 @@ SCENARIOS = {
     "recover-faults": (["@recover_amid kill:source", "still| @recover_amid kill:backup kill:backup2", "still| @recover_amid kill:coordinator pause:source"], LIGHT | REFILL),
     "recover-cuts": (["still| @recover_amid move cut:source cut:backup cut:backup2", "@recover_amid move power:source power:backup",
                       "kill:source kill:backup"], LIGHT | REFILL),
+    "power-cuts": (["@cut_again during", "still| @cut_again after", "still| @cut_again during"], LIGHT | REFILL),
     "loss-faults": (["still| @accept_amid old kill:backup kill:backup2", "still| @accept_amid old move cut:source", "still| @accept_amid wake kill:source",
                      "kill:source kill:target"], LIGHT | REFILL),
     "loss-in-move": (["new-backups+ownership-first| @accept_amid empty", "new-backups+ownership-first| @accept_amid wake pause:source",

@@ -37,11 +37,32 @@ class Tests(unittest.TestCase):
         self.assertTrue(count(op("get", 31, count=2), op("get", 32, count=0)))
 
     def test_a_key_expires_at_any_time_but_stays_expired(self):
-        first = put(1, "a", px=5000, race=True, any_time=True)
+        first = put(1, "a", px=5000, race=True, steps=[{"t0": 0, "t1": 1.5, "ahead": 3600}])
         self.assertFalse(check.check_key([first, get(2, None)]))
         self.assertFalse(check.check_key([first, get(50, "a")]))
         self.assertTrue(check.check_key([first, get(2, None), get(3, "a")]))
         self.assertTrue(check.check_key([first, put(2, "b"), get(3, None)]))
+
+    def test_a_key_that_meets_no_wrong_clock_expires_on_time(self):
+        first = put(1, "a", px=5000, race=True, steps=[{"t0": 0, "t1": 0.5, "ahead": 3600}, {"t0": 20, "t1": 30, "ahead": -3600}])
+        self.assertTrue(check.check_key([first, get(2, None)]))
+        self.assertTrue(check.check_key([first, get(7, "a")]))
+        self.assertFalse(check.check_key([first, get(5, "a"), get(7, None)]))
+        self.assertFalse(check.check_key([first, get(21, "a")]))
+        self.assertTrue(check.check_key([first, get(7, None), get(21, "a")]))
+
+    def test_only_slots_without_a_copy_are_given_up(self):
+        kinds = lambda slots: check.check([{"e": "fault", "what": "", "t0": 19, "t1": 31, "may_lose": slots, **LOSS}])["violations"]
+        self.assertNotIn("recover", kinds([[0, 4], [5, 20]]))
+        self.assertIn("recover", kinds([[0, 8]]))
+
+    def test_a_paused_proxy_may_be_silent_but_may_not_refuse(self):
+        pause = {"t0": 10, "t1": 90, "down": {"p2": {"t0": 10, "t1": 90}}}
+        kinds = lambda t0, t1, srv="p2", err="CONNECT": {kind for kind, _ in check.check_answers(
+            [op("get", t0, t1=t1, c="c", srv=srv, out="fail", err=err)], [pause], {})}
+        self.assertFalse(kinds(20, 25))
+        for leak in (kinds(20, 20.1), kinds(91, 96), kinds(20, 25, srv="p1"), kinds(20, 25, err="BROKEN")):
+            self.assertIn("proxy-leak", leak)
 
 
 if __name__ == "__main__":
