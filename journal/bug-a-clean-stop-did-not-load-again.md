@@ -19,4 +19,5 @@ Loading the shards one after another was considered. It does not help when two o
 fix.
 
 After a crash in the seconds before such a sweep ends, the files can still need more than `--memory`. The oldest file can also begin with up
-to 16 MiB that is no longer needed but is replayed.
+to 16 MiB that is no longer needed but is replayed. The server then refuses to start and changes nothing, and it starts with more `--memory`.
+`KnownIssueDoNotKeepACrashedServerFromStarting`, beside the two tests above, shows it and is expected to fail.

@@ -5,6 +5,7 @@ import random
 import resource
 import socket
 import struct
+import time
 
 import pytest
 
@@ -117,6 +118,18 @@ def test_garbage_on_a_peer_port_is_closed(server):
     # It is the backup's address too, so text is answered as on a client's port.
     for text in (b"GET / HTTP/1.1\r\n\r\nQUIT\r\n", b"*x\r\n"):
         assert last_words(server.port + 1, text) == last_words(server.port, text) != b""
+
+
+@pytest.mark.sanitized
+def test_the_first_two_http_requests_may_overlap(new_cluster):
+    coordinator = new_cluster(servers=0, init=False)["c1"]
+    wait_until(lambda: "is active" in coordinator.log(), "the election")
+    with socket.create_connection(("127.0.0.1", coordinator.port)) as first:
+        # Its worker waits for the body while another serves the second. Any answer would order the two for TSan.
+        first.sendall(b"POST /v1/move HTTP/1.1\r\nContent-Length: 2\r\n\r\n")
+        time.sleep(0.5)
+        assert last_words(coordinator.port, b"GET /healthz HTTP/1.1\r\n\r\n").startswith(b"HTTP/1.1 ")
+    assert coordinator.running()
 
 
 def test_idle_connections_are_cheap(server):

@@ -8,6 +8,7 @@ import signal
 import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -465,6 +466,17 @@ def test_a_hung_disk_raises_an_alarm_stalls_nothing_and_catches_up(new_cluster):
         write(cluster, "left out")
     wait_until(lambda: not alarms(cluster, "s1"), "the alarm to end")
     assert_disk_alone_holds(cluster, "s1", "left out")
+
+
+def test_a_shutdown_waits_for_a_disk_that_is_only_behind(new_cluster):
+    cluster = new_cluster(servers=3)
+    with ThreadPoolExecutor() as pool:
+        with cluster["s1"].thread_stopped("disk"):
+            write(cluster, "queued", range(100))
+            wait_until(lambda: "the disk is slow" in alarms(cluster, "s1"), "the alarm")
+            stopped = pool.submit(shut_down, cluster)
+            time.sleep(1)
+        stopped.result()
 
 
 def test_a_lone_write_is_in_every_members_file_within_a_second(new_cluster):

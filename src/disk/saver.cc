@@ -124,6 +124,11 @@ void Saver::OnApplied(const Copy& copy, const Entry& entry) {
   if (!Follows(copy)) return;
   const StreamPosition before = stream_.position();
   stream_.Add(item::Applied{NameOf(copy), entry.version, entry.records});
+  // An incomplete copy also gets records by pulling, and those are not logged.
+  if (sweep_ && sweep_->image.copy == NameOf(copy) && copy.IsComplete()) {
+    const Version before_it{static_cast<uint64_t>(entry.version) - 1};
+    sweep_->wanted.through = std::min(sweep_->wanted.through, before_it);
+  }
   credit_ = std::min<int64_t>(credit_ + (stream_.position() - before), kCreditMax);
   history_.Note(context_.store.NeededBytes(), stream_.position());
 }
@@ -170,15 +175,15 @@ size_t Saver::ExcessBytes() const {
   return StreamBytes() - std::min(StreamBytes(), limits_.slack_bytes);
 }
 
+bool Saver::IsOverdue() const { return ExcessBytes() > kOverdueTimesHeld * HeldBytes(); }
+
 // Sweeps leave most of the backlog for entries.
 bool Saver::HasWork() const {
   return (allowance_ > 0 || IsOwed()) && stream_.Backlog() <= limits_.backlog_bytes / 4 &&
          WantsToSweep();
 }
 
-bool Saver::HasUrgentWork() const {
-  return IsOwed() && ExcessBytes() > kOverdueTimesHeld * HeldBytes() && HasWork();
-}
+bool Saver::HasUrgentWork() const { return IsOwed() && IsOverdue() && HasWork(); }
 
 void Saver::BeginSweep(const Copy& copy) {
   AddImage(copy, true);
@@ -199,7 +204,7 @@ void Saver::Work() {
     return;
   }
   scratch_.clear();
-  const bool last = copy->records->Export(sweep_->cursor, kSliceBytes, {}, scratch_);
+  const bool last = copy->records->Export(sweep_->cursor, kSliceBytes, sweep_->wanted, scratch_);
   stream_.Add(item::Swept{last, scratch_});
   const auto cost = static_cast<int64_t>(scratch_.size() + kImageBytes);
   history_.Note(context_.store.NeededBytes(), stream_.position());

@@ -45,6 +45,10 @@ class Saver final : public CopyWatcher {
   void PublishHistory() { history_.Publish(); }
   // Data that has gone must be swept out of the stream, or the server might not start on it.
   bool HasTooMuchHistory() const { return !images_.empty() && history_.IsTooLarge(); }
+  // The stream is far longer than its data calls for, and some of it is from before `position`.
+  bool IsOverdueBefore(StreamPosition position) const {
+    return needed_from_ < position && !images_.empty() && IsOverdue();
+  }
 
   // Blocks were lost, and with them perhaps the ends of sweeps that were counted on.
   void OnBlocksLost();
@@ -87,6 +91,8 @@ class Saver final : public CopyWatcher {
     // Once it has saved as much as the slot had at its start, it is chasing later writes.
     int64_t bytes_left;
     LogCursor cursor{};
+    // The stream has the later ones as entries, after the start of the image.
+    VersionRange wanted{};
   };
 
   Copy* Find(const CopyName& name) const;
@@ -102,6 +108,7 @@ class Saver final : public CopyWatcher {
   size_t HeldBytes() const;
   // The stream's length beyond the slack.
   size_t ExcessBytes() const;
+  bool IsOverdue() const;
   // The sweep is behind the writes.
   bool IsOwed() const { return credit_ > 0 || (sweep_ && sweep_->bytes_left < 0); }
 

@@ -156,7 +156,7 @@ void ShardDisk::Advance(Instant now) {
     progressed_at_ = now;
   }
   saver_.PublishHistory();
-  if (closing_ && IsWriting() && saver_.IsExact() && (awaits_map_ || !saver_.HasTooMuchHistory()))
+  if (closing_ && IsWriting() && saver_.IsExact() && (awaits_map_ || !SweepsBeforeClosing()))
     WriteClosed();
   if (IsWriting()) stream_.RetryIfFailing();
   if (IsWriting() && now >= next_look_for_stalls_) {
@@ -183,6 +183,7 @@ void ShardDisk::Work() {
 
 void ShardDisk::Close() {
   closing_ = true;
+  closing_from_ = stream_.position();
   failures_while_closing_ = 0;
   progressed_at_ = next_beat_ = context_.clock.Now();
   if (!awaits_map_) return;
@@ -195,6 +196,11 @@ void ShardDisk::Close() {
   }
   stream_.KeepLoadedStamp();
   WriteClosed();
+}
+
+// A burst of writes can leave the sweeps far behind. One round of them makes up for that.
+bool ShardDisk::SweepsBeforeClosing() const {
+  return saver_.HasTooMuchHistory() || saver_.IsOverdueBefore(closing_from_);
 }
 
 bool ShardDisk::HasGivenUp() const {
@@ -221,7 +227,9 @@ void ShardDisk::WriteClosed() {
 
 std::string ShardDisk::Trouble() const {
   std::string trouble = stream_.Trouble(context_.clock.Now());
-  if (trouble.empty() && IsWriting() && saver_.IsBehindOnDisk()) return "the disk is catching up";
+  if (trouble.empty() && IsWriting() && saver_.IsBehindOnDisk()) {
+    return std::string(kDiskIsCatchingUp);
+  }
   return trouble;
 }
 

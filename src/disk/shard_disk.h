@@ -55,6 +55,7 @@ class ShardDisk {
   bool IsWriting() const { return (!awaits_map_ || closing_) && !closed_at_; }
   std::string Trouble() const;
   void DisownLoadedCopies();
+  bool SweepsBeforeClosing() const;
   void WriteClosed();
 
   Context& context_;
@@ -74,6 +75,7 @@ class ShardDisk {
   Instant progressed_at_;
   int failures_while_closing_ = 0;
   bool closing_ = false;
+  StreamPosition closing_from_ = 0;
   std::optional<StreamPosition> closed_at_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "disk/shard_disk.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "disk/memory_folder.h"
@@ -137,6 +138,11 @@ TEST_F(PeaksThatNeverMet, AreSweptAwayWhileTheServerRuns) {
   EXPECT_TRUE(FilesLoad());
 }
 
+// A known issue, so this is expected to fail: the server crashes before it has swept.
+TEST_F(PeaksThatNeverMet, KnownIssueDoNotKeepACrashedServerFromStarting) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(FilesLoad()), "");
+}
+
 TEST(ShardDisk, FilesStayShortThoughNoTurnIsIdle) {
   constexpr size_t kKeys = 200;
   MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
@@ -163,6 +169,44 @@ TEST(ShardDisk, ASweepKeepsUpWithWritesBeyondItsAllowance) {
     while (shard.disk.HasWork()) shard.disk.Work();
     // Two rounds of three times the data, and the turns by which the files lag.
     ASSERT_LT(BytesIn(folder), 15 * kKeys * kValueBytes) << turn;
+  }
+}
+
+// The writes come so fast that no sweep gets a turn before the stop.
+TEST(ShardDisk, ACleanStopAfterABurstOfWritesLeavesShortFiles) {
+  constexpr size_t kKeys = 100;
+  MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
+  MemoryFolder folder;
+  SavingShard shard(pool, folder, kKeys);
+  for (size_t turn = 0; turn < 40; ++turn) shard.Write(0, kKeys, kValueBytes);
+  shard.Close();
+  EXPECT_LT(BytesIn(folder), 8 * kKeys * kValueBytes);
+}
+
+TEST(ShardDisk, ASweepDoesNotSaveAgainWhatIsWrittenMeanwhile) {
+  constexpr size_t kKeys = 200;
+  MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
+  MemoryFolder folder;
+  SavingShard shard(pool, folder);
+  for (size_t turn = 0; turn < 3; ++turn) shard.Write(0, kKeys, kValueBytes);
+  shard.BusyTurn(2ms);
+  ASSERT_TRUE(shard.disk.HasWork());
+  shard.disk.Work();
+
+  // These have a new size, so they go to the end of the log that the sweep follows.
+  shard.Write(0, kKeys / 2, kValueBytes + 1);
+  shard.Write(kKeys - 1, kKeys, 0);
+  shard.Idle(1s);
+  // The image has one half of the keys, and the entries after its start have the other.
+  EXPECT_LT(shard.disk.Status().bytes, kKeys * kValueBytes * 11 / 10);
+
+  Store store(pool);
+  const Loaded loaded = LoadFolder(folder, {"s1"}, store);
+  ASSERT_EQ(loaded.copies.size(), 1);
+  EXPECT_EQ(store.RecordCount(), kKeys - 1);
+  for (size_t key = 0; key < kKeys - 1; ++key) {
+    const auto record = loaded.copies[0]->Find({std::to_string(key)});
+    EXPECT_EQ(record.value_or(Record{}).value.size(), kValueBytes + (key < kKeys / 2 ? 1 : 0));
   }
 }
 

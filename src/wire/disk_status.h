@@ -28,6 +28,8 @@ enum class DiskState : uint8_t { kNone, kOpen, kClosed };
 // How DiskStatus::trouble begins, in the cases that may not end by themselves.
 inline constexpr std::string_view kDiskIsFailing = "the disk is failing";
 inline constexpr std::string_view kDiskIsSlow = "the disk is slow";
+// It ends by itself, if the disk keeps working.
+inline constexpr std::string_view kDiskIsCatchingUp = "the disk is catching up";
 
 struct DiskStatus {
   DiskState state = DiskState::kNone;

@@ -1,9 +1,11 @@
 #include "cli/admin/shutdown.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <map>
 #include <string>
+#include <thread>
 
 #include "cli/admin/admin_command.h"
 #include "cli/display.h"
@@ -78,6 +80,18 @@ class Fates {
   std::string stuck_;
 };
 
+// A disk that is only behind, as after a burst of writes, is given some time to catch up.
+absl::StatusOr<Json> TellToStop(AdminClient& client, bool force, Duration patience) {
+  const Instant deadline = SystemClock().Now() + patience;
+  for (;; std::this_thread::sleep_for(100ms)) {
+    auto told = client.Post("/v1/shutdown", Json::object({{"force", force}}), patience);
+    const bool is_behind =
+        absl::StrContains(told.status().message(), std::string(kDiskIsSlow)) ||
+        absl::StrContains(told.status().message(), std::string(kDiskIsCatchingUp));
+    if (!is_behind || SystemClock().Now() >= deadline) return told;
+  }
+}
+
 std::string Describe(const Json& result) {
   const std::string unsaved =
       result["unsaved"].empty()
@@ -118,7 +132,7 @@ absl::StatusOr<Json> ShutDownServers(AdminClient& client, bool force, Duration p
   auto before = client.Get("/v1/status", patience);
   if (!before.ok()) return before;
   fates.Note(*before);
-  auto told = client.Post("/v1/shutdown", Json::object({{"force", force}}), patience);
+  auto told = TellToStop(client, force, patience);
   if (!told.ok()) return told;
   auto status = Follow(client, "/v1/status", [&](const Json& now) {
     fates.Note(now);

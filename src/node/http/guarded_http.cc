@@ -96,6 +96,12 @@ GuardedHttp::GuardedHttp(const Identity& identity) : identity_(identity) {
   set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
     return Admit(request, response) ? HandlerResponse::Unhandled : HandlerResponse::Handled;
   });
+  // The library makes its table of methods at the first request, under a guard that TSan cannot see
+  // in code that was built without it. So that request comes before there are any workers.
+  httplib::detail::BufferStream first;
+  static_cast<httplib::Stream&>(first).write("GET / HTTP/1.1\r\n\r\n");
+  bool closed = false;
+  process_request(first, /*close_connection=*/true, closed, nullptr);
 }
 
 bool GuardedHttp::process_and_close_socket(socket_t fd) {
