@@ -15,4 +15,8 @@ And the last of a crowd to come back get a second more, since they look confined
 A server that crashes while three or more other machines are silent is still waited for, since nothing tells it from them. That is more than two faults.
 `tests/known/scripts/crash_among_silent_machines_takes_over_2_s.py` shows it: beside nine machines that stalled for 4 s, a tablet with no member among them was out for 4.16 s.
 
+No detector can mend that case. For those 4 s the ten machines send and answer nothing alike, so one that replaces the dead machine within 2 s must replace all ten. That is what the detector once did,
+and [under real congestion](sitting-out-silences.md) it gave every tablet to the few servers that were left, again and again. A process that has ended is the one case that can be told apart, and it is not waited for.
+A machine that falls silent long after the others might be told by that, but so would the next victim of a congestion, and this was not tried.
+
 The tests are in `src/coordinator/tests/crowd_test.cc`.

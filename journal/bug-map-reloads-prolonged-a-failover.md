@@ -3,7 +3,7 @@
 - Row: H2
 - State: partly fixed
 - Found by: the outside review of 3e19b13
-- Cost: `GIMBAL MAP <known>` may be answered with `TRYAGAIN`. A client with a large map learns of a change later, and meanwhile some of its requests take one more round trip. That cost was not measured
+- Cost: `GIMBAL MAP <known>` may be answered with `TRYAGAIN`. A client with a large map learns of a change later, and meanwhile some of its requests take one more round trip. While thousands of tablets are unsettled, the coordinator learns of their progress up to 0.7 s later, and repeats a lost update up to 0.6 s later. Reports have one more field, in format 4. None of these costs was measured
 
 With 5,500 tablets and links of 100 Mbit/s, two crashes cost 6 to 66 s. A client in trouble fetched the whole map every 20 ms, and asked another server whenever one had not arrived
 after 20 ms. The maps filled the survivors' links, so the handovers starved and the trouble lasted.
@@ -22,3 +22,20 @@ and after 8.1 s in one run without these changes. So the 2 s were not seen to ho
 The tests are in `src/client/maps_test.cc`, with `AClusterThatPutsOffTheMapIsNotLeftForASeeds` and `MapsForClientsThatHaveOneAreHeldToARate`.
 
 At f372464 that script took 3.3 s. The outside check's run with 5,960 tablets, slow links and all its kinds of client still had an outage of 60 s, and did not heal.
+
+## The cluster's own messages
+
+Clients were not the only cause. Three kinds of message grew with the tablets and had no bound, and each was sent more often as the link fell behind.
+
+- **Reports.** Each listed every unsettled copy, about half a megabyte for a server, and went to every coordinator at least ten times a second. With three coordinators that alone is 15 MB a second, on a link that carries 12.5.
+  Now a server sends each coordinator about 1 MB of those lists a second. The reports in between leave them out and name the report that had them, so silence is noticed as before. A coordinator of format 3 still gets them all.
+- **Updates of the map.** One that a shard had not confirmed was sent again after 50 ms, and also as a part of each later one. Now a large update gets the time to cross a slow link, and later ones follow on from it.
+- **Maps from peers.** A shard that was behind for 200 ms asked a peer for the whole map, and again every 200 ms. That wait now grows with the map, to 0.6 s. This change has no test of its own.
+
+The tests are `ManyTabletsTest.ReportsGoOnButTheirListsAreHeldToARate` and those in `src/coordinator/tests/wide_failover_test.cc`.
+
+The outside check's scenario was then run four times, with a set-up that repeats refused splits, on 32 cores at a load average of about 200. **It failed each time**, with outages of 14 to 45 s, and none was healthy within 60 s.
+But the links were no longer full. In the run in which they were counted, each survivor sent and received under 3 MB a second during the failover, while a shard got about 7% of a core. The coordinator also lost its term again and again, to the standbys or because etcd answered too late.
+So the 2 s have still not been seen to hold in that setting, and need a run on a machine with cores to spare.
+
+`CLUSTER SLOTS` remains unlimited. `tests/known/scripts/map_reloads_prolong_a_failover.py` now adds 150 stock clients that keep asking for it.

@@ -1,11 +1,16 @@
-# Two members that reach neither the coordinator nor each other are not replaced
+# Two members that reached neither the coordinator nor each other were not replaced
 
 - Row: none
-- State: open
+- State: fixed
 - Found by: an independent tester
-- Cost: none
+- Cost: pings and reports each have one more list, in format 4, which is empty unless somebody is silent. One of the two servers is declared down, and so loses its other tablets too
 
 Two servers were cut off from the coordinator and from each other, while all other servers and the clients reached both. Their common tablets answered `UNCERTAIN` or `TRYAGAIN` for the whole 30 s.
+Only those two knew of the broken link, and the coordinator heard neither. The third member had no complaint.
 
-Only those two know of the broken link, and the coordinator hears neither. The third member has no complaint. No fix has been tried. The status says that the cluster is not healthy.
-`tests/known/scripts/two_unheard_members_are_apart.py` shows it.
+A ping now lists the servers that its sender calls silent. A shard that is pinged by two peers which name each other says so in its reports. If the coordinator hears neither of them, it counts one as accused,
+and the usual rules and graces then take that one down. That is also what happens if only one end of a broken link is unheard.
+
+Replacing a member of every tablet that has two unheard ones would have needed no new fields. It was not done, since a coordinator that is cut off from half of the servers would then move their data for nothing.
+
+The story `two-unheard-members-are-apart` shows it.

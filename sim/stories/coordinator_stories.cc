@@ -69,6 +69,24 @@ void ADeafOwnerAndAnUnheardCoordinator(Story& s) {
   ExpectServiceBy(s, s.world.now() + kRecoveryBound);
 }
 
+// Only those two know of the broken link, so the third member must pass their complaints on.
+void TwoUnheardMembersAreApart(Story& s) {
+  const Tablet before = s.tablet();
+  const Host owner = NumberOf(before.Owner());
+  const Host backup = NumberOf(before.members[1]);
+  for (uint16_t i = 0; i < s.cluster.shape().coordinators; ++i) {
+    s.faults.Cut(s.cluster.coordinator(i).host(), owner);
+    s.faults.Cut(s.cluster.coordinator(i).host(), backup);
+  }
+  s.RunFor(2s);
+  Expect(s.tablet().epoch == before.epoch, "members that reach each other were replaced");
+  s.faults.Cut(owner, backup);
+  ExpectServiceBy(s, s.world.now() + kRecoveryBound);
+  Expect(s.cluster.map().IsLive(before.Owner().server) ||
+             s.cluster.map().IsLive(before.members[1].server),
+         "both were declared down");
+}
+
 // Pings are periodic, so the same peer's comes first each time that the shard's patience ends.
 void TheMapIsAskedOfAnotherPeer(Story& s) {
   const NodeId owner = s.tablet().Owner();
@@ -297,6 +315,7 @@ std::vector<Script> CoordinatorStories() {
       {"only-what-is-recorded-is-published", OnlyWhatIsRecordedIsPublished},
       {"a-deaf-coordinator-is-replaced", ADeafCoordinatorIsReplaced},
       {"a-deaf-owner-and-an-unheard-coordinator", ADeafOwnerAndAnUnheardCoordinator},
+      {"two-unheard-members-are-apart", TwoUnheardMembersAreApart},
       {"the-map-is-asked-of-another-peer", TheMapIsAskedOfAnotherPeer},
       {"a-name-stays-with-its-holder", ANameStaysWithItsHolder},
       {"a-server-with-no-peers-is-missed", AServerWithNoPeersIsMissed},

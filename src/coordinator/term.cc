@@ -145,6 +145,13 @@ ClusterStatus Term::Status() const {
 }
 
 void Term::Init(size_t servers, Done done) {
+  if (config_.dials_servers && context_.map().tablets().empty()) {
+    for (const ServerInfo* server : context_.Willing()) {
+      if (context_.detector.addresses().WasDialled(server->id)) continue;
+      return done(absl::UnavailableError(
+          fmt::format("the address of {} has not been checked yet", server->name)));
+    }
+  }
   ConfirmWhenRecorded(InitTablets(context_, servers, config_.tablets_per_shard), std::move(done));
 }
 

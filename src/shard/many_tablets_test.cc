@@ -1,4 +1,4 @@
-// What a shard with thousands of tablets sends to peers that are slow to answer.
+// What a shard with thousands of tablets sends, which must fit through a slow link.
 
 #include <gtest/gtest.h>
 
@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "shard/shard.h"
+#include "wire/codec.h"
 #include "wire/timing.h"
 
 namespace gimbal {
@@ -65,12 +66,19 @@ class ManyTabletsTest : public testing::Test, Clock, Outbox {
   size_t Records() const { return shard_.TakeVitals().records; }
   bool WantsATurn() const { return shard_.NextDeadline() <= now_; }
 
+  std::vector<Report> reports_;
+  uint32_t coordinators_format_ = 4;
+
  private:
   Instant Now() const override { return now_; }
   WallMs WallNow() const override { return 1; }
   void Send(NodeId to, const Message& message) override {
     const auto* ping = std::get_if<Ping>(&message);
     if (ping != nullptr && to == kOwner) pings_.push_back(*ping);
+    if (const auto* report = std::get_if<Report>(&message)) reports_.push_back(*report);
+  }
+  bool IsBeforeFormat(NodeId /*peer*/, uint32_t format) const override {
+    return coordinators_format_ < format;
   }
 
   Instant now_{1h};
@@ -90,6 +98,34 @@ TEST_F(ManyTabletsTest, PingsGoOnButTheTabletsAreNotListedAgainUntilThePeerAnswe
 TEST_F(ManyTabletsTest, AListThatWasLostIsSentAgainWhenALaterPingIsAnswered) {
   Answer(Run(2 * kPingInterval).back());
   EXPECT_EQ(TabletsListed(Run(1ms)), kTablets);
+}
+
+TEST_F(ManyTabletsTest, ReportsGoOnButTheirListsAreHeldToARate) {
+  Run(3s);
+  size_t with_lists = 0;
+  uint64_t latest = 0;
+  for (const Report& report : reports_) {
+    if (report.replicas.empty()) {
+      EXPECT_EQ(report.lists_as_of, latest);
+    } else {
+      EXPECT_EQ(report.replicas.size(), kTablets);
+      latest = report.sequence;
+      ++with_lists;
+    }
+  }
+  EXPECT_GE(reports_.size(), 30);
+  EXPECT_GE(with_lists, 5);
+  EXPECT_LE(EncodedBytes(reports_), 3'200'000);
+}
+
+TEST_F(ManyTabletsTest, AnOlderCoordinatorGetsTheListsInEveryReport) {
+  coordinators_format_ = 3;
+  Run(1s);
+  ASSERT_FALSE(reports_.empty());
+  for (const Report& report : reports_) {
+    EXPECT_EQ(report.replicas.size(), kTablets);
+    EXPECT_EQ(report.lists_as_of, 0);
+  }
 }
 
 TEST_F(ManyTabletsTest, LargeCommitsOfManyTabletsAreAppliedOverSeveralTurns) {

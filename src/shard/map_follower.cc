@@ -12,6 +12,9 @@ namespace {
 // Longer than the coordinator takes to tell everyone, since a peer sends the whole map. In a large
 // cluster, a shard that a change does not concern hears of it in answer to its next report.
 constexpr Duration kLagTolerated = 2 * kReportInterval;
+// The coordinator's update of thousands of tablets takes a while on a slow link, and a peer's copy
+// of the map would only delay it.
+constexpr Duration kLagToleratedPerTablet = 100us;
 
 }  // namespace
 
@@ -28,7 +31,9 @@ void MapFollower::OnPeerVersion(NodeId peer, MapVersion version) {
   if (!behind_since_) behind_since_ = now;
   // Pings are periodic, so the same peer's always comes first, and that peer may be deaf.
   const bool asked_before = Includes(asked_, peer);
-  if (now - *behind_since_ < kLagTolerated + (asked_before ? kPingInterval : 0ms)) return;
+  const Duration tolerated =
+      std::max<Duration>(kLagTolerated, kLagToleratedPerTablet * map_.tablets().size());
+  if (now - *behind_since_ < tolerated + (asked_before ? kPingInterval : 0ms)) return;
   if (asked_before) asked_.clear();
   asked_.push_back(peer);
   Mark("map.asked_of_a_peer");

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/codec.h"
 #include "wire/timing.h"
 
 namespace gimbal {
@@ -19,6 +20,13 @@ constexpr Duration kAfterAMove = 200ms;
 constexpr Duration kNewsSpacing = 2ms;
 // A report looks at every replica, so a shard with thousands spaces its news further apart.
 constexpr Duration kNewsSpacingPerReplica = 10us;
+// While thousands of tablets fail over, their lists take half a megabyte. In every report to every
+// coordinator, that would be more than a slow link carries. So a server sends each coordinator
+// about a byte of them in this time, unless they are short.
+constexpr Duration kTimePerListByte = 1us;
+constexpr size_t kShortListBytesMax = size_t{20} * 1024;
+constexpr Duration kListIntervalMax = 600ms;
+constexpr uint32_t kFirstFormatWithoutLists = 4;
 // A move is not done until the freeing has ended.
 constexpr Duration kFreeingCheckInterval = 5ms;
 
@@ -91,6 +99,16 @@ bool Reporter::IsFreeing() const {
   return tablets_.slots().HasFreeingWork() || context_.store.DiscardedBytesLeft() > 0;
 }
 
+void Reporter::AddLists(Report& report) const {
+  report.lists_as_of = 0;
+  report.replicas = tablets_.UnsettledReplicas();
+  report.copy_sizes = tablets_.CopySizes();
+  if (disk_ == nullptr) return;
+  for (ReplicaStatus& replica : report.replicas) {
+    replica.on_disk = disk_->StateOf(replica.tablet.slots);
+  }
+}
+
 void Reporter::SendReport(Instant now) {
   has_news_ = false;
   said_freeing_ = IsFreeing();
@@ -100,7 +118,6 @@ void Reporter::SendReport(Instant now) {
                 .cluster = context_.map.cluster(),
                 .map_version = context_.map.version(),
                 .silent = tablets_.peers().SilentServers(),
-                .replicas = tablets_.UnsettledReplicas(),
                 .memory_used = context_.pool.Used(),
                 .records = context_.store.RecordCount(),
                 .freeing = said_freeing_,
@@ -108,15 +125,26 @@ void Reporter::SendReport(Instant now) {
                 .interval = now - std::exchange(reported_at_, now),
                 .scanned = now < scanned_until_,
                 .memory_committed = context_.pool.Committed(),
-                .copy_sizes = tablets_.CopySizes(),
-                .ahead_of_its_map = tablets_.IsAheadOfItsMap()};
-  if (disk_ != nullptr) {
-    report.disk = disk_->Status();
-    for (ReplicaStatus& replica : report.replicas) {
-      replica.on_disk = disk_->StateOf(replica.tablet.slots);
+                .ahead_of_its_map = tablets_.IsAheadOfItsMap(),
+                .lists_as_of = lists_as_of_,
+                .apart = tablets_.peers().PeersApart()};
+  if (disk_ != nullptr) report.disk = disk_->Status();
+  if (now >= next_lists_at_) {
+    AddLists(report);
+    lists_as_of_ = sequence_;
+    const size_t bytes =
+        (EncodedBytes(report.replicas) + EncodedBytes(report.copy_sizes)) * server_.shards;
+    if (bytes > kShortListBytesMax) {
+      next_lists_at_ = now + std::min<Duration>(kTimePerListByte * bytes, kListIntervalMax);
     }
+    return Broadcast(std::move(report));
   }
-  Broadcast(std::move(report));
+  for (uint16_t i = 0; i < coordinators_; ++i) {
+    const NodeId coordinator = NodeId::Coordinator(i);
+    Report copy = report;
+    if (context_.outbox.IsBeforeFormat(coordinator, kFirstFormatWithoutLists)) AddLists(copy);
+    context_.outbox.Send(coordinator, std::move(copy));
+  }
 }
 
 void Reporter::SendLoad(Instant now) {

@@ -30,6 +30,7 @@ class Reporter {
  private:
   Instant NextReportAt() const;
   bool IsFreeing() const;
+  void AddLists(Report& report) const;
   void SendReport(Instant now);
   void SendLoad(Instant now);
   Instant NextLatencyAt() const;
@@ -55,6 +56,9 @@ class Reporter {
   Instant reported_at_;
   Instant next_freeing_check_;
   Instant scanned_until_ = Instant::min();
+  // The last report that had the lists, and when the next may have them.
+  uint64_t lists_as_of_ = 0;
+  Instant next_lists_at_ = Instant::min();
 
   // The load is reported a stripe of slots at a time, to keep each pause short.
   std::vector<Instant> stripe_counted_since_;

@@ -93,7 +93,10 @@ struct Ping {
   Instant sent_at;
   MapVersion map_version = 0;
   std::vector<TabletRef> tablets;
-  GIMBAL_FIELDS(sent_at, map_version, tablets)
+  // As in the sender's reports.
+  std::vector<ServerId> silent;
+  GIMBAL_FIELDS(sent_at, map_version, tablets, silent)
+  static constexpr size_t kFieldsAdded = 1;
 };
 
 struct Pong {

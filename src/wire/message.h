@@ -65,6 +65,8 @@ class Outbox {
     std::string buffer;
     Send(to, listed.Gather(buffer));
   }
+  // Whether the peer is known to have an earlier format than that.
+  virtual bool IsBeforeFormat(NodeId /*peer*/, uint32_t /*format*/) const { return false; }
 };
 
 }  // namespace gimbal

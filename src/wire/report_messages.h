@@ -60,9 +60,16 @@ struct CopySize {
   GIMBAL_FIELDS(tablet, bytes_held, bytes_whole, lacks_memory)
 };
 
+// Two servers that call each other silent, the lower id first.
+struct ServersApart {
+  ServerId one{};
+  ServerId other{};
+  GIMBAL_FIELDS(one, other)
+};
+
 // Every shard to every coordinator: each kReportInterval, and at once when there is news (a peer
 // fell silent, an epoch started, a copy became complete, freeing ended). Each is the whole truth,
-// so any may be lost.
+// so any may be lost; but long lists are not repeated in each.
 struct Report {
   // Rises, so that an overtaken report can be told.
   uint64_t sequence = 0;
@@ -92,10 +99,14 @@ struct Report {
   std::vector<CopySize> copy_sizes;
   // It has been sealed for an epoch that its map does not have yet.
   bool ahead_of_its_map = false;
+  // Unless this is 0, `replicas` and `copy_sizes` are left out, and those of that report stand.
+  uint64_t lists_as_of = 0;
+  // What its peers say in their pings, for the case that the coordinator hears neither of them.
+  std::vector<ServersApart> apart;
   GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
                 freeing, disk, leaving, interval, scanned, memory_committed, copy_sizes,
-                ahead_of_its_map)
-  static constexpr size_t kFieldsAdded = 1;
+                ahead_of_its_map, lists_as_of, apart)
+  static constexpr size_t kFieldsAdded = 3;
 };
 
 struct SlotLoad {

@@ -112,8 +112,15 @@ absl::Status InitTablets(const Context& context, size_t servers, size_t tablets_
   const auto is_live = [&](const auto& entry) { return map.IsLive(entry.first); };
   const size_t up =
       is_new ? context.Willing().size() : std::ranges::count_if(map.servers(), is_live);
-  if (up < servers)
-    return absl::UnavailableError(fmt::format("{} of {} servers are up", up, servers));
+  if (up < servers) {
+    std::string why = fmt::format("{} of {} servers are up", up, servers);
+    for (const auto& [id, server] : map.servers()) {
+      if (!context.detector.IsUnreachable(id)) continue;
+      why += fmt::format("; {} cannot be reached at {}:{}, so check its --host", server.name,
+                         server.host, server.port);
+    }
+    return absl::UnavailableError(why);
+  }
   if (!is_new) return absl::OkStatus();
 
   if (const auto holders = HoldersOf(context, kAllSlots); !holders.empty()) {

@@ -182,8 +182,11 @@ void Repair::ReplaceLeavers() {
 }
 
 void Repair::ReplaceLimpers() {
-  if (!context_.detector.IsAnyLimping()) return;
-  const auto limps = [&](NodeId node) { return context_.detector.IsLimping(node.server); };
+  const Addresses& addresses = context_.detector.addresses();
+  if (!context_.detector.IsAnyLimping() && !addresses.IsAnyUnreachable()) return;
+  const auto limps = [&](NodeId node) {
+    return context_.detector.IsLimping(node.server) || addresses.IsUnreachableNewcomer(node.server);
+  };
   std::vector<Tablet> cases;
   for (const Tablet& tablet : context_.map().tablets()) {
     if (std::ranges::any_of(tablet.members, limps) && HasEpochsLeft(tablet) &&
@@ -205,8 +208,10 @@ void Repair::ReplaceLimpers() {
       absentees_.RememberLayout(tablet);
       members = OwnedBy(heir, tablet.members);
     }
-    Replace(placement, tablet, {Propose(tablet, tablet.slots, *members)},
-            context_.Server(limper.server).name + " is limping");
+    Replace(
+        placement, tablet, {Propose(tablet, tablet.slots, *members)},
+        context_.Server(limper.server).name +
+            (context_.detector.IsLimping(limper.server) ? " is limping" : " cannot be reached"));
   }
 }
 

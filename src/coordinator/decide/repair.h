@@ -25,7 +25,8 @@ class Repair {
   void ReplaceStragglers();
   // Does now what their stopping would force later, while they can still answer a seal.
   void ReplaceLeavers();
-  // Where no other server can take its place, a limping member stays, but not as the owner.
+  // Also newcomers that turn out to be unreachable. Where no other server can take its place, such
+  // a member stays, but not as the owner.
   void ReplaceLimpers();
   // A donor cannot exit until its tablets have settled, so a cap on their rate would hold it up.
   void UncapMovesFromLeavers();

@@ -1,9 +1,11 @@
 #include "coordinator/ledger/publisher.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/marks.h"
 #include "coordinator/ledger/changes.h"
+#include "wire/codec.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -16,6 +18,11 @@ constexpr size_t kBroadcastShardsMax = 128;
 // Doubled for each repeat, since a snapshot can take a while to arrive.
 constexpr Duration kRepeatAfter = 50ms;
 constexpr int kDoublingsMax = 3;
+// Large updates are given the time to cross a slow link, which all of a server's shards share.
+constexpr Duration kTimePerByte = 250ns;
+constexpr Duration kTimeForBytesMax = 600ms;
+// So much is not sent again with each later update, on the chance that it was lost.
+constexpr size_t kLargeBytes = size_t{32} * 1024;
 // A shard that has not reported for this long is sent nothing until it does.
 constexpr Duration kForgetAfter = 2s;
 
@@ -51,15 +58,24 @@ void Publisher::CatchUp(NodeId shard, MapVersion version) {
     follower.repeats = 0;
     follower.waiting_since = clock_.Now();
   }
+  if (follower.sent <= follower.reported) follower.bytes_on_the_way = 0;
   if (follower.reported >= map_.version()) return;
 
   if (follower.sent <= follower.reported) return Send(shard, follower);
-  const Duration patience = kRepeatAfter * (1 << std::min(follower.repeats, kDoublingsMax));
-  if (clock_.Now() - follower.waiting_since < patience) return;
+  if (clock_.Now() - follower.waiting_since < Patience(shard, follower)) return;
   Mark("coordinator.repeated_map");
   ++follower.repeats;
   follower.sent = follower.reported;
+  follower.bytes_on_the_way = 0;
   Send(shard, follower);
+}
+
+Duration Publisher::Patience(NodeId shard, const Follower& follower) const {
+  const Duration patience = kRepeatAfter * (1 << std::min(follower.repeats, kDoublingsMax));
+  if (follower.bytes_on_the_way < kLargeBytes) return patience;
+  const ServerInfo* server = map_.FindServer(shard.server);
+  const size_t bytes = follower.bytes_on_the_way * (server != nullptr ? server->shards : 1);
+  return std::max(patience, std::min<Duration>(kTimePerByte * bytes, kTimeForBytesMax));
 }
 
 size_t Publisher::CountDeafServers() const {
@@ -76,26 +92,33 @@ void Publisher::Push(NodeId shard) {
 }
 
 // From the version last reported, not the one last sent, so that it does not matter whether that
-// arrives. A snapshot is too large to be sent again on the chance.
+// arrives. A snapshot is too large to be sent again on the chance, and so is a wide failover.
 void Publisher::Send(NodeId shard, Follower& follower) {
   if (follower.sent <= follower.reported) follower.waiting_since = clock_.Now();
-  outbox_.Send(shard, UpdateFrom(follower.reported == 0 ? follower.sent : follower.reported));
+  const bool follows_on = follower.reported == 0 || follower.bytes_on_the_way >= kLargeBytes;
+  const Prepared& update = UpdateFrom(follows_on ? follower.sent : follower.reported);
+  outbox_.Send(shard, update.message);
+  follower.bytes_on_the_way = (follows_on ? follower.bytes_on_the_way : 0) + update.bytes;
   follower.sent = map_.version();
 }
 
-const Message& Publisher::UpdateFrom(MapVersion version) {
+const Publisher::Prepared& Publisher::UpdateFrom(MapVersion version) {
   if (recent_.empty() || version < recent_.front().from ||
       (recent_.front().from == 0 && version < recent_.front().to)) {
     version = 0;
   }
   if (const auto found = prepared_.find(version); found != prepared_.end()) return found->second;
-  if (version == 0) return prepared_[0] = map_.Snapshot();
+  const auto keep = [&](MapUpdate update) -> const Prepared& {
+    const size_t bytes = EncodedBytes(update);
+    return prepared_[version] = {std::move(update), bytes};
+  };
+  if (version == 0) return keep(map_.Snapshot());
 
   Changes changes;
   for (const MapUpdate& update : recent_) {
     if (update.to > version) changes.Add(update);
   }
-  return prepared_[version] = changes.ToUpdate(map_, version, map_.version());
+  return keep(changes.ToUpdate(map_, version, map_.version()));
 }
 
 }  // namespace gimbal::coordination

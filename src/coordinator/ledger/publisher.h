@@ -34,18 +34,26 @@ class Publisher {
     Instant waiting_since;
     Instant reported_at;
     int repeats = 0;
+    // Of the updates that it has been sent since it last had them all, or was sent them again.
+    size_t bytes_on_the_way = 0;
   };
 
+  struct Prepared {
+    Message message;
+    size_t bytes = 0;
+  };
+
+  Duration Patience(NodeId shard, const Follower& follower) const;
   void Push(NodeId shard);
   void Send(NodeId shard, Follower& follower);
-  const Message& UpdateFrom(MapVersion version);
+  const Prepared& UpdateFrom(MapVersion version);
 
   const Clock& clock_;
   Outbox& outbox_;
   const ClusterMap& map_;
   std::deque<MapUpdate> recent_;
   // Updates to the current version, by the version that they start from.
-  std::map<MapVersion, Message> prepared_;
+  std::map<MapVersion, Prepared> prepared_;
   std::map<NodeId, Follower> followers_;
 };
 

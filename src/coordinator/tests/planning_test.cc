@@ -133,6 +133,60 @@ TEST_F(Planning, ANewServerOnAMachineThatServesIsNotBlamed) {
   EXPECT_FALSE(StatusOf("s6").unreachable);
 }
 
+TEST_F(Planning, InitWaitsForTheAddressesToBeChecked) {
+  dials_servers_ = true;
+  AddCoordinator();
+  for (const char* name : {"s1", "s2", "s3", "s4", "s5"}) AddServer(name);
+  Run(2s);
+  const auto init = [&](size_t servers) {
+    return Call([&](auto done) { admin().Init(servers, done); });
+  };
+  ASSERT_TRUE(absl::IsUnavailable(init(5)));
+  Dial({"s5"});
+  EXPECT_THAT(init(5).ToString(), HasSubstr("s5 cannot be reached at host-s5"));
+  ASSERT_EQ(init(4), absl::OkStatus());
+  EXPECT_EQ(StatusOf("s5").copies, 0);
+}
+
+TEST_F(Planning, ANewcomerLosesWhatARepairGaveItBeforeItsDialFailed) {
+  Form(3);
+  Kill("s1");
+  Run(1s);
+  AddServer("wrong");
+  ASSERT_TRUE(Heals());
+  AddServer("s4");
+  Run(1s);
+  ASSERT_GT(StatusOf("wrong").copies, 0);
+  Dial({"wrong"});
+  EXPECT_TRUE(RunUntil([&] { return StatusOf("wrong").copies == 0 && Healthy(); }));
+}
+
+TEST_F(Planning, AServerThatAnnouncesAnothersAddressIsGivenNothingEvenWhenThatOneHasGone) {
+  port_ = 7000;
+  hosts_["s6"] = "host-s1";
+  Form(5);
+  SwitchOn();
+  AddServer("s6");
+  Run(1s);
+  Dial({});
+  Run(20s);
+  EXPECT_FALSE(StatusOf("s1").unreachable);
+  Kill("s1");
+  Run(20s);
+  EXPECT_TRUE(StatusOf("s6").unreachable);
+  EXPECT_EQ(StatusOf("s6").copies, 0);
+}
+
+TEST_F(Planning, AServerMayTakeTheAddressOfOneThatHasJustLostPower) {
+  port_ = 7000;
+  hosts_["s6"] = "host-s1";
+  Form(5);
+  server("s1").running = false;
+  AddServer("s6");
+  Run(1s);
+  EXPECT_FALSE(StatusOf("s6").unreachable);
+}
+
 TEST_F(Planning, AServerThatALeaverNeedsIsNotBlamed) {
   Form(4);
   Dial({"s4"});

@@ -109,8 +109,10 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
 
   // For the coordinators yet to be added.
   Duration grace_{};
+  bool dials_servers_ = false;
   // For the servers yet to be added.
   uint16_t shards_ = 1;
+  uint16_t port_ = 0;
   size_t zones_ = 0;
   // By name. Any other gets a host of its own.
   std::map<std::string, std::string> hosts_;

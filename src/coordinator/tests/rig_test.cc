@@ -57,7 +57,8 @@ Rig::Process& Rig::AddCoordinator() {
   process.rig = this;
   const CoordinatorConfig config{.name = fmt::format("c{}", processes_.size()),
                                  .seed = processes_.size() * 1000,
-                                 .grace = grace_};
+                                 .grace = grace_,
+                                 .dials_servers = dials_servers_};
   process.coordinator = std::make_unique<Coordinator>(config, *this, *this, process);
   return process;
 }
@@ -69,6 +70,7 @@ Rig::Server& Rig::AddServer(const std::string& name) {
                  .name = name,
                  .host = hosts_.contains(name) ? hosts_[name] : "host-" + name,
                  .zone = zones_ == 0 ? "" : fmt::format("z{}", index % zones_),
+                 .port = port_,
                  .shards = shards_,
                  .memory_budget = memory_budget_};
   server.last_ran = now_;

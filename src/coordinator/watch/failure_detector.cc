@@ -42,25 +42,6 @@ std::optional<Duration> Track(std::optional<Instant>& since, bool is_so, Instant
   return is_so ? std::optional(now - *since) : std::nullopt;
 }
 
-size_t CountWithTablets(const ClusterMap& map, std::set<ServerId> servers) {
-  const size_t all = servers.size();
-  for (const Tablet& tablet : map.tablets()) {
-    if (servers.empty()) break;
-    for (const NodeId member : tablet.members) servers.erase(member.server);
-  }
-  return all - servers.size();
-}
-
-// Its address is then no worse than the other's, and the copies may need that machine.
-bool SharesAHostThatServes(const ClusterMap& map, ServerId id) {
-  const std::string& host = map.FindServer(id)->host;
-  std::set<ServerId> neighbours;
-  for (const auto& [other, server] : map.servers()) {
-    if (other != id && server.host == host && map.IsLive(other)) neighbours.insert(other);
-  }
-  return CountWithTablets(map, std::move(neighbours)) > 0;
-}
-
 }  // namespace
 
 void FailureDetector::Take(NodeId from, const Report& report) {
@@ -99,12 +80,13 @@ void FailureDetector::NoteHeldUp(ServerId server, Duration held_up) {
 
 void FailureDetector::Review(const ClusterMap& map) {
   MatchComplaints();
+  AccuseThoseApart(map);
   SilentServers servers = FindSilentServers(map);
   SilentLinks links = FindSilentLinks();
   ReviewNetwork(map, servers, links);
   ReviewServers(std::move(servers));
   ReviewLinks(map, std::move(links));
-  ReviewAddresses(map);
+  addresses_.Review(map);
   if (clock_.Now() >= period_ends_at_) ReviewSpeeds();
 }
 
@@ -124,6 +106,25 @@ void FailureDetector::MatchComplaints() {
     for (auto& [accused, complaint] : complaints) {
       complaint.mutual |= made.contains({accused, accuser.server});
     }
+  }
+}
+
+// If either end of a broken link were heard, it would accuse the other. Of two that are not, it is
+// enough that one goes, and it is the same one for as long as they are apart.
+void FailureDetector::AccuseThoseApart(const ClusterMap& map) {
+  std::set<Link> apart;
+  const auto is_unheard = [&](ServerId id) { return map.IsLive(id) && !reports_.Hears(id); };
+  for (const auto& [id, server] : reports_.servers()) {
+    for (const Reports::Shard& shard : server.shards) {
+      for (const auto& [one, other] : shard.report.apart) {
+        if (reports_.Hears(id) && is_unheard(one) && is_unheard(other)) apart.emplace(one, other);
+      }
+    }
+  }
+  for (const auto& [one, other] : apart) {
+    if (IsAccused(one)) continue;
+    Mark("coordinator.heard_of_servers_apart");
+    accused_.insert(other);
   }
 }
 
@@ -292,29 +293,6 @@ void FailureDetector::ReviewLinks(const ClusterMap& map, SilentLinks links) {
     broken_.insert(link);
     broken_at_[link.first] = broken_at_[link.second] = now;
   }
-}
-
-// Unless most dials get through, it is more likely that a firewall keeps the coordinator out.
-void FailureDetector::ReviewAddresses(const ClusterMap& map) {
-  std::erase_if(dialled_, [&](const auto& entry) { return reports_.Find(entry.first) == nullptr; });
-  std::set<ServerId> failed;
-  size_t reached = 0;
-  for (const auto& [id, got_through] : dialled_) {
-    if (!map.IsLive(id)) continue;
-    if (got_through && map.FindServer(id)->state == ServerState::kUp) ++reached;
-    if (!got_through && reports_.Hears(id)) failed.insert(id);
-  }
-  // A leaver needs three others. And if many of the servers that serve cannot be dialled, then a
-  // firewall is in the way.
-  if (reached < kCopies || reached <= 2 * CountWithTablets(map, failed)) failed.clear();
-  std::erase_if(failed, [&](ServerId id) { return SharesAHostThatServes(map, id); });
-  for (const ServerId id : failed) {
-    if (IsUnreachable(id)) continue;
-    const ServerInfo& server = reports_.Find(id)->info;
-    events_.Add("server", "{} is given no tablets: it cannot be reached at {}:{}; check its --host",
-                server.name, server.host, server.PeerPort(0));
-  }
-  unreachable_ = std::move(failed);
 }
 
 void FailureDetector::ReviewSpeeds() {

@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "coordinator/event_log.h"
+#include "coordinator/watch/addresses.h"
 #include "coordinator/watch/link_quality.h"
 #include "coordinator/watch/reports.h"
 #include "coordinator/watch/verdict.h"
@@ -28,7 +29,7 @@ class FailureDetector {
   // Call it with each report that Reports has taken.
   void Take(NodeId from, const Report& report);
   void Take(NodeId from, const LinkReport& report) { link_quality_.Take(from.server, report); }
-  void TakeDial(ServerId id, bool reached) { dialled_[id] = reached; }
+  void TakeDial(ServerId id, bool reached) { addresses_.TakeDial(id, reached); }
   void Review(const ClusterMap& map);
 
   NetworkState network() const { return network_.state; }
@@ -40,8 +41,10 @@ class FailureDetector {
   bool IsAnyLimping() const { return !limping_.empty(); }
   // Its round trips were slow in the latest period, which may be no more than a hiccup.
   bool AnswersSlowly(ServerId id) const { return answering_slowly_.contains(id); }
-  // It reports, but nothing answers at the address that it announces, so clients could not use it.
-  bool IsUnreachable(ServerId id) const { return unreachable_.contains(id); }
+  // It reports, but it does not answer at the address that it announces, so clients could not use
+  // it.
+  bool IsUnreachable(ServerId id) const { return addresses_.IsUnreachable(id); }
+  const Addresses& addresses() const { return addresses_; }
   // It has, or lately had, a broken link, so it may well have others that nobody has tried.
   bool IsShaky(ServerId id) const { return broken_at_.contains(id); }
 
@@ -71,6 +74,7 @@ class FailureDetector {
 
   void NoteHeldUp(ServerId server, Duration held_up);
   void MatchComplaints();
+  void AccuseThoseApart(const ClusterMap& map);
   SilentServers FindSilentServers(const ClusterMap& map) const;
   SilentLinks FindSilentLinks() const;
   size_t CountFaults(const SilentServers& servers, const SilentLinks& links) const;
@@ -79,7 +83,6 @@ class FailureDetector {
   void ReviewNetwork(const ClusterMap& map, const SilentServers& servers, const SilentLinks& links);
   void ReviewServers(SilentServers servers);
   void ReviewLinks(const ClusterMap& map, SilentLinks links);
-  void ReviewAddresses(const ClusterMap& map);
   void ReviewSpeeds();
   void ReviewLimp(ServerId id, const SpeedEvidence& latest, size_t suspects, size_t servers);
 
@@ -99,8 +102,7 @@ class FailureDetector {
   // Those that were silent at the last review.
   SilentServers silent_servers_;
   std::set<Link> links_in_disruption_;
-  // Whether the latest dial of each server's address got through.
-  std::map<ServerId, bool> dialled_;
+  Addresses addresses_{reports_, events_};
   LinkQuality link_quality_;
   Instant period_ends_at_;
   std::map<ServerId, SpeedHistory> speeds_;
@@ -110,7 +112,6 @@ class FailureDetector {
   std::map<ServerId, Instant> broken_at_;
   std::set<ServerId> answering_slowly_;
   std::set<ServerId> limping_;
-  std::set<ServerId> unreachable_;
 };
 
 }  // namespace gimbal::coordination

@@ -27,8 +27,14 @@ bool Reports::Take(NodeId from, const Report& report) {
   const Instant now = clock_.Now();
   if (!shard.any || now - shard.heard_at >= kUnheard) server.steady_since = now;
   if (shard.any) shard.held_up = now - shard.heard_at - Bounded(report.interval);
-  shard.report = report;
+  Report before = std::exchange(shard.report, report);
   std::ranges::sort(shard.report.replicas, {}, &ReplicaStatus::tablet);
+  // If the report with the lists was lost, nothing is known of the copies until the next.
+  const uint64_t lists_held = before.lists_as_of != 0 ? before.lists_as_of : before.sequence;
+  if (report.lists_as_of != 0 && report.lists_as_of == lists_held) {
+    shard.report.replicas = std::move(before.replicas);
+    shard.report.copy_sizes = std::move(before.copy_sizes);
+  }
   shard.heard_at = now;
   shard.any = true;
   shard.hung_up_at.reset();

@@ -67,6 +67,13 @@ void Mesh::Send(NodeId to, const Message& message) {
   }
 }
 
+bool Mesh::IsBeforeFormat(NodeId peer, uint32_t format) const {
+  const auto route = routes_.find(peer);
+  if (route == routes_.end() || route->second.in_use == nullptr) return false;
+  const uint32_t known = route->second.in_use->peer_format();
+  return known != 0 && known < format;
+}
+
 void Mesh::TakeLinkCounts(LinkCountsByServer& counts) {
   for (const auto& [peer, route] : routes_) {
     if (route.in_use == nullptr || peer.IsCoordinator()) continue;

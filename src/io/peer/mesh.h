@@ -40,6 +40,7 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   void Adopt(Stream stream);
 
   void Send(NodeId to, const Message& message) override;
+  bool IsBeforeFormat(NodeId peer, uint32_t format) const override;
 
   // Delivers what the node sent to itself.
   void DeliverOwn();

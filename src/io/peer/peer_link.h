@@ -57,6 +57,8 @@ class PeerLink final : private Watcher {
   // Both ends are known. True from the start for the side that dialled.
   bool introduced() const { return introduced_; }
   NodeId peer() const { return peer_; }
+  // 0 until the peer has said.
+  uint32_t peer_format() const { return handshake_.peer_format(); }
   bool closed() const { return closed_; }
   bool HasPeerClosed() { return stream_.socket().HasPeerClosed(); }
   // What it has carried and lost since the last call.

@@ -103,7 +103,8 @@ CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket
   const CoordinatorConfig config{.name = identity.name,
                                  .address = Endpoint{identity.host, identity.port}.ToString(),
                                  .seed = DrawIncarnation(),
-                                 .grace = options.grace};
+                                 .grace = options.grace,
+                                 .dials_servers = true};
   coordinator_ = std::make_unique<CoordinatorThread>(config, std::move(peer_listener),
                                                      identity.credentials.ForPeers(), options.etcd);
   for (const AdminRoute& route : AdminRoutes()) {

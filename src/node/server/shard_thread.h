@@ -68,6 +68,9 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
 
   void Send(NodeId to, const Message& message) override;
   void SendChunk(NodeId to, ListedChunk&& listed) override;
+  bool IsBeforeFormat(NodeId peer, uint32_t format) const override {
+    return mesh_.IsBeforeFormat(peer, format);
+  }
   void OnMessage(NodeId from, const Message& message) override;
   std::optional<Address> Locate(NodeId peer) override;
   Duration CpuTime() override;

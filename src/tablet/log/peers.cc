@@ -1,6 +1,7 @@
 #include "tablet/log/peers.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/marks.h"
@@ -75,7 +76,7 @@ void Peers::PingSoon(const Nodes& nodes) {
 }
 
 void Peers::SendPing(NodeId to, Peer& peer, Instant now) {
-  Ping ping{.sent_at = now, .map_version = context_.map.version()};
+  Ping ping{.sent_at = now, .map_version = context_.map.version(), .silent = SilentServers()};
   peer.list_withheld = peer.answered_ping_at < peer.long_list_sent_at;
   if (!peer.list_withheld) {
     ping.tablets = replicas_.SharedWith(to);
@@ -88,6 +89,10 @@ void Peers::SendPing(NodeId to, Peer& peer, Instant now) {
 void Peers::OnPing(NodeId from, const Ping& ping) {
   const Instant now = context_.clock.Now();
   Pong pong{ping.sent_at, context_.map.version(), context_.OwnRoom()};
+  if (const auto found = peers_.find(from); found != peers_.end()) {
+    found->second.accuses = ping.silent;
+    found->second.accused_at = now;
+  }
   const bool is_silent = IsSilent(from);
   pong.promised.reserve(ping.tablets.size());
   for (const TabletRef& tablet : ping.tablets) {
@@ -208,6 +213,19 @@ std::vector<ServerId> Peers::SilentServers() const {
     }
   }
   return silent;
+}
+
+std::vector<ServersApart> Peers::PeersApart() const {
+  std::set<std::pair<ServerId, ServerId>> complaints;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.accused_at < context_.clock.Now() - kSuspicion) continue;
+    for (const ServerId accused : peer.accuses) complaints.emplace(node.server, accused);
+  }
+  std::vector<ServersApart> apart;
+  for (const auto& [one, other] : complaints) {
+    if (one < other && complaints.contains({other, one})) apart.push_back({one, other});
+  }
+  return apart;
 }
 
 }  // namespace gimbal

@@ -8,6 +8,7 @@
 #include "base/latency_counts.h"
 #include "tablet/context.h"
 #include "tablet/log/replicas.h"
+#include "wire/report_messages.h"
 
 namespace gimbal {
 
@@ -36,6 +37,8 @@ class Peers {
   bool HasAnswered(NodeId node, Instant asked_since) const;
   bool IsSilent(NodeId node) const;
   std::vector<ServerId> SilentServers() const;
+  // The peers that reach this shard, and say that they do not reach each other.
+  std::vector<ServersApart> PeersApart() const;
   // Adds the pings that have been answered since the last call.
   void TakeLinkCounts(LinkCountsByServer& counts);
   // Of every ping that has been answered.
@@ -52,6 +55,9 @@ class Peers {
     bool list_withheld = false;
     // As of its last answer.
     std::optional<Room> room;
+    // Those that it called silent in its last ping, and when that came.
+    std::vector<ServerId> accuses;
+    Instant accused_at = Instant::min();
     // Counted in pings, not time, so that a shard that was itself paused accuses nobody.
     int unanswered = 0;
     bool silent = false;

@@ -1,0 +1,125 @@
+#include "coordinator/watch/addresses.h"
+
+#include <algorithm>
+#include <string>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+namespace gimbal::coordination {
+namespace {
+
+// The last reports of a process that has ended may arrive after the first of its successor.
+constexpr Duration kImpostorAfter = 2s;
+
+size_t CountWithTablets(const ClusterMap& map, std::set<ServerId> servers) {
+  const size_t all = servers.size();
+  for (const Tablet& tablet : map.tablets()) {
+    if (servers.empty()) break;
+    for (const NodeId member : tablet.members) servers.erase(member.server);
+  }
+  return all - servers.size();
+}
+
+// Its address is then no worse than the other's, and the copies may need that machine.
+bool SharesAHostThatServes(const ClusterMap& map, ServerId id) {
+  const std::string& host = map.FindServer(id)->host;
+  std::set<ServerId> neighbours;
+  for (const auto& [other, server] : map.servers()) {
+    if (other != id && server.host == host && map.IsLive(other)) neighbours.insert(other);
+  }
+  return CountWithTablets(map, std::move(neighbours)) > 0;
+}
+
+auto AddressOf(const ServerInfo& server) { return std::tie(server.port, server.host); }
+
+}  // namespace
+
+void Addresses::Review(const ClusterMap& map) {
+  // A dial that got through is not repeated, and it may have come before the first report.
+  const auto is_forgotten = [&](ServerId id) {
+    return reports_.Find(id) == nullptr && !map.IsLive(id);
+  };
+  std::erase_if(dialled_, [&](const auto& entry) { return is_forgotten(entry.first); });
+  for (auto* ids : {&judged_, &newcomers_, &impostors_}) std::erase_if(*ids, is_forgotten);
+  NoteNewcomers(map);
+
+  const std::set<ServerId> clashing = FindClashing(map);
+  std::set<ServerId> failed = FindUndialled(map);
+  failed.insert(clashing.begin(), clashing.end());
+  for (const auto& [id, got_through] : dialled_) {
+    judged_.insert(id);
+    if (got_through) newcomers_.erase(id);
+  }
+  for (const ServerId id : failed) {
+    if (IsUnreachable(id)) continue;
+    const ServerInfo& server = reports_.Find(id)->info;
+    events_.Add("server", "{} is given no tablets: {} {}:{}; check its --host", server.name,
+                clashing.contains(id) ? "another server also announces" : "it cannot be reached at",
+                server.host, clashing.contains(id) ? server.port : server.PeerPort(0));
+  }
+  unreachable_ = std::move(failed);
+}
+
+// They are seen here before they are admitted, which may be in the round that gives them copies.
+void Addresses::NoteNewcomers(const ClusterMap& map) {
+  if (map.tablets().empty()) return;
+  for (const auto& entry : reports_.servers()) {
+    const ServerInfo& server = entry.second.info;
+    if (map.FindServer(server.id) != nullptr || !reports_.Hears(server.id)) continue;
+    const auto had_it = [&](const auto& known) { return known.second.host == server.host; };
+    if (std::ranges::none_of(map.servers(), had_it)) newcomers_.insert(server.id);
+  }
+}
+
+// Unless most dials get through, it is more likely that a firewall keeps the coordinator out.
+std::set<ServerId> Addresses::FindUndialled(const ClusterMap& map) const {
+  std::set<ServerId> failed;
+  size_t reached = 0;
+  for (const auto& [id, got_through] : dialled_) {
+    if (!map.IsLive(id)) continue;
+    if (got_through && map.FindServer(id)->state == ServerState::kUp) ++reached;
+    if (!got_through && reports_.Hears(id)) failed.insert(id);
+  }
+  // A leaver needs three others. And if many of the servers that serve cannot be dialled, then a
+  // firewall is in the way.
+  if (reached < kCopies || reached <= 2 * CountWithTablets(map, failed)) failed.clear();
+  std::erase_if(failed, [&](ServerId id) { return SharesAHostThatServes(map, id); });
+  return failed;
+}
+
+// Of two that announce one address, a dial reaches one and passes for both. The one that has
+// tablets is believed, and if neither has any, neither is.
+std::set<ServerId> Addresses::FindClashing(const ClusterMap& map) {
+  std::set<ServerId> clashing;
+  std::vector<const Reports::Server*> heard;
+  for (const auto& [id, server] : reports_.servers()) {
+    if (!reports_.Hears(id) || reports_.HasHungUp(id, 0ms) || IsForeign(server, map)) continue;
+    if (impostors_.contains(id)) {
+      clashing.insert(id);
+    } else if (server.info.port != 0) {
+      heard.push_back(&server);
+    }
+  }
+  std::ranges::sort(heard, {}, [](const auto* server) { return AddressOf(server->info); });
+
+  const auto judge = [&](const Reports::Server& one, const Reports::Server& other) {
+    if (CountWithTablets(map, {one.info.id}) > 0) return;
+    clashing.insert(one.info.id);
+    if (CountWithTablets(map, {other.info.id}) > 0 &&
+        reports_.HeardAt(other.info.id) > one.steady_since + kImpostorAfter) {
+      impostors_.insert(one.info.id);
+    }
+  };
+  for (size_t i = 1; i < heard.size(); ++i) {
+    for (size_t j = i; j-- > 0 && AddressOf(heard[j]->info) == AddressOf(heard[i]->info);) {
+      // The roster sees to those with one name.
+      if (heard[i]->info.name == heard[j]->info.name) continue;
+      judge(*heard[i], *heard[j]);
+      judge(*heard[j], *heard[i]);
+    }
+  }
+  return clashing;
+}
+
+}  // namespace gimbal::coordination
