@@ -5,9 +5,12 @@
 - Found by: the outside review of 3e19b13
 - Cost: none
 
-Seed 3005214 of `swarm-sigterm-memory` at 3e19b13, one of 11,000, found a tablet that answered `OOM` while a repair waited. It is undecided whether that is a bug.
+Seed 3005214 of `swarm-sigterm-memory` at 3e19b13, one of 11,000, found a tablet that answered `OOM` while a repair waited.
 
-Either the judge, `HasARightlyFullMember`, raised a false alarm, or a server that could finish its own fills [gave up its room to serve](reserving-room-for-copies.md), although the repair
-as a whole could not end. The second would break the promise that such a repair leaves room for writes.
+We did not examine that run, but the bug that it suggested is real. A server that can finish all its own fills [gives up its room to serve](reserving-room-for-copies.md) after 5 s, even if the repair as a whole cannot end.
+If those fills take it to its limit, its tablets refuse writes. That breaks the promise that such a repair leaves room for writes. `gimbal-sim --cases known/a-repair-that-cannot-end-leaves-every-server-room` shows it.
 
-The run has not been examined, and the judge is unchanged. The seed passes now, but it stands for another run at any later commit, so that shows nothing. No test shows this.
+Only the coordinator knows whether the cluster has the memory for all its copies. A fix must put that into the map, for the servers to read before they give up their room. It has not been tried.
+
+The swarm's judge, `HasARightlyFullMember`, excused any full member once any server had been nearly full. It now excuses a full member with a waiting fill only if that server was nearly full before the fault, or if,
+besides the old condition, the cluster has the memory for all its copies. Without that last exception, seed 263 of `swarm-memory` blamed a repair that could end.

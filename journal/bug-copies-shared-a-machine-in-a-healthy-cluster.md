@@ -1,9 +1,9 @@
 # Copies came to share a machine while the cluster said that it was healthy
 
 - Row: L1
-- State: fixed
+- State: partly fixed
 - Found by: the outside review of 3e19b13
-- Cost: While copies share a machine no server is ready, so a rolling restart waits; parting copies data with the balancer off too; a new note in etcd, `forced-drains`.
+- Cost: While copies share a machine no server is ready, so a rolling restart waits; parting copies data with the balancer off too, and may take a server's room to serve; a tablet with an unheard member or a full target may stay unsettled rather than share a machine; a new note in etcd, `forced-drains`.
 
 With several servers to a machine, a crash, a drain or a reboot left two copies of a tablet on one machine. `gimbal status` said `healthy` and every `/readyz` said 200, and
 the loss of two machines then lost acknowledged keys.
@@ -21,3 +21,12 @@ machines' loss still loses them; the cluster now says so. A machine that has bee
 `machines_test.cc` and the story `a-rebooted-machine-is-ready-only-with-its-copies` show it. With the new rules switched off, the story and every test there but `OneOrTwoAreHealthy` were seen to fail.
 
 We did not put hosts before room outright. A full server would then be seated, and its tablets would refuse writes until it was relieved.
+
+**The review's script still lost about 2,000 keys after that**, and passed only because the status was not healthy. The third machine's last server could hold all the data, at 97.5%, but parting stopped at 90%.
+It now [goes as far as a repair](bug-a-full-third-machine-never-gets-all-its-copies-back.md), and the script lost none of its 26,000 keys. The story `a-machines-last-server-gives-up-its-room-to-keep-copies-apart` fails without that.
+
+Two more steps that could wait did not look at machines: replacing a member that only the coordinator cannot hear, and replacing a move's target that lacks memory. `AnUnheardMemberKeepsItsSeatIfNoOtherIsOnItsMachine` and
+`AMovesCopyThatLacksMemoryDoesNotGoToASharedOne` failed without the check.
+
+**What is left has no fix.** To survive the loss of two machines out of three, the third must hold all the data. If its remaining servers have less memory than that, some keys are only on the other two. Only refusing writes
+beforehand could prevent it, which would leave half the memory of such a cluster unused. `tests/known/scripts/third_machine_without_room_loses_data_with_the_others.py` shows it: 6,085 of 30,000 keys were lost.

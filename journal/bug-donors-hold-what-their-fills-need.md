@@ -9,5 +9,8 @@ Seed 3003806 of `swarm-sigterm-memory` at 3e19b13 did not heal, with no fault le
 
 It suggested releasing one donor for each complete member. That was not built: the map does not say which donors are complete, nor how many have been released already, and releasing the wrong one would leave old writes on fewer than three servers.
 
-**No test shows the bug, since we could not make it happen again.** The seed passes now, but it stands for another run at any later commit. We tried a story in which a third of the tablets move
-to new servers at once, with no reservations, while clients fill the cluster. It settled on all of 12 seeds, and was not kept. At 3e19b13, `gimbal-sim --cases swarm-sigterm-memory --seed 3003806` still gives the review's run.
+Seeds 323 and 554 of `swarm-memory` showed it again, when that swarm demanded healing from any cluster whose data was within the limit for writes. In the first, clients filled the cluster during moves that had been sent on.
+The donors had the older writes and the members the newer, and none had the room for both. To free either would leave acknowledged writes on fewer than three servers, so we kept them.
+The swarm now counts what donors hold against the cluster, and deletes data if the sum is too much.
+
+`gimbal-sim --cases known/donors-give-up-the-memory-that-a-move-needs` shows the bug, with one large slot. With a tablet of many small slots the same story settled, piece by piece.

@@ -38,6 +38,7 @@ std::vector<Case> AllCases() {
   all.push_back(SwarmCase("swarm-sigterm-with-disks", {.disks = true, .sigterms = true}));
   all.push_back(SwarmCase("swarm-sigterm-memory", {.memory = true, .sigterms = true}));
   all.push_back(SwarmCase("swarm-limping", {.limps = true}));
+  all.push_back({"swarm-of-full-clusters", RunFullSwarm});
   all.push_back({"swarm-of-restarts", RunRestartSwarm});
   all.push_back({"swarm-of-losses", [](World& w) { return RunLossSwarm(w, Loss::kOfServers); }});
   all.push_back({"swarm-of-recoveries", [](World& w) { return RunLossSwarm(w, Loss::kOfPower); }});

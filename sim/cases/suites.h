@@ -26,6 +26,9 @@ Tally RunSwarm(World& world, SwarmOptions options);
 // The same for shutdowns, losses of power and recoveries of the whole cluster.
 Tally RunRestartSwarm(World& world);
 
+// The same for crashes in a cluster that clients have filled to the last tablet.
+Tally RunFullSwarm(World& world);
+
 // The same for the time during and after a recovery from the loss of every copy of a tablet.
 enum class Loss : uint8_t { kOfServers, kOfPower };
 Tally RunLossSwarm(World& world, Loss loss);

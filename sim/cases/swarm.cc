@@ -15,6 +15,8 @@ constexpr uint64_t kOperationsMin = 1000;
 constexpr int kCrowdsMax = 25;
 // If three copies of the data take no more than this share of all memory, the cluster has room.
 constexpr double kFullnessWithRoom = 0.9;
+// While no server is missing it must heal even when full, up to the share at which writes stop.
+constexpr double kFullnessOfWrites = 63.0 / 64;
 
 Shape DrawShape(Random& random, const SwarmOptions& options) {
   Shape shape{.servers = random.OneOf<size_t>({5, 5, 6, 6, 7, 8}),
@@ -232,7 +234,13 @@ class Swarm {
         if (cluster.shape().disks && server.HasBeenTerminated()) cluster.StartServer(server.host());
       }
       if (scenario_.world.now() < delete_at) continue;
-      if (ballast_->Fullness() <= kFullnessWithRoom) break;
+      const bool is_whole = std::ranges::all_of(cluster.servers(), [](const auto& server) {
+        return server.running() && !server.HasBeenTerminated();
+      });
+      const double fullness = ballast_->Fullness();
+      if (fullness <= kFullnessWithRoom) break;
+      // What donors hold counts against it: see journal/bug-donors-hold-what-their-fills-need.md.
+      if (is_whole && fullness + ballast_->HeldByDonors() <= kFullnessOfWrites) break;
       ballast_->Delete(0.05);
       delete_at = scenario_.world.now() + 1s;
     }

@@ -39,9 +39,11 @@ void Ballast::FillTo(double fullness) {
 }
 
 void Ballast::NoteFullServers() {
+  nearly_full_.clear();
   for (const ServerProcess& server : scenario_.cluster.servers()) {
-    has_been_nearly_full_ |= server.pool().Room() < server.pool().Budget() / 10;
+    if (server.pool().Room() < server.pool().Budget() / 10) nearly_full_.insert(server.host());
   }
+  has_any_been_nearly_full_ |= !nearly_full_.empty();
 }
 
 void Ballast::Delete(double share) {
@@ -120,6 +122,23 @@ double Ballast::Fullness() const {
   double bytes = 0;
   for (const size_t slot_bytes : largest) bytes += static_cast<double>(kCopies * slot_bytes);
   return bytes / TotalBudget();
+}
+
+double Ballast::HeldByDonors() const {
+  Cluster& cluster = scenario_.cluster;
+  size_t bytes = 0;
+  for (const Tablet& tablet : cluster.map().tablets()) {
+    for (const NodeId donor : tablet.donors) {
+      if (!cluster.IsRunning(donor)) continue;
+      const SlotTable& table = cluster.ShardOf(donor).tablets().slots();
+      for (const Slot slot : tablet.slots.Each()) {
+        const Copy* copy = table[slot].copy.get();
+        if (copy != nullptr && Includes(tablet.members, donor)) copy = copy->older.get();
+        for (; copy != nullptr; copy = copy->older.get()) bytes += copy->NeededBytes();
+      }
+    }
+  }
+  return static_cast<double>(bytes) / TotalBudget();
 }
 
 // A server that is leaving takes no new copies, so its memory is not room.

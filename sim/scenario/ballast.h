@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -32,9 +33,12 @@ class Ballast {
 
   // The share of the running servers' budgets that three copies of the data take.
   double Fullness() const;
-  // Whether some server has been close to its limit after FillTo(), or at a call of this.
+  // The share of them that copies take which are kept only until their tablets have settled.
+  double HeldByDonors() const;
+  // Notes which servers are close to their limit now. FillTo() ends with it.
   void NoteFullServers();
-  bool HasBeenNearlyFull() const { return has_been_nearly_full_; }
+  bool HasAnyBeenNearlyFull() const { return has_any_been_nearly_full_; }
+  bool WasNearlyFull(ServerNumber server) const { return nearly_full_.contains(server); }
 
  private:
   struct Stored {
@@ -51,7 +55,8 @@ class Ballast {
   const size_t value_bytes_max_;
   std::vector<Stored> stored_;
   size_t written_ = 0;
-  bool has_been_nearly_full_ = false;
+  std::set<ServerNumber> nearly_full_;
+  bool has_any_been_nearly_full_ = false;
 };
 
 }  // namespace gimbal::sim

@@ -30,7 +30,10 @@ struct Probe {
 bool HasARightlyFullMember(Scenario& scenario, const Ballast& ballast, const Tablet& tablet) {
   return std::ranges::any_of(tablet.members, [&](NodeId member) {
     const MemoryPool& pool = scenario.ServerOf(member).pool();
-    return pool.Room() < pool.Budget() / 64 && (ballast.HasBeenNearlyFull() || pool.Awaited() == 0);
+    if (pool.Room() >= pool.Budget() / 64) return false;
+    if (ballast.WasNearlyFull(NumberOf(member)) || pool.Awaited() == 0) return true;
+    // A repair that can end as a whole may fill a server with some copies, and then send it more.
+    return ballast.HasAnyBeenNearlyFull() && ballast.Fullness() <= 1;
   });
 }
 

@@ -181,6 +181,57 @@ void ARepairThatBarelyFitsEnds(Story& s) {
   s.AwaitSettled();
 }
 
+// Two servers make up the third machine, so between them they hold all the data.
+Ballast FillTheThirdMachineTo(Story& s, double share) {
+  std::vector<Slot> slots;
+  for (size_t slot = Story::kSlots.last + 1; slot < kSlotCount; slot += 40) slots.push_back(slot);
+  Ballast ballast(s, slots, 4000);
+  ballast.FillTo(0.55 * share);
+  const auto held = [&] {
+    return s.cluster.server(8).pool().Committed() + s.cluster.server(9).pool().Committed();
+  };
+  while (static_cast<double>(held()) < 2 * share * kBudget) {
+    ballast.FillTo(ballast.Fullness() + 0.001);
+  }
+  s.RunFor(2s);
+  return ballast;
+}
+
+void AwaitThreeMachines(Story& s) {
+  s.Await("the copies to be on three machines", [&] {
+    const ClusterMap& map = s.cluster.map();
+    return s.cluster.IsSettled() && std::ranges::all_of(map.tablets(), [&](const Tablet& tablet) {
+             return map.IsOnThreeMachines(tablet);
+           });
+  });
+}
+
+void AMachinesLastServerGivesUpItsRoomToKeepCopiesApart(Story& s) {
+  Ballast ballast = FillTheThirdMachineTo(s, 0.48);
+  s.faults.Crash(s.cluster.server(9));
+  AwaitThreeMachines(s);
+  ballast.ExpectIntact();
+  ExpectWithinBudgets(s);
+}
+
+void AMachineThatCannotHoldEveryCopyKeepsItsRoomToServe(Story& s) {
+  Ballast ballast = FillTheThirdMachineTo(s, 0.55);
+  s.faults.Crash(s.cluster.server(9));
+  s.AwaitSettled();
+  const MemoryPool& pool = s.cluster.server(8).pool();
+  Expect(!s.RunUntil([&] { return pool.Room() < kBudget / 20; }, 8s), "the server has filled up");
+}
+
+void ANearlyFullMachineGetsAllItsCopiesBack(Story& s) {
+  Ballast ballast = FillTheThirdMachineTo(s, 0.95);
+  for (const ServerNumber number : {8, 9}) s.faults.Crash(s.cluster.server(number));
+  s.AwaitSettled();
+  s.faults.EndAll();
+  AwaitThreeMachines(s);
+  s.Await("the probe to pass", [&] { return s.cluster.server(8).IsReady(); });
+  ballast.ExpectIntact();
+}
+
 // Fillers without room are the only ones besides the owner that know of the deletions.
 void FullFillersKeepTheWritesThatPausedMembersMissed(Story& s) {
   constexpr int kKeys = 2000;
@@ -215,7 +266,15 @@ std::vector<Script> ProgressStories() {
   const Shape small{.chunk_bytes = 32 * 1024, .memory_budget = kBudget};
   Shape small_with_disks = small;
   small_with_disks.disks = true;
+  Shape three_machines = small;
+  three_machines.servers_per_machine = 4;
   return {{"a-member-catches-up-a-large-slot-in-place", AMemberCatchesUpALargeSlotInPlace, small},
+          {"a-machines-last-server-gives-up-its-room-to-keep-copies-apart",
+           AMachinesLastServerGivesUpItsRoomToKeepCopiesApart, three_machines},
+          {"a-machine-that-cannot-hold-every-copy-keeps-its-room-to-serve",
+           AMachineThatCannotHoldEveryCopyKeepsItsRoomToServe, three_machines},
+          {"a-nearly-full-machine-gets-all-its-copies-back", ANearlyFullMachineGetsAllItsCopiesBack,
+           three_machines},
           {"a-member-with-a-disk-catches-up-a-large-slot-in-place",
            AMemberCatchesUpALargeSlotInPlace, small_with_disks},
           {"a-slot-that-cannot-fit-beside-its-old-copy-is-not-begun",

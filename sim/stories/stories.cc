@@ -1,6 +1,17 @@
 #include "sim/stories/stories.h"
 
 namespace gimbal::sim {
+namespace {
+
+Case CaseOf(std::string_view group, const Script& script) {
+  return {fmt::format("{}/{}", group, script.name), [script](World& world) {
+            Story story(world, script.shape);
+            script.tell(story);
+            return Conclude(story, story.losses);
+          }};
+}
+
+}  // namespace
 
 std::vector<Case> Stories() {
   std::vector<Case> cases;
@@ -9,14 +20,9 @@ std::vector<Case> Stories() {
         RebuildStories(), RewriteStories(), RecoveryStories(), MemoryStories(), ProgressStories(),
         ReturnStories(), CompoundStories(), CostStories(), WayStories(), LimpStories(),
         DepartureStories(), RepeatStories()}) {
-    for (const Script& script : scripts) {
-      cases.push_back({fmt::format("story/{}", script.name), [script](World& world) {
-                         Story story(world, script.shape);
-                         script.tell(story);
-                         return Conclude(story, story.losses);
-                       }});
-    }
+    for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
+  for (const Script& script : KnownStories()) cases.push_back(CaseOf("known", script));
   return cases;
 }
 

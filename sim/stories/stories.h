@@ -33,7 +33,10 @@ std::vector<Script> WayStories();
 std::vector<Script> LimpStories();
 std::vector<Script> DepartureStories();
 
-// All of those, as story/NAME.
+// They show open bugs, and are expected to fail.
+std::vector<Script> KnownStories();
+
+// Those as known/NAME, and all the others as story/NAME.
 std::vector<Case> Stories();
 
 }  // namespace gimbal::sim

@@ -58,7 +58,7 @@ void Term::Decide() {
   ReleaseLoadedCopies(context_);
   if (!roster_.IsRegrouping()) repair_.Review();
   absentees_.Review();
-  repair_.ReplaceStragglers();
+  repair_.ReplaceStragglers(roster_.forced());
   repair_.ReplaceLeavers();
   repair_.ReplaceLimpers();
   repair_.UncapMovesFromLeavers();

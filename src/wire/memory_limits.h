@@ -6,6 +6,8 @@
 
 #include <cstddef>
 
+#include "wire/cluster_map.h"
+
 namespace gimbal {
 
 // Any copy may go this far. The rest is room to serve: for writes, and for the cleaner.
@@ -21,6 +23,19 @@ inline constexpr double kFullnessToFinish = 255.0 / 256;
 inline double FullnessForOneCopy(double bytes_lacking, double bytes_whole, size_t complete_copies) {
   if (bytes_lacking <= bytes_whole / 8) return kFullnessToFinish;
   return complete_copies < 2 ? kFullnessForASecondCopy : kFullnessForAnyCopy;
+}
+
+// Whether a move gives this filler a copy because the others share a machine. Like a repair, such a
+// copy may take the room to serve. The coordinator has looked for a better place already.
+inline bool PartsCopies(const ClusterMap& map, const Tablet& tablet, NodeId filler) {
+  if (map.IsRestoring(tablet)) return false;
+  Nodes others = tablet.donors;
+  for (const NodeId member : tablet.members) {
+    if (member != filler) others.push_back(member);
+  }
+  const size_t machines = map.CountMachines(others);
+  others.push_back(filler);
+  return machines < kCopies && map.CountMachines(others) > machines;
 }
 
 }  // namespace gimbal

@@ -125,29 +125,52 @@ bool StepTowardsEvenMemory(Plan& plan, Levels::Concern concern) {
   return false;
 }
 
-// One step, which takes a copy or the first part of one to a server that is not among `avoid`.
-// It serves a repair, and so may make that server as full as a repair may.
-void ShedACopy(Plan& plan, ServerId giver, const Nodes& avoid) {
+// A step that takes a copy, or the first part of one, off a server whose repair waits for memory.
+struct Shedding {
+  // A step to the very limit of its taker often stops short, and is called off.
+  bool has_slack = false;
+  // Of the bytes that the giver must be rid of.
+  double bytes_freed = 0;
+  Plan::Stock* stock = nullptr;
+  SlotRange slots;
+  Nodes members;
+
+  bool IsBetterThan(const Shedding& other) const {
+    return std::tie(has_slack, bytes_freed) > std::tie(other.has_slack, other.bytes_freed);
+  }
+};
+
+// The step that does most for the giver, to a server that is not among `avoid`. It serves a repair,
+// and so may make that server as full as a repair may.
+Shedding ChooseShedding(Plan& plan, ServerId giver, const Nodes& avoid) {
+  const MemoryAccount& memory = plan.census().memory();
+  const double excess = memory.Excess(giver);
+  Shedding best;
+  size_t searches = 0;
   for (Plan::Stock& stock : plan.stocks()) {
     const Tablet& tablet = *stock.tablet;
     const std::optional<NodeId> leaver = NodeOn(tablet.members, giver);
-    if (!leaver || stock.used_up || plan.census().memory().SizeOf(stock.slots) == 0) continue;
+    if (!leaver || stock.used_up || memory.SizeOf(stock.slots) == 0) continue;
     if (plan.context().draft.Age(tablet) < kRestBeforeShedding) continue;
     // If the giver is the owner, a backup takes over. The newcomer may be unable to reach the
     // giver, and would then serve nothing until the giver's lease has run out.
     const Nodes kept = KeptWithout(plan.context(), plan.census(), tablet, *leaver);
     std::optional<SlotRange> slots = stock.slots;
-    for (; slots; slots = plan.census().memory().FirstHalf(*slots, giver)) {
+    for (; slots; slots = memory.FirstHalf(*slots, giver)) {
+      const double freed = std::min(excess, memory.SizeOf(*slots));
+      if (best.has_slack && freed <= best.bytes_freed) break;
+      if (++searches > kSearchesPerRoundMax && best.stock != nullptr) return best;
       const std::optional<Nodes> members =
           plan.placement().Complete(tablet, *slots, kept, Placement::Need::kRelief, avoid);
       if (!members || IsOnFewerMachines(plan.context(), *members, tablet.members)) continue;
       // The fills that wait would otherwise use up the copies that the giver may take part in.
       if (!plan.MayBeginACopy(stock, *members, /*urgent=*/true)) break;
-      Mark("coordinator.made_room_for_a_repair");
-      return plan.Step(stock, *slots, *members,
-                       plan.context().Server(giver).name + " needs the memory for a repair");
+      const bool has_slack = memory.FitsWithin(kFullnessWithSlack, members->back().server, *slots);
+      const Shedding step{has_slack, freed, &stock, *slots, *members};
+      if (step.IsBetterThan(best)) best = step;
     }
   }
+  return best;
 }
 
 // The members without the last one that shares a machine, which is never the owner.
@@ -170,9 +193,14 @@ Nodes TakersByRoom(const Plan& plan) {
   return takers;
 }
 
+struct Parting {
+  SlotRange slots;
+  ServerId taker;
+};
+
 // As many of the stock's slots as fit on the first of `takers` that is on another machine.
-std::optional<SlotRange> WhatFitsApart(const Plan& plan, const Plan::Stock& stock,
-                                       const Nodes& takers) {
+std::optional<Parting> WhatFitsApart(const Plan& plan, const Plan::Stock& stock,
+                                     const Nodes& takers, double level) {
   const Context& context = plan.context();
   const auto taker = std::ranges::find_if(takers, [&](NodeId candidate) {
     return std::ranges::none_of(stock.tablet->members, [&](NodeId member) {
@@ -182,10 +210,24 @@ std::optional<SlotRange> WhatFitsApart(const Plan& plan, const Plan::Stock& stoc
   if (taker == takers.end()) return std::nullopt;
   const MemoryAccount& memory = plan.census().memory();
   std::optional<SlotRange> slots = stock.slots;
-  while (slots && memory.RoomAfter(taker->server, *slots) < 0) {
+  while (slots && !memory.FitsWithin(level, taker->server, *slots)) {
     slots = plan.MaySplit() ? memory.FirstHalf(*slots, taker->server) : std::nullopt;
   }
-  return slots;
+  return slots ? std::optional(Parting{*slots, taker->server}) : std::nullopt;
+}
+
+// A server that keeps its room to serve comes before the taker that was found.
+std::optional<Nodes> MembersApart(const Plan& plan, const Tablet& tablet, const Parting& parting) {
+  const Context& context = plan.context();
+  Nodes kept = WithoutASharer(context.map(), tablet.members);
+  std::optional<Nodes> members = plan.placement().Complete(
+      tablet, parting.slots, kept, Placement::Need::kOptional, tablet.members);
+  if (members && IsOnFewerMachines(context, tablet.members, *members)) return members;
+  kept.push_back(plan.placement().BackupShard(parting.taker, tablet));
+  if (context.detector.IsAccused(parting.taker) || context.detector.AnyBroken(kept)) {
+    return std::nullopt;
+  }
+  return kept;
 }
 
 }  // namespace
@@ -204,19 +246,17 @@ void PlanParting(Plan& plan) {
   const ClusterMap& map = context.map();
   if (!HasCopiesToPart(context)) return;
   const Nodes takers = TakersByRoom(plan);
+  const double level = plan.census().memory().LevelForParting();
   size_t searches = 0;
   for (Plan::Stock& stock : plan.stocks()) {
     const Tablet& tablet = *stock.tablet;
     if (stock.used_up || map.CountMachines(tablet.members) >= kCopies) continue;
-    const std::optional<SlotRange> slots = WhatFitsApart(plan, stock, takers);
-    if (!slots) continue;
+    const std::optional<Parting> parting = WhatFitsApart(plan, stock, takers, level);
+    if (!parting) continue;
     if (!plan.MayStep() || ++searches > kSearchesPerRoundMax) return;
-    const std::optional<Nodes> members =
-        plan.placement().Complete(tablet, *slots, WithoutASharer(map, tablet.members),
-                                  Placement::Need::kOptional, tablet.members);
-    if (members && IsOnFewerMachines(context, tablet.members, *members) &&
-        plan.MayCopy(stock, *slots, *members, /*urgent=*/true)) {
-      plan.Step(stock, *slots, *members, "copies share a host");
+    const std::optional<Nodes> members = MembersApart(plan, tablet, *parting);
+    if (members && plan.MayBeginACopy(stock, *members, /*urgent=*/true)) {
+      plan.Step(stock, parting->slots, *members, "copies share a host");
     }
   }
 }
@@ -229,8 +269,12 @@ void PlanRoomForRepairs(Plan& plan) {
     if (memory.HasAFillThatWaits(server->id)) waiting.push_back({server->id});
   }
   for (const NodeId giver : waiting) {
-    if (memory.IsOverfilled(giver.server) && plan.MaySplit())
-      ShedACopy(plan, giver.server, waiting);
+    if (!memory.IsOverfilled(giver.server) || !plan.MaySplit()) continue;
+    const Shedding step = ChooseShedding(plan, giver.server, waiting);
+    if (step.stock == nullptr) continue;
+    Mark("coordinator.made_room_for_a_repair");
+    plan.Step(*step.stock, step.slots, step.members,
+              plan.context().Server(giver.server).name + " needs the memory for a repair");
   }
 }
 

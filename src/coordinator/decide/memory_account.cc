@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <iterator>
 #include <ranges>
+#include <set>
+#include <string_view>
+
+#include "coordinator/decide/proposal.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -12,9 +16,9 @@ constexpr double kUnevenness = 0.05;
 constexpr double kLevelStep = 0.005;
 // A copy is not split into parts smaller than this share of a server's budget.
 constexpr double kPartShareMin = 1.0 / 256;
-// A fill can stop this much short of the limit that it was granted by, because the cleaner leaves
-// some garbage alone, and because records come whole.
-constexpr double kUnusableShare = 1.0 / 128;
+// Until a filler has asked for it, a copy's size is only estimated, and may be this many times
+// more.
+constexpr double kUnderestimateMax = 1.25;
 
 // A report may be from before a split, so the range that was measured can be larger than `slots`.
 const CopySize* FindContaining(const std::map<Slot, CopySize>& sizes, SlotRange slots) {
@@ -47,7 +51,13 @@ MemoryAccount::MemoryAccount(const Context& context) : context_(context) {
       }
     }
     // Or a fill that fits by the figures, and yet cannot end, would be left where it is for ever.
-    if (has_stalled) server.committed += kUnusableShare * server.budget;
+    // Once it has gone, the garbage that stopped it still counts, or it would be sent back.
+    const auto used = static_cast<double>(heard->memory_used);
+    if (has_stalled) {
+      server.committed += kUnusableShare * server.budget;
+    } else if (used > kFullnessWithSlack * server.budget) {
+      server.committed += std::clamp(used - server.committed, 0.0, kUnusableShare * server.budget);
+    }
   }
   for (const Tablet& tablet : context.map().tablets()) Count(tablet, 1);
 
@@ -126,6 +136,55 @@ bool MemoryAccount::WouldAccept(ServerId id, SlotRange slots, size_t complete_co
   return with_all - overlooked <= std::max(limit, repair_level_) * server.budget;
 }
 
+double MemoryAccount::LevelForParting() const {
+  struct Machine {
+    std::vector<const Server*> servers;
+    // The bytes of the tablets that share a machine, and have a copy on this one.
+    double has_already = 0;
+  };
+  std::map<std::string_view, Machine> machines;
+  for (const ServerInfo* server : context_.Willing()) {
+    machines[server->host].servers.push_back(&servers_.at(server->id));
+  }
+  double sharing = 0;
+  double needed = 0;
+  for (const Tablet& tablet : context_.map().tablets()) {
+    const Nodes& members = FinalMembers(tablet);
+    const size_t used = context_.map().CountMachines(members);
+    if (used >= kCopies) continue;
+    const double size = SizeOf(tablet.slots);
+    sharing += size;
+    needed += size * static_cast<double>(kCopies - used);
+    std::set<std::string_view> hosts;
+    for (const NodeId member : members) hosts.insert(context_.Server(member.server).host);
+    for (const std::string_view host : hosts) machines[host].has_already += size;
+  }
+  const auto all_fit = [&](double level) {
+    // The byte allows for rounding.
+    double usable = 1;
+    for (const auto& [host, machine] : machines) {
+      double room = 0;
+      for (const Server* server : machine.servers) {
+        room += std::max(0.0, level * server->budget - server->committed - server->incoming);
+      }
+      usable += std::min(room, sharing - machine.has_already);
+    }
+    return usable >= needed;
+  };
+  double level = kFullnessForAnyCopy;
+  if (!all_fit(kFullnessWithSlack)) return level;
+  while (level < kFullnessWithSlack && !all_fit(level - kUnevenness)) level += kLevelStep;
+  return std::min(level, kFullnessWithSlack);
+}
+
+bool MemoryAccount::FitsWithin(double level, ServerId id, SlotRange slots) const {
+  const Server& server = servers_.at(id);
+  const double promised = server.committed + server.incoming;
+  const double lacking = Lacking(id, slots);
+  return promised + lacking <= level * server.budget &&
+         promised + kUnderestimateMax * lacking <= kFullnessToFinish * server.budget;
+}
+
 bool MemoryAccount::FitsAllItsFills(ServerId id) const {
   const Server& server = servers_.at(id);
   return server.committed + server.incoming <= kFullnessToFinish * server.budget;
@@ -134,6 +193,12 @@ bool MemoryAccount::FitsAllItsFills(ServerId id) const {
 bool MemoryAccount::IsOverfilled(ServerId id) const {
   const Server& server = servers_.at(id);
   return server.committed + server.incoming > repair_level_ * server.budget;
+}
+
+double MemoryAccount::Excess(ServerId id) const {
+  const Server& server = servers_.at(id);
+  const double level = std::min(repair_level_, kFullnessWithSlack);
+  return server.committed + server.incoming - level * server.budget;
 }
 
 std::vector<double> MemoryAccount::Budgets() const {

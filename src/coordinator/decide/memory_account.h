@@ -13,6 +13,12 @@
 
 namespace gimbal::coordination {
 
+// A fill can stop this much short of the limit that it was granted by, because the cleaner leaves
+// some garbage alone, and because records come whole.
+inline constexpr double kUnusableShare = 1.0 / 128;
+// So this is as far as a fill is sure to get. It is still beyond where writes stop.
+inline constexpr double kFullnessWithSlack = kFullnessToFinish - kUnusableShare;
+
 // Each server's memory, for one round of decisions: what it has committed, and what its fills still
 // need. Every decision that gives a server a copy asks this account whether the copy fits.
 //
@@ -42,10 +48,18 @@ class MemoryAccount {
   // Whether it can be sent a copy of a tablet that has so many complete ones: it would reserve the
   // memory, and give up no more of its room to serve than the cluster's repairs make necessary.
   bool WouldAccept(ServerId id, SlotRange slots, size_t complete_copies) const;
+  // How full a server is to be made so that copies stop sharing a machine: a little more than the
+  // level at which all of them could. If there is no such level, servers keep their room to serve.
+  double LevelForParting() const;
+  // Whether the copy would leave it no fuller than that, and would be granted its room even if it
+  // were somewhat larger than it seems.
+  bool FitsWithin(double level, ServerId id, SlotRange slots) const;
   // Whether all that it is filling fits, if with no room to spare.
   bool FitsAllItsFills(ServerId id) const;
   // With all that it is filling, it would be fuller than the cluster's repairs make necessary.
   bool IsOverfilled(ServerId id) const;
+  // By how many bytes, if it is also to have some slack.
+  double Excess(ServerId id) const;
   bool HasAFillThatWaits(ServerId id) const { return servers_.at(id).awaited >= 1; }
 
   // Whether three copies of everything fit on the servers that are up, with no room to spare.

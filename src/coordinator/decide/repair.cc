@@ -17,36 +17,68 @@ namespace {
 
 // Thousands of events would push their own cause out of the event log.
 constexpr size_t kEventsPerRoundMax = 256;
+// By now a filler has granted whatever room it can (see FillReservations).
+constexpr Duration kGrantedWithin = 7s;
+// Healing a full cluster takes a tablet about half as many epochs.
+constexpr uint32_t kEpochsOfABounce = 16;
 
 // The next epoch of some of a tablet's slots, with a server that would accept them for `member`.
+// The tablet serves as it is, so that is never on fewer machines than `than`.
 std::optional<Tablet> ProposeWithout(const Context& context, const Placement& placement,
-                                     const Tablet& tablet, SlotRange slots, NodeId member) {
+                                     const Tablet& tablet, SlotRange slots, NodeId member,
+                                     const Nodes& than) {
   const std::optional<Nodes> members =
       placement.Complete(tablet, slots, KeptWithout(context, placement.census(), tablet, member),
                          Placement::Need::kRelief, tablet.members);
-  return members ? std::optional(Propose(tablet, slots, *members)) : std::nullopt;
+  if (!members) return std::nullopt;
+  const Nodes apart = KeptApart(context, placement, tablet, *members);
+  const Nodes& chosen = Includes(apart, member) ? *members : apart;
+  if (IsOnFewerMachines(context, chosen, than)) return std::nullopt;
+  return Propose(tablet, slots, chosen);
+}
+
+// The copies whose machines must not be lost when a filler lacks memory. After a fault there are
+// none, since a third copy beside the second is better than no third copy. Nor are there if a donor
+// must go.
+Nodes HoldersToKeepApart(const Context& context, const Tablet& tablet,
+                         const std::set<ServerId>& forced) {
+  if (!tablet.absentees.empty() || tablet.recovery) return {};
+  Nodes holders = NotIn(tablet.filling, tablet.members);
+  for (const NodeId donor : tablet.donors) {
+    const ServerId id = donor.server;
+    if (!context.IsRunning(id) || context.IsLeaving(id) || forced.contains(id)) return {};
+    holders.push_back(donor);
+  }
+  return holders;
 }
 
 // Gives `slots` of a filler that lacks memory to another server or, if none has room for them all,
 // their first half, or quarter, and so on.
 std::optional<Tablet> ProposeWhatFits(const Context& context, const Placement& placement,
                                       const Tablet& tablet, SlotRange slots, NodeId filler,
-                                      bool may_split) {
+                                      const Nodes& apart, bool may_split) {
   const MemoryAccount& memory = placement.census().memory();
   // If the copy could fit where it is, it goes only to a server that is then left with more room.
   // Otherwise it might go back and forth for ever. And a server that must give up room to serve
   // grants it only after a wait, which each move would begin again. So unless the filler is too
-  // full, the copy goes only where it need not wait.
+  // full, or has stalled although that wait is over, the copy goes only where it need not wait.
   const bool could_stay = memory.FitsAllItsFills(filler.server);
-  const bool may_wait = !could_stay || memory.IsOverfilled(filler.server);
+  const bool may_wait = !could_stay || memory.IsOverfilled(filler.server) ||
+                        context.draft.Age(tablet) > kGrantedWithin;
+  // Full donors seem to lack next to nothing, and would pass the copy round among them for ever.
+  const bool has_bounced =
+      static_cast<uint32_t>(tablet.epoch) - static_cast<uint32_t>(tablet.settled) >
+      kEpochsOfABounce;
   for (std::optional<SlotRange> part = slots; part;
        part = may_split ? memory.FirstHalf(*part, filler.server) : std::nullopt) {
-    std::optional<Tablet> next = ProposeWithout(context, placement, tablet, *part, filler);
+    std::optional<Tablet> next = ProposeWithout(context, placement, tablet, *part, filler, apart);
     const auto is_no_better = [&](NodeId recruit) {
       const double room = memory.RoomAfter(recruit.server, *part);
       const bool has_most = memory.Lacking(recruit.server, *part) <= memory.SizeOf(*part) / 8;
       return (could_stay && room <= memory.Room(filler.server)) ||
-             (!may_wait && room < 0 && !has_most);
+             (!may_wait && room < 0 && !has_most) ||
+             (has_bounced && NodeOn(tablet.donors, recruit.server) &&
+              !memory.FitsWithin(kFullnessWithSlack, recruit.server, *part));
     };
     if (next && std::ranges::none_of(NotIn(tablet.members, next->members), is_no_better))
       return next;
@@ -57,10 +89,14 @@ std::optional<Tablet> ProposeWhatFits(const Context& context, const Placement& p
 // Takes parts of the copy off a filler that lacks memory, until the rest fits or nobody has room.
 // Failing any, the filler at least stops being the owner. The census is left as it was.
 std::vector<Tablet> RelieveOfMemory(const Context& context, Placement& placement,
-                                    const Tablet& tablet, NodeId filler) {
+                                    const Tablet& tablet, NodeId filler, const Nodes& apart) {
   Census& census = placement.census();
   // A step that makes room for a repair must outlast the wait before its filler grants the memory.
   if (tablet.move == kBalancerMove && !census.memory().IsOverfilled(filler.server)) return {};
+  if (PartsCopies(context.map(), tablet, filler) &&
+      census.memory().FitsAllItsFills(filler.server)) {
+    return {};
+  }
   const auto may_split = [&](size_t parts) {
     return census.memory().HasMemoryForAllCopies() && census.memory().IsOverfilled(filler.server) &&
            context.map().tablets().size() + parts < kTabletsMax * 7 / 8;
@@ -68,8 +104,8 @@ std::vector<Tablet> RelieveOfMemory(const Context& context, Placement& placement
   std::vector<Tablet> parts;
   std::optional<Tablet> rest = tablet;
   while (rest && (parts.empty() || may_split(parts.size()))) {
-    const std::optional<Tablet> part =
-        ProposeWhatFits(context, placement, tablet, rest->slots, filler, may_split(parts.size()));
+    const std::optional<Tablet> part = ProposeWhatFits(context, placement, tablet, rest->slots,
+                                                       filler, apart, may_split(parts.size()));
     if (!part) break;
     parts.push_back(*part);
     census.Remove(*rest);
@@ -129,7 +165,7 @@ void Repair::Review() {
   }
 }
 
-void Repair::ReplaceStragglers() {
+void Repair::ReplaceStragglers(const std::set<ServerId>& forced) {
   std::vector<Straggler> stragglers = stragglers_.Find();
   if (stragglers.empty()) return;
   // A tablet that lacks two copies needs room on two servers, so it gets the first choice.
@@ -142,12 +178,13 @@ void Repair::ReplaceStragglers() {
     if (tablet.NeedsItsDecider() && tablet.IsDecider(member)) continue;
     const std::string& name = context_.Server(member.server).name;
     if (cause == Straggler::Cause::kOutOfMemory) {
-      const std::vector<Tablet> parts = RelieveOfMemory(context_, placement, tablet, member);
+      const std::vector<Tablet> parts = RelieveOfMemory(
+          context_, placement, tablet, member, HoldersToKeepApart(context_, tablet, forced));
       if (parts.empty()) continue;
       Mark("coordinator.replaced_a_full_member");
       Replace(placement, tablet, parts, name + " has run out of memory");
-    } else if (const auto next =
-                   ProposeWithout(context_, placement, tablet, tablet.slots, member)) {
+    } else if (const auto next = ProposeWithout(context_, placement, tablet, tablet.slots, member,
+                                                tablet.members)) {
       Mark("coordinator.replaced_an_unheard_member");
       Replace(placement, tablet, {*next}, name + " cannot be heard to say that it is complete");
     }

@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -21,8 +22,9 @@ class Repair {
       : context_(context), moves_(moves), absentees_(absentees) {}
 
   void Review();
-  // Only with a server that will do better, since their tablets serve as they are.
-  void ReplaceStragglers();
+  // Only with a server that will do better, since their tablets serve as they are. `forced` are
+  // being drained even if copies must then share a machine.
+  void ReplaceStragglers(const std::set<ServerId>& forced);
   // Does now what their stopping would force later, while they can still answer a seal.
   void ReplaceLeavers();
   // Also newcomers that turn out to be unreachable. Where no other server can take its place, such

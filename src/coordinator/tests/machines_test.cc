@@ -199,6 +199,31 @@ TEST_F(Machines, AStopInACopyFirstMoveWithinOneKeepsCopiesApart) {
   EXPECT_THAT(TabletAt(0).backups, Not(Contains(old.backups[0])));
 }
 
+TEST_F(Machines, AnUnheardMemberKeepsItsSeatIfNoOtherIsOnItsMachine) {
+  FormOn("aaabbbc");
+  for (auto& [unused, server] : servers_) server.fills = false;
+  Kill("s1");
+  Run(1s);
+  server("s7").heard = false;
+  Run(1s);
+  for (auto& [unused, server] : servers_) server.fills = true;
+  EXPECT_FALSE(EverSharesWithin(6s));
+  server("s7").heard = true;
+  EXPECT_TRUE(Heals());
+}
+
+TEST_F(Machines, AMovesCopyThatLacksMemoryDoesNotGoToASharedOne) {
+  FormOn("aabbc");
+  memory_budget_ = kSlotCount * bytes_per_slot_ * 5 / 4;
+  AddBeside("s5", "target");
+  ASSERT_TRUE(StartMove({.slots = {0, 799}, .to = "target", .way = Way::kOwnershipFirst}).ok());
+  Run(100ms);
+  ASSERT_TRUE(Drain("s5").ok());
+  // The slots outgrow the target while it copies them, and their donor takes no copy back.
+  bytes_per_slot_ *= 30;
+  EXPECT_FALSE(EverSharesWithin(5s));
+}
+
 TEST_F(Machines, AMoveThatIsSentOnLeavesItsCopiesOnThree) {
   FormOn("abcdef");
   const std::array targets{Outsider(0), Outsider(0, 1)};

@@ -120,7 +120,10 @@ void FillReservations::Review(Fill& fill, Instant now) {
   const MemoryPool& pool = context_.pool;
   CopyReservation& reservation = *fill.reservation;
   if (fill.bytes_whole && !reservation.granted()) {
-    const bool may_squeeze = now - fill.began_at >= kSqueezeAfter;
+    const Tablet* tablet = fills_.Lineage(fill);
+    const bool may_squeeze =
+        now - fill.began_at >= kSqueezeAfter ||
+        (tablet != nullptr && PartsCopies(context_.map, *tablet, context_.self));
     reservation.TryToGrant(
         FullnessForOneCopy(reservation.bytes(), *fill.bytes_whole, CountCompleteCopies(fill)),
         may_squeeze ? kFullnessToFinish : 0);

@@ -1,0 +1,88 @@
+// Bugs that are open. Each of these stories is expected to fail, so none is among those of story/.
+
+#include <algorithm>
+
+#include "sim/stories/stories.h"
+
+namespace gimbal::sim {
+namespace {
+
+constexpr uint64_t kBudget = 4 << 20;
+
+Ballast BallastIn(Story& s, SlotRange range) {
+  std::vector<Slot> slots;
+  for (size_t slot = range.first; slot <= range.last; slot += 40) slots.push_back(slot);
+  return {s, slots, kBudget / 512};
+}
+
+// Clients fill the cluster before a move to new backups has reserved its room. The donors then have
+// the older half of the slot and the members the newer, and none has the room for both.
+void DonorsGiveUpTheMemoryThatAMoveNeeds(Story& s) {
+  Ballast ballast = BallastIn(s, kAllSlots);
+  Ballast large(s, {Story::kSlot}, kBudget / 512);
+  large.FillTo(0.06);
+  ballast.FillTo(0.5);
+  s.RunFor(2s);
+  auto stalled = s.Lose<SlotChunk>();
+  auto unmeasured = s.Lose<SizeReply>();
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider()), .new_backups = true});
+  s.RunFor(100ms);
+  auto undecided = s.Lose<MapUpdate>();
+  for (int i = 0; i < 100; ++i) {
+    s.See(fmt::format("SET newer-{} {}", i, std::string(kBudget / 512, 'x')), "+OK");
+  }
+  ballast.FillTo(1);
+  for (const Tablet& tablet : s.cluster.SharedMap()->tablets()) {
+    BallastIn(s, tablet.slots).FillTo(1);
+  }
+  undecided.Lift();
+  unmeasured.Lift();
+  stalled.Lift();
+  s.Await(
+      "the move to end", [&] { return s.cluster.IsSettled(); }, 60s);
+}
+
+// Eight servers cannot hold what ten did. Keys are then deleted from what one of them waits for,
+// until it can just finish its own part of the repair.
+void ARepairThatCannotEndLeavesEveryServerRoom(Story& s) {
+  Ballast ballast = BallastIn(s, kAllSlots);
+  ballast.FillTo(0.89);
+  s.RunFor(2s);
+  const Tablet before = s.tablet();
+  s.Crash(before.members[1]);
+  s.Crash(before.members[2]);
+  s.RunFor(7s);
+  Nodes fillers;
+  for (const Tablet& tablet : s.cluster.map().tablets()) {
+    fillers.insert(fillers.end(), tablet.filling.begin(), tablet.filling.end());
+  }
+  const NodeId filler =
+      std::ranges::min(fillers, {}, [&](NodeId node) { return s.ServerOf(node).pool().Awaited(); });
+  const MemoryPool& pool = s.ServerOf(filler).pool();
+  for (const Tablet& tablet : s.cluster.SharedMap()->tablets()) {
+    while (Includes(tablet.filling, filler) && pool.Awaited() > 0) {
+      const std::vector<std::string> keys = ballast.KeysIn(tablet.slots, 4);
+      if (keys.empty()) break;
+      for (const std::string& key : keys) {
+        ballast.Forget(key);
+        s.See(s.console.Send({"DEL", key}), ":1");
+      }
+      s.RunFor(300ms);
+    }
+  }
+  s.RunFor(2s);
+  Expect(ballast.Fullness() > 1, "the repair could end");
+  Expect(pool.Room() > kBudget / 100, "a server has given up its room to serve");
+}
+
+}  // namespace
+
+std::vector<Script> KnownStories() {
+  const Shape small{.chunk_bytes = 32 * 1024, .memory_budget = kBudget};
+  return {
+      {"donors-give-up-the-memory-that-a-move-needs", DonorsGiveUpTheMemoryThatAMoveNeeds, small},
+      {"a-repair-that-cannot-end-leaves-every-server-room",
+       ARepairThatCannotEndLeavesEveryServerRoom, small}};
+}
+
+}  // namespace gimbal::sim
