@@ -109,6 +109,45 @@ void AMemberCatchesUpALargeSlotInPlace(Story& s) {
   s.See(s.BeginAt(away, "STRLEN record-90"), ":100000");
 }
 
+// It has the only copy that is left, and hardly gets to run, so its records are still moving when
+// the loss is accepted.
+void ALossSkipsNothingThatIsBeingCaughtUp(Story& s) {
+  // Each takes a slice to move.
+  constexpr size_t kBytes = 20'000;
+  s.losses = Losses::kBeyondPromise;
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider()), .new_backups = true});
+  s.RunFor(10ms);
+  s.AwaitSettled();
+  WriteRecords(s, 0, 5 * kLargeRecords, kBytes);
+  const Nodes members = s.tablet().members;
+  const NodeId away = members[1];
+  auto stalled = s.Lose<SlotChunk>([&](const Envelope& to) { return to.to != away; });
+  // The decider will be a replacement that lacks only what is in the old copy.
+  s.Crash(members[2]);
+  s.AwaitEpochAfter(s.tablet().epoch);
+  const Epoch epoch = s.tablet().epoch;
+  s.Pause(away);
+  s.AwaitEpochAfter(epoch);
+  WriteRecords(s, 1, 150, kBytes - 1, 'y');
+  s.ServerOf(away).Resume();
+  Expect(s.RunUntil([&] { return s.HasReached("copy.absorbed_an_older_one"); }, 10s),
+         "the old copy was not used");
+  s.Pause(away);
+  s.Pause(members[0]);
+  s.RunFor(kRecoveryBound);
+  s.Crash(members[0]);
+  stalled.Lift();
+  s.RunFor(2 * kRecoveryBound);
+  s.ServerOf(away).Resume();
+  s.faults.Starve(s.ServerOf(away), 3ms, 10us);
+  s.Await("its return", [&] { return s.cluster.map().IsLive(away.server); });
+  s.AcceptLoss();
+  s.RunFor(kRecoveryBound);
+  s.faults.EndAll();
+  s.AwaitSettled();
+  s.See("STRLEN record-450", ":20000");
+}
+
 // The others keep no horizon, as after many deletions, so the slot would have to come whole.
 void ASlotThatCannotFitBesideItsOldCopyIsNotBegun(Story& s) {
   WriteRecords(s, 0, kLargeRecords, kLargeBytes);
@@ -268,28 +307,30 @@ std::vector<Script> ProgressStories() {
   small_with_disks.disks = true;
   Shape three_machines = small;
   three_machines.servers_per_machine = 4;
-  return {{"a-member-catches-up-a-large-slot-in-place", AMemberCatchesUpALargeSlotInPlace, small},
-          {"a-machines-last-server-gives-up-its-room-to-keep-copies-apart",
-           AMachinesLastServerGivesUpItsRoomToKeepCopiesApart, three_machines},
-          {"a-machine-that-cannot-hold-every-copy-keeps-its-room-to-serve",
-           AMachineThatCannotHoldEveryCopyKeepsItsRoomToServe, three_machines},
-          {"a-nearly-full-machine-gets-all-its-copies-back", ANearlyFullMachineGetsAllItsCopiesBack,
-           three_machines},
-          {"a-member-with-a-disk-catches-up-a-large-slot-in-place",
-           AMemberCatchesUpALargeSlotInPlace, small_with_disks},
-          {"a-slot-that-cannot-fit-beside-its-old-copy-is-not-begun",
-           ASlotThatCannotFitBesideItsOldCopyIsNotBegun, small},
-          {"full-fillers-keep-the-writes-that-paused-members-missed",
-           FullFillersKeepTheWritesThatPausedMembersMissed, small},
-          {"a-late-answer-to-a-priority-pull-counts", ALateAnswerToAPriorityPullCounts},
-          {"a-full-cluster-heals-when-its-servers-are-back", AFullClusterHealsWhenItsServersAreBack,
-           small},
-          {"a-repair-that-barely-fits-ends", ARepairThatBarelyFitsEnds, small},
-          {"pulls-that-wait-long-keep-their-progress", PullsThatWaitLongKeepTheirProgress,
-           whole_chunks},
-          {"a-lost-chunk-costs-only-itself", ALostChunkCostsOnlyItself, whole_chunks},
-          {"throttled-servers-repair-at-a-useful-rate", ThrottledServersRepairAtAUsefulRate,
-           whole_chunks}};
+  return {
+      {"a-member-catches-up-a-large-slot-in-place", AMemberCatchesUpALargeSlotInPlace, small},
+      {"a-machines-last-server-gives-up-its-room-to-keep-copies-apart",
+       AMachinesLastServerGivesUpItsRoomToKeepCopiesApart, three_machines},
+      {"a-machine-that-cannot-hold-every-copy-keeps-its-room-to-serve",
+       AMachineThatCannotHoldEveryCopyKeepsItsRoomToServe, three_machines},
+      {"a-nearly-full-machine-gets-all-its-copies-back", ANearlyFullMachineGetsAllItsCopiesBack,
+       three_machines},
+      {"a-member-with-a-disk-catches-up-a-large-slot-in-place", AMemberCatchesUpALargeSlotInPlace,
+       small_with_disks},
+      {"a-loss-skips-nothing-that-is-being-caught-up", ALossSkipsNothingThatIsBeingCaughtUp, small},
+      {"a-slot-that-cannot-fit-beside-its-old-copy-is-not-begun",
+       ASlotThatCannotFitBesideItsOldCopyIsNotBegun, small},
+      {"full-fillers-keep-the-writes-that-paused-members-missed",
+       FullFillersKeepTheWritesThatPausedMembersMissed, small},
+      {"a-late-answer-to-a-priority-pull-counts", ALateAnswerToAPriorityPullCounts},
+      {"a-full-cluster-heals-when-its-servers-are-back", AFullClusterHealsWhenItsServersAreBack,
+       small},
+      {"a-repair-that-barely-fits-ends", ARepairThatBarelyFitsEnds, small},
+      {"pulls-that-wait-long-keep-their-progress", PullsThatWaitLongKeepTheirProgress,
+       whole_chunks},
+      {"a-lost-chunk-costs-only-itself", ALostChunkCostsOnlyItself, whole_chunks},
+      {"throttled-servers-repair-at-a-useful-rate", ThrottledServersRepairAtAUsefulRate,
+       whole_chunks}};
 }
 
 }  // namespace gimbal::sim

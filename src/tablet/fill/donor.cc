@@ -56,6 +56,8 @@ Copy* Donor::BestCopy(Slot slot, Version since, Epoch first_epoch) {
 Version Donor::FurthestBefore(Slot slot, Version since) const {
   Version furthest{};
   for (const Copy* copy = slots_[slot].copy.get(); copy != nullptr; copy = copy->older.get()) {
+    // It will soon be complete, so the decider of a loss must skip nothing, and ask again.
+    if (copy->absorbed != nullptr && !Planted("loss.skips_what_is_being_absorbed")) return since;
     // Even a copy with no write counts. It shows a commit point, which pending entries may reach.
     if (copy->through < since) furthest = std::max(furthest, copy->through);
   }
