@@ -63,7 +63,7 @@ size_t CountCompleteCopies(Story& s) {
 }
 
 // Only the disk of member `kBest` has the last write, and no server has room for the slot twice.
-template <size_t kBest>
+template <size_t kBest, bool kIsDeciderSlow = false>
 void ARecoveryNeedsNoSlotTwice(Story& s) {
   const std::string value(20'000, 'v');
   const size_t count = kTight.memory_budget * 6 / 10 / value.size();
@@ -88,12 +88,23 @@ void ARecoveryNeedsNoSlotTwice(Story& s) {
   for (const auto& [server, disk] : behind) s.cluster.disk(server) = disk;
   s.faults.EndAll();
   s.RunFor(kRecoveryBound);
+  // So the backups reach the end of the decider's copy while that is still empty.
+  const Instant slow_until = s.world.now() + 1s;
+  const auto slow = s.Lose<SlotChunk>([&](const Envelope& envelope) {
+    const auto has_records = [](const SlotPart& part) {
+      return part.slot == Story::kSlot && !part.records.empty();
+    };
+    return kIsDeciderSlow && s.world.now() < slow_until &&
+           std::ranges::any_of(envelope.As<SlotChunk>()->parts, has_records);
+  });
   s.Recover();
   // Or the loss of one more disk would take the whole slot.
   const bool has_one_copy = s.RunUntil([&] { return CountCompleteCopies(s) < 2; }, 5s);
   Expect(!has_one_copy, "both members that were behind gave their copies up at once");
   s.AwaitSettled();
   s.Saw("disk.made_way_for_a_better_copy");
+  // A cluster of three would have nobody to replace it with.
+  Expect(!s.HasReached("coordinator.replaced_a_full_member"), "a member ran out of memory");
   s.See("GET k", Story::kNil);
   for (size_t i = 0; i < count; ++i) s.See(s.console.Send({"GET", key(i)}), value);
 }
@@ -428,6 +439,8 @@ std::vector<Script> DiskStories() {
       {"a-recovery-from-the-first-disk-needs-no-slot-twice", ARecoveryNeedsNoSlotTwice<0>, kTight},
       {"a-recovery-from-the-second-disk-needs-no-slot-twice", ARecoveryNeedsNoSlotTwice<1>, kTight},
       {"a-recovery-from-the-third-disk-needs-no-slot-twice", ARecoveryNeedsNoSlotTwice<2>, kTight},
+      {"a-slow-recovery-from-the-second-disk-ends", ARecoveryNeedsNoSlotTwice<1, true>, kTight},
+      {"a-slow-recovery-from-the-third-disk-ends", ARecoveryNeedsNoSlotTwice<2, true>, kTight},
       {"a-recovery-leaves-each-slot-on-two-disks", ARecoveryLeavesEachSlotOnTwoDisks, kTight},
       {"a-restart-leaves-no-fourth-member", ARestartLeavesNoFourthMember},
       {"an-empty-server-finds-its-disk-mended", AnEmptyServerFindsItsDiskMended},

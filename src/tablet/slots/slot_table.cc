@@ -137,8 +137,12 @@ bool SlotTable::FitsBesideLoadedCopies(Slot slot) const {
 void SlotTable::FreeLoadedCopiesThatAreBehind(Slot slot) {
   Copy& copy = *slots_[slot].copy;
   Mark("disk.made_way_for_a_better_copy");
+  // In a recovery only the decider can use a copy from before it, however far that goes.
+  const Tablet* tablet = context_.map.FindTablet(slot);
+  const Epoch first = tablet == nullptr ? Epoch{} : tablet->FirstEpochToPull(context_.self);
   FreeIf(copy.older, [&](const Copy& older) {
-    return older.loaded && std::max(older.through, older.Reach()) < copy.since;
+    const bool is_barred = older.installed < first && first <= copy.installed;
+    return older.loaded && (is_barred || std::max(older.through, older.Reach()) < copy.since);
   });
 }
 
