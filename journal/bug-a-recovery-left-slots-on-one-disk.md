@@ -17,3 +17,6 @@ The story `a-recovery-leaves-each-slot-on-two-disks` fails with `recover.counts_
 
 The tester also saw one run in about fifteen lose 402 keys with no disk lost, under load at the first cut, and could not repeat it. The decider pulled there too, so all three disks may have been in that gap,
 which this change closes. That was not confirmed.
+
+`swarm-of-restarts` already cut the power again during a recovery, but with no stalled writes, no requests between the cuts and no shortage of memory. `swarm-of-power-cuts` now has all three.
+Its first 60 seeds lost nothing. We did not run it with this bug planted, so that does not explain the 402 keys either.

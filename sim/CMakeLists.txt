@@ -42,6 +42,7 @@ else()
   sim_test(losses --cases swarm-of-losses --seeds ${seeds})
   sim_test(full --cases swarm-of-full-clusters --seeds 40)
   sim_test(recoveries --cases swarm-of-recoveries --seeds 40)
+  sim_test(power_cuts --cases swarm-of-power-cuts --seeds 12)
   sim_test(disks --cases swarm-with-disks,swarm-of-restarts --seeds ${seeds})
   sim_test(sigterm_more --cases swarm-sigterm-with-disks,swarm-sigterm-memory --seeds ${seeds})
   # These show open bugs. Each passes here if it fails with its own message.

@@ -29,6 +29,9 @@ Tally RunRestartSwarm(World& world);
 // The same for crashes in a cluster that clients have filled to the last tablet.
 Tally RunFullSwarm(World& world);
 
+// Losses of power in a row, each during the recovery from the last or just after it.
+Tally RunPowerCutSwarm(World& world);
+
 // The same for the time during and after a recovery from the loss of every copy of a tablet.
 enum class Loss : uint8_t { kOfServers, kOfPower };
 Tally RunLossSwarm(World& world, Loss loss);
