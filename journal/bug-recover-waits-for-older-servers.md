@@ -1,9 +1,9 @@
 # In the middle of an upgrade, the way back from an emptied etcd hung
 
 - Row: none
-- State: partly fixed
+- State: fixed
 - Found by: an independent tester
-- Cost: none
+- Cost: the status has one more field; the older servers must still be restarted
 
 The coordinator had format 4, and three of five servers had format 3. After the steps for a lost etcd, `gimbal recover` did not end, since those servers take a rebuilt map only after a restart.
 After that restart the command refused, as no slot was unavailable, and no tablet ever started. No data was lost.
@@ -13,5 +13,6 @@ So `gimbal recover` and `gimbal accept-loss` now also take a tablet whose accept
 
 `story/a-recovery-that-lapsed-before-it-started-is-run-again` fails without that. With the servers of 3e19b13, the second `gimbal recover` now brings back 3,000 of 3,000 keys.
 
-**What is left.** The first `gimbal recover` still waits without saying why, since the coordinator does not know its servers' formats. `tests/known/scripts/recover_waits_for_older_servers.py` shows that.
-It needs `OLD=` and a program of format 3, and is skipped without.
+The first `gimbal recover` still waited without saying why. The coordinator does not know its servers' formats, but it does see who still reports the map from before the rebuild.
+The status now says `lacks_rebuilt_map` of those. After 10 s the command names them, says what to do, and exits with an error. It did so beside three servers of 3e19b13.
+`story/a-server-without-the-rebuilt-map-is-named` tests the status. No test covers the command's message, since that needs a program of format 3.

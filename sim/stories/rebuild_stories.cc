@@ -24,6 +24,30 @@ void EmptyEtcd(Story& s) {
   s.cluster.etcd().values.clear();
 }
 
+// One of format 3 does not take it, and `gimbal recover` must be able to say whom it waits for.
+void AServerWithoutTheRebuiltMapIsNamed(Story& s) {
+  LetTheDisksCatchUp(s);
+  CrashEveryServer(s);
+  EmptyEtcd(s);
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  const auto named = [&] {
+    std::vector<std::string> names;
+    for (const ServerStatus& server : s.cluster.ActiveCoordinator()->admin()->Status().servers) {
+      if (server.lacks_rebuilt_map) names.push_back(server.info.name);
+    }
+    return names;
+  };
+  Expect(named().empty(), "a server is named before any rebuild");
+  auto maps = s.Lose<MapUpdate>([](const Envelope& e) { return NumberOf(e.to) == 1; });
+  s.Recover();
+  s.RunFor(500ms);
+  Expect(named() == std::vector{NameOf(1)}, "the status does not name the server");
+  maps.Lift();
+  s.AwaitSettled();
+  Expect(named().empty(), "a server is named that has the map");
+}
+
 // Only the owner, which crashes, knows that the write has committed.
 void ARebuiltMapKeepsPendingEntries(Story& s) {
   s.See("SET k old", "+OK");
@@ -193,6 +217,7 @@ void AnotherClustersDiskIsSetAside(Story& s) {
 std::vector<Script> RebuildStories() {
   std::vector<Script> scripts{
       {"the-map-is-rebuilt-from-the-disks", TheMapIsRebuiltFromTheDisks},
+      {"a-server-without-the-rebuilt-map-is-named", AServerWithoutTheRebuiltMapIsNamed},
       {"a-rebuilt-map-keeps-pending-entries", ARebuiltMapKeepsPendingEntries},
       {"a-rebuilt-map-drops-what-only-one-backup-has", ARebuiltMapDropsWhatOnlyOneBackupHas},
       {"a-rebuilt-map-has-a-tag-of-its-own", ARebuiltMapHasATagOfItsOwn},

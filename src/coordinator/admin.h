@@ -50,6 +50,8 @@ struct ServerStatus {
   bool silent = false;
   // It reports, but cannot be reached at the address that it announces.
   bool unreachable = false;
+  // It still has the map from before a rebuild, as one of format 3 does until it is restarted.
+  bool lacks_rebuilt_map = false;
   // Every copy held.
   uint64_t records = 0;
   uint64_t memory_used = 0;

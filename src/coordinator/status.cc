@@ -156,6 +156,8 @@ ServerStatus DescribeServer(const Context& context, const ServerInfo& info) {
   if (heard == nullptr || status.info.state == ServerState::kDown) return status;
   status.silent = IsSilent(context, info.id);
   status.unreachable = context.detector.IsUnreachable(info.id);
+  status.lacks_rebuilt_map =
+      heard->map_version > 0 && heard->cluster == context.map().former_cluster();
   status.limping = context.detector.IsLimping(info.id);
   status.memory_used = heard->memory_used;
   for (const Reports::Shard& shard : heard->shards) status.records += shard.report.records;

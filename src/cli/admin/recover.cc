@@ -1,11 +1,26 @@
 #include <fmt/format.h>
 
+#include <string>
+#include <vector>
+
 #include "cli/admin/admin_command.h"
 #include "cli/display.h"
 #include "cli/subcommand.h"
+#include "io/system_clock.h"
 
 namespace gimbal {
 namespace {
+
+// Far longer than a map takes to reach a server that will take it.
+constexpr Duration kRebuiltMapWait = 10s;
+
+std::vector<std::string> LackingTheRebuiltMap(const Json& status) {
+  std::vector<std::string> names;
+  for (const Json& server : status["servers"]) {
+    if (server.value("lacks_rebuilt_map", false)) names.push_back(server["name"]);
+  }
+  return names;
+}
 
 absl::StatusOr<Json> Recover(AdminClient& client) {
   auto begun = client.Post("/v1/recover", Json::object());
@@ -13,6 +28,8 @@ absl::StatusOr<Json> Recover(AdminClient& client) {
   SayIfInterrupted("The recovery goes on; see `gimbal status`.");
   ProgressLine progress;
   bool lost_again = false;
+  std::vector<std::string> stuck;
+  const Instant began = SystemClock().Now();
   const auto status = Follow(client, "/v1/status", [&](const Json& now) {
     const Json& tablets = now["tablets"];
     const auto count = [&](TabletState state) {
@@ -23,10 +40,17 @@ absl::StatusOr<Json> Recover(AdminClient& client) {
     progress.Show(static_cast<double>(done) / static_cast<double>(tablets.size()),
                   fmt::format("{} of {} tablets have three copies", done, tablets.size()));
     lost_again = count(TabletState::kUnavailable) > 0;
+    if (SystemClock().Now() - began > kRebuiltMapWait) stuck = LackingTheRebuiltMap(now);
     // The third machine may never come back. A coordinator of format 3 says only `healthy`.
-    return now.value("replicated", false) || now["healthy"] || lost_again;
+    return now.value("replicated", false) || now["healthy"] || lost_again || !stuck.empty();
   });
   if (!status.ok()) return status;
+  if (!stuck.empty()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the rebuilt map has not been taken by {}. A server of format 3 takes it only after a "
+        "restart: restart each of those, and run this again",
+        fmt::join(stuck, ", ")));
+  }
   if (lost_again) {
     return absl::AbortedError("some slots are unavailable again; see `gimbal status`");
   }

@@ -43,6 +43,7 @@ void to_json(Json& json, const ServerStatus& server) {
           {"limping", server.limping},
           {"silent", server.silent},
           {"unreachable", server.unreachable},
+          {"lacks_rebuilt_map", server.lacks_rebuilt_map},
           {"zone", info.zone},
           {"threads", info.shards},
           {"records", server.records},
