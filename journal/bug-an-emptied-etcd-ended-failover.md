@@ -16,7 +16,14 @@ that never got its map, so each report says whether that has happened. The map s
 `coordinator.writes_back_any_map` planted, and `story/no-map-is-written-back-past-a-seal` with `coordinator.writes_back_past_a_seal`. Two older tests
 expected the refusal. One now has a server that is not heard, and the other, which is about compaction, waits for the coordinator's log.
 
-If that coordinator has stopped too, or a server fails before the map is back, or etcd was put back from a snapshot, nothing is written. The way back
-in `docs/operations.md` is then still needed. In the first case the servers have the map, but we did not try to take it from them.
+The same is now done, under the same conditions, when etcd has been put back to an ancestor of the remembered map. The old updates and notes are deleted.
+`story/a-rolled-back-etcd-gets-the-map-back` and `Leadership.WritesItsMapAndItsNotesBackIntoARolledBackStore` fail without that.
 
-`tests/known/scripts/forgetful_etcd_ends_failover.py` shows the first case and the last.
+**What is left.** If that coordinator has stopped too, or a server fails before the map is back, nothing is written. The way back in `docs/operations.md` is then still needed.
+We thought two cures through, and built neither, since each trades an outage for a way to lose writes:
+
+- *Taking the map from the servers*, which answer `MapWanted` already. A coordinator that is started with the wrong `--etcd` sees just the same, an empty store and servers with a map, while the right one is active.
+  It would become a second active coordinator, with a store of its own, and the two could propose one epoch with different members. The servers do not know whether a coordinator is active, so this needs an operator's word.
+- *Going on without a server that is not heard.* It may be the owner of a later proposal, which has sealed only itself and installed new members. The remembered map would use that epoch's number again.
+
+`tests/known/scripts/forgetful_etcd_ends_failover.py` shows the first case, with an emptied etcd and with a rolled-back one.

@@ -322,6 +322,43 @@ void AnEmptiedEtcdGetsTheMapBack(Story& s) {
   s.See("GET k", "kept");
 }
 
+void ARolledBackEtcdGetsTheMapBack(Story& s) {
+  const FakeEtcd::Values snapshot = s.cluster.etcd().values;
+  s.MoveTo(s.Outsider());
+  s.AwaitSettled();
+  s.cluster.etcd().values = snapshot;
+  s.RunFor(3s);
+  s.Saw("coordinator.wrote_the_map_back");
+  s.See("SET k kept", "+OK");
+  s.faults.Crash(*s.cluster.ActiveCoordinator());
+  s.Crash(s.tablet().Owner());
+  s.RunFor(kRecoveryBound);
+  s.See("GET k", "kept");
+}
+
+// The loss has been accepted, and its epoch has not begun, when a member that had stopped cleanly
+// comes back for a moment.
+void AnHeirOfTheGivenUpIsGivenUpToo(Story& s) {
+  const Nodes members = SetSlotApart(s);
+  s.See("SET k lost", "+OK");
+  s.RunFor(1s);
+  s.Crash(members[0]);
+  s.Crash(members[1]);
+  s.faults.Stop(s.ServerOf(members[2]));
+  s.RunFor(2 * kRecoveryBound);
+  auto seals = s.Lose<Seal>();
+  s.AcceptLoss();
+  s.cluster.StartServer(NumberOf(members[2]));
+  s.AwaitMark("coordinator.seated_an_heir");
+  s.faults.Crash(s.cluster.server(NumberOf(members[2])));
+  s.RunFor(kRecoveryBound);
+  seals.Lift();
+  s.RunFor(kRecoveryBound);
+  Expect(s.tablet().started, "the epoch that was given up is waited for again");
+  s.AwaitSettled();
+  s.See("GET k", Story::kNil);
+}
+
 // Leaves only that coordinator, with an empty etcd.
 void ExpectNoMapFrom(Story& s, CoordinatorProcess& survivor) {
   for (uint16_t index = 0; index < s.cluster.shape().coordinators; ++index) {
@@ -374,6 +411,8 @@ std::vector<Script> RecoveryStories() {
           {"holders-return-to-find-their-names-taken", HoldersReturnToFindTheirNamesTaken},
           {"a-useless-holder-ends-no-loss", AUselessHolderEndsNoLoss},
           {"an-emptied-etcd-gets-the-map-back", AnEmptiedEtcdGetsTheMapBack},
+          {"a-rolled-back-etcd-gets-the-map-back", ARolledBackEtcdGetsTheMapBack},
+          {"an-heir-of-the-given-up-is-given-up-too", AnHeirOfTheGivenUpIsGivenUpToo, kDisks},
           {"an-old-map-is-not-written-back", AnOldMapIsNotWrittenBack},
           {"no-map-is-written-back-past-a-seal", NoMapIsWrittenBackPastASeal}};
 }

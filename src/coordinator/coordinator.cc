@@ -18,8 +18,8 @@ using namespace coordination;
 // the rounds are spaced to leave most of the core for reports.
 constexpr Duration kRestPerTablet = 4us;
 
-// The reports that show a map to be the newest must have been made after the store was found empty,
-// and after the last that any other coordinator sent has arrived.
+// The reports that show a map to be the newest must have been made after the store was found to
+// lack it, and after the last that any other coordinator sent has arrived.
 constexpr Duration kWriteBackAfter = 500ms;
 
 }  // namespace
@@ -88,9 +88,18 @@ class Coordinator::Parts {
     next_round = last_round + kCoordinatorTick;
   }
 
+  // The store has been emptied, or put back to an ancestor of `last_map`.
+  bool IsBehindLastMap(MapVersion recorded) const {
+    return recorded < last_map.version() && (recorded == 0 || last_map.DescendsFrom(recorded));
+  }
+  bool IsBehindLastMap(const ClusterMap& recorded) const {
+    return IsBehindLastMap(recorded.version()) &&
+           (recorded.version() == 0 || recorded.cluster() == last_map.cluster());
+  }
+
   void StepDown() {
     senses.events.Add("election", "{} steps down: {}", config.name, term->ledger().why_ended());
-    if (term->ledger().map().version() > 0) {
+    if (!IsBehindLastMap(term->ledger().map())) {
       last_map = term->ledger().map();
       last_notes = term->ledger().notes();
     }
@@ -98,8 +107,9 @@ class Coordinator::Parts {
   }
 
   void StandBy() {
-    const std::optional<Recorded> won =
-        election.Advance(heard, election.found_no_map() && IsTheNewest(senses.reports, last_map));
+    const std::optional<MapVersion> recorded = election.recorded_version();
+    const std::optional<Recorded> won = election.Advance(
+        heard, recorded && IsBehindLastMap(*recorded) && IsTheNewest(senses.reports, last_map));
     if (!won) return;
     senses.events.Add("election", "{} is active in term {}", config.name, won->head.term);
     term = std::make_unique<Term>(config, senses, outbox, store, *won);
@@ -107,20 +117,22 @@ class Coordinator::Parts {
     Round();
   }
 
-  // Into a store that has been emptied.
+  // Into a store that has been emptied or rolled back.
   void MaybeWriteTheMapBack() {
     const Ledger& ledger = term->ledger();
-    if (ledger.map().version() > 0 || !ledger.Idle() || !ledger.Confirmed() ||
+    if (!IsBehindLastMap(ledger.map()) || !ledger.Idle() || !ledger.Confirmed() ||
         senses.clock.Now() - term_began < kWriteBackAfter ||
         !IsTheNewest(senses.reports, last_map)) {
       return;
     }
     Mark("coordinator.wrote_the_map_back");
-    senses.events.Add("election", "etcd has been emptied; {} writes its map back", config.name);
+    senses.events.Add("election", "etcd has been {}; {} writes its map back",
+                      ledger.map().version() == 0 ? "emptied" : "rolled back", config.name);
+    const Notes stale = ledger.notes();
     const Recorded remembered{.head = ledger.head(), .map = last_map, .notes = last_notes};
     term->Abandon();
     term = std::make_unique<Term>(config, senses, outbox, store, remembered);
-    term->WriteBack();
+    term->WriteBack(stale);
   }
 
   const CoordinatorConfig config;
@@ -129,7 +141,7 @@ class Coordinator::Parts {
   Senses senses;
   Election election;
   std::unique_ptr<Term> term;
-  // From its last term that had a map.
+  // The latest that it has known to be recorded in a term of its own.
   ClusterMap last_map;
   Notes last_notes;
   Instant term_began;

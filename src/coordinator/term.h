@@ -30,7 +30,7 @@ class Term : public Admin {
   Publisher& publisher() { return publisher_; }
 
   // The term began from a coordinator's memory, and the store has none of it.
-  void WriteBack() { draft_.RecordAgain(ledger_.notes()); }
+  void WriteBack(const Notes& stale) { draft_.RecordAgain(ledger_.notes(), stale); }
   void Decide();
   // `heard` is how many servers this coordinator hears.
   void Record(size_t heard);

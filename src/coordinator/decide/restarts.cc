@@ -86,6 +86,19 @@ bool Substitute(const Heirs& heirs, Nodes& nodes) {
   return any;
 }
 
+// An epoch that was given up must stay so under its heirs' ids, or two attempts at a handover could
+// choose different logs. But a source was live when the loss was accepted, and is never given up.
+void GiveUpHeirs(const Heirs& heirs, Recovery& recovery) {
+  for (const NodeId node : Nodes(recovery.given_up)) {
+    const auto heir = heirs.find(node);
+    if (heir == heirs.end() || Includes(recovery.sources, heir->second) ||
+        Includes(recovery.given_up, heir->second)) {
+      continue;
+    }
+    recovery.given_up.push_back(heir->second);
+  }
+}
+
 // Members that are all filling have yet to find out whether their donors have the slots.
 bool IsServed(const Context& context, const Tablet& tablet) {
   const bool any_complete =
@@ -142,6 +155,7 @@ void SeatHeirs(const Context& context, Moves& moves) {
     for (Membership& earlier : seated.history) needs_epoch |= Substitute(heirs, earlier.members);
     Substitute(heirs, seated.filling);
     Substitute(heirs, seated.absentees);
+    if (seated.recovery) GiveUpHeirs(heirs, *seated.recovery);
     const bool has_new_donor = Substitute(heirs, seated.donors);
     if (needs_epoch && HasEpochsLeft(tablet)) {
       Mark("coordinator.seated_an_heir");

@@ -57,8 +57,9 @@ void Draft::ContinueCluster(uint64_t cluster, MapVersion seen) {
   takes_a_snapshot_ = is_rebuilt_ = true;
 }
 
-void Draft::RecordAgain(const Notes& notes) {
+void Draft::RecordAgain(const Notes& notes, const Notes& stale) {
   notes_.insert(notes.begin(), notes.end());
+  for (const auto& [name, value] : stale) notes_.try_emplace(name, "");
   changes_.Add(map_.Snapshot());
   takes_a_snapshot_ = true;
 }

@@ -34,8 +34,9 @@ class Draft {
   // The map, which has no tablets yet, goes on as that of a cluster which etcd has forgotten. Its
   // next version will be far above `seen`.
   void ContinueCluster(uint64_t cluster, MapVersion seen);
-  // The store has lost the map and the notes, so the next batch has them whole.
-  void RecordAgain(const Notes& notes);
+  // The store has lost the map and the notes, so the next batch has them whole. It has the `stale`
+  // notes instead.
+  void RecordAgain(const Notes& notes, const Notes& stale);
   // An empty value deletes the note.
   void PutNote(const std::string& name, std::string value) { notes_[name] = std::move(value); }
   void WhenRecorded(Admin::Done done) { waiters_.push_back(std::move(done)); }

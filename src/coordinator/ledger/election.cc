@@ -13,8 +13,11 @@ constexpr Duration kReadInterval = 50ms;
 // Five missed beats. It also gives a new coordinator time to hear the servers before it judges
 // them.
 constexpr Duration kTakeOverAfter = 500ms;
-// A holder that reaches under half as many servers is not merely busy, and a repair may be waiting.
-constexpr Duration kTakeOverFromTheDeafAfter = 250ms;
+// Twice as long as a call to etcd may take. See Election::AdjustPatience().
+constexpr Duration kPatienceMax = 4s;
+constexpr Duration kShortTerm = 2 * kPatienceMax;
+// Each prompt beat takes back one part in this many.
+constexpr int kPatienceDecay = 12;
 
 constexpr std::string_view kUnreachable = "etcd cannot be reached";
 constexpr std::string_view kUnreadable = "what etcd holds cannot be understood";
@@ -61,7 +64,12 @@ std::optional<Recorded> Assemble(const Keys& keys, const std::vector<KeyValue>& 
 
 Election::Election(const CoordinatorConfig& config, const Clock& clock, MetaStore& store,
                    EventLog& events)
-    : config_(config), keys_{config.key_prefix}, clock_(clock), store_(store), events_(events) {}
+    : config_(config),
+      keys_{config.key_prefix},
+      clock_(clock),
+      store_(store),
+      events_(events),
+      patience_(kTakeOverAfter) {}
 
 std::optional<Recorded> Election::Advance(size_t reach, bool has_the_map) {
   reach_ = reach;
@@ -76,8 +84,7 @@ std::optional<Recorded> Election::Advance(size_t reach, bool has_the_map) {
 }
 
 Leader Election::rival() const {
-  if (!read_at_ || head_.resigned || head_.holder == config_.seed ||
-      unchanged_for_ >= kTakeOverAfter) {
+  if (!read_at_ || head_.resigned || head_.holder == config_.seed || unchanged_for_ >= patience_) {
     return {};
   }
   return {head_.name, head_.address};
@@ -104,29 +111,45 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
   const Duration watched = std::min(now - read_at_.value_or(now), 3 * kReadInterval);
   read_at_ = now;
   watched_for_ += watched;
+  if (bytes != head_bytes_) AdjustPatience(*head);
   unchanged_for_ = bytes == head_bytes_ ? unchanged_for_ + watched : 0ms;
   const bool outreached = head->term == head_.term && ReachesFarther(reach_, head->reach);
   outreached_for_ = outreached ? outreached_for_ + watched : 0ms;
-  mapless_for_ = head->term == head_.term && head->map_version == 0 ? mapless_for_ + watched : 0ms;
+  const bool same_map = head->term == head_.term && head->map_version == head_.map_version;
+  same_map_for_ = same_map ? same_map_for_ + watched : 0ms;
   head_bytes_ = bytes;
   head_ = *head;
 
-  const Duration outreach_patience =
-      2 * head_.reach < reach_ ? kTakeOverFromTheDeafAfter : kTakeOverAfter;
+  // One that reaches under half as many servers is not merely busy, and a repair may be waiting.
+  const Duration outreach_patience = 2 * head_.reach < reach_ ? patience_ / 2 : patience_;
   if (IsUnusedClaim(head_)) {
     Load();
   } else if (head_.term > 0 && head_.holder == config_.seed) {
     Claim("nobody else has");
   } else if (head_.resigned && watched_for_ >= kTakeOverAfter) {
     Claim(head_.name + " has resigned");
-  } else if (unchanged_for_ >= kTakeOverAfter) {
+  } else if (unchanged_for_ >= patience_) {
     Claim(head_.term == 0 ? "it is the first" : head_.name + " has stopped beating");
-  } else if (has_the_map_ && mapless_for_ >= kTakeOverAfter) {
-    Claim(head_.name + " has no map");
+  } else if (has_the_map_ && same_map_for_ >= patience_) {
+    Claim(head_.name + (head_.map_version == 0 ? " has no map" : " has an old map"));
   } else if (watched_for_ >= kTakeOverAfter && outreached_for_ >= outreach_patience) {
     Mark("coordinator.took_over_from_a_deaf_one");
     Claim(fmt::format("{} reaches {} servers and it hears {}", head_.name, head_.reach, reach_));
   }
+}
+
+// Where etcd is slow or the map is large, a successor is as slow as the one that it deposes. So the
+// wait doubles when one takeover soon follows another, and stays above the gaps between a holder's
+// beats. It changes only with the head, so a claim that fails is repeated at once.
+void Election::AdjustPatience(const Head& next) {
+  if (next.term == head_.term) {
+    patience_ = std::max(patience_ - patience_ / kPatienceDecay, unchanged_for_ * 3 / 2);
+  } else if (head_.term > 0 && !head_.resigned) {
+    const Instant now = clock_.Now();
+    if (taken_over_at_ && now - *taken_over_at_ < kShortTerm) patience_ *= 2;
+    taken_over_at_ = now;
+  }
+  patience_ = std::clamp(patience_, kTakeOverAfter, kPatienceMax);
 }
 
 // A claim whose outcome is unknown is recognised when the head is next read.

@@ -20,10 +20,12 @@ class Election {
 
   // Returns the recorded state once this coordinator has won a term; the store is then idle, and
   // stays so until the next call. `reach` is how many servers it hears. One that `has_the_map`
-  // takes over from a holder that has none.
+  // takes over from a holder that has an older one, or none.
   std::optional<Recorded> Advance(size_t reach, bool has_the_map);
-  // The head that was last read belongs to no map.
-  bool found_no_map() const { return read_at_ && head_.map_version == 0; }
+  // According to the last read of the head, if that succeeded.
+  std::optional<MapVersion> recorded_version() const {
+    return read_at_ ? std::optional(head_.map_version) : std::nullopt;
+  }
 
   // Another coordinator that was lately seen beating.
   Leader rival() const;
@@ -32,6 +34,7 @@ class Election {
 
  private:
   void OnHead(const std::optional<std::vector<KeyValue>>& found);
+  void AdjustPatience(const Head& next);
   void Claim(std::string_view why);
   void Load();
   void OnLoaded(const std::optional<std::vector<KeyValue>>& found);
@@ -52,10 +55,13 @@ class Election {
   std::optional<Instant> read_at_;
   std::string head_bytes_;
   Head head_;
+  // How long the head may stay the same.
+  Duration patience_;
+  std::optional<Instant> taken_over_at_;
   Duration watched_for_{};
   Duration unchanged_for_{};
   Duration outreached_for_{};
-  Duration mapless_for_{};
+  Duration same_map_for_{};
   uint64_t last_term_led_ = 0;
   std::optional<Recorded> won_;
   std::string obstacle_;

@@ -91,9 +91,9 @@ void Ledger::Resign() {
 
 void Ledger::AddUpdate(const MapUpdate& update, size_t room, MetaTxn& last) {
   update_bytes_stored_ += EncodedBytes(update);
-  // The updates from before a rebuild have another cluster's number, so they must go.
-  if (++updates_stored_ <= kUpdatesStoredMax && update_bytes_stored_ <= room &&
-      update.former_cluster == 0) {
+  // The map has been rebuilt or is written back, so whatever the store has of another must go.
+  const bool replaces = update.former_cluster != 0 || (update.from == 0 && map_.version() > 0);
+  if (++updates_stored_ <= kUpdatesStoredMax && update_bytes_stored_ <= room && !replaces) {
     last.puts.push_back({keys_.MapKey(update.to), ToStored(update)});
     return;
   }

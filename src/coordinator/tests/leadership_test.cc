@@ -103,6 +103,37 @@ TEST_F(Leadership, OneThatHearsTheServersReplacesOneThatDoesNot) {
   EXPECT_EQ(map().version(), version);
 }
 
+TEST_F(Leadership, SlowWritesDeposeNobodyForLong) {
+  Form(5, 3);
+  write_time_ = 700ms;
+  Run(10s);
+  marks_.clear();
+  Kill("s1");
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); }, 4s));
+  Run(20s);
+  EXPECT_FALSE(marks_.contains("coordinator.stepped_down"));
+}
+
+TEST_F(Leadership, ASuccessorGetsTheTimeToLoadALargeMap) {
+  Form(5, 4);
+  load_time_ = 1200ms;
+  Active()->running = false;
+  Kill("s1");
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); }, 6s));
+}
+
+TEST_F(Leadership, AStandbyIsQuickAgainOnceTheBeatsAre) {
+  Form(5, 3);
+  write_time_ = 700ms;
+  Run(10s);
+  write_time_ = {};
+  Run(3s);
+  for (int crashes = 0; crashes < 2; ++crashes) {
+    Active()->running = false;
+    ASSERT_TRUE(RunUntil([&] { return Active() != nullptr; }, 700ms));
+  }
+}
+
 TEST_F(Leadership, TheStoreStaysSmallAndALaggardCatchesUp) {
   Form(5, 2);
   for (int i = 0; i < 300; ++i) {
@@ -150,6 +181,36 @@ TEST_F(Leadership, RefusesEverythingWithAnEmptiedStoreWhileAServerMayKnowMore) {
   EXPECT_THAT(stored_, ElementsAre(testing::Key("gimbal/head")));
   EXPECT_THAT(Active()->coordinator->admin().status().ToString(), HasSubstr("emptied"));
   EXPECT_EQ(server("s6").map.version(), 0);
+}
+
+TEST_F(Leadership, WritesItsMapAndItsNotesBackIntoARolledBackStore) {
+  Form(5, 2);
+  ASSERT_TRUE(Call([&](auto done) { admin().Drain("s5", false, done); }).ok());
+  const auto earlier = stored_;
+  ASSERT_TRUE(Call([&](auto done) { admin().CancelDrain("s5", done); }).ok());
+  ASSERT_TRUE(Heals());
+  const MoveId move = EndOf(*StartMove({{0, 99}, Outsider(0)})).id;
+  const ClusterMap before = map();
+  const auto later = stored_;
+  Process* first = Active();
+  // The standby is the first to find the old map.
+  first->reaches_store = false;
+  stored_ = earlier;
+  stored_["gimbal/note/deleted-since"] = "x";
+  Run(3s);
+  first->reaches_store = true;
+  Run(2s);
+  ASSERT_EQ(Active(), first);
+  EXPECT_FALSE(stored_.contains("gimbal/note/deleted-since"));
+  EXPECT_EQ(stored_.at("gimbal/note/draining"), later.at("gimbal/note/draining"));
+  first->running = false;
+  server("s1").running = false;
+  Run(2s);
+  ASSERT_TRUE(Heals());
+  EXPECT_EQ(StatusOf("s1").copies, 0);
+  EXPECT_TRUE(map().DescendsFrom(before.version()));
+  EXPECT_FALSE(map().DescendsFrom(before.version() + 1));
+  EXPECT_TRUE(admin().MoveProgress(move).ok());
 }
 
 TEST_F(Leadership, RefusesEverythingWithARolledBackStore) {

@@ -54,11 +54,13 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   // A coordinator process, and its connection to the store.
   struct Process : MetaStore {
     void Read(const std::string& prefix, ReadDone done) override;
+    void ReadLarge(const std::string& prefix, ReadDone done) override;
     void Commit(const MetaTxn& txn, TxnDone done) override;
 
     Rig* rig = nullptr;
     std::unique_ptr<Coordinator> coordinator;
     std::function<void()> call;
+    Instant call_ends_at;
     bool running = true;
     bool hears = true;
     bool reaches_store = true;
@@ -138,6 +140,10 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   std::map<ServerId, Server> servers_;
   std::vector<std::unique_ptr<Process>> processes_;
   std::map<std::string, std::string> stored_;
+  // How long the store takes to answer a transaction that it has applied, and to read all that it
+  // has.
+  Duration write_time_{};
+  Duration load_time_{};
   std::multiset<std::string> marks_;
   // Slots that servers have been told to fill.
   size_t slots_copied_ = 0;

@@ -26,8 +26,19 @@ void Rig::Process::Read(const std::string& prefix, ReadDone done) {
   };
 }
 
+void Rig::Process::ReadLarge(const std::string& prefix, ReadDone done) {
+  call_ends_at = rig->now_ + rig->load_time_;
+  Read(prefix, std::move(done));
+}
+
 void Rig::Process::Commit(const MetaTxn& txn, TxnDone done) {
   ASSERT_FALSE(call) << "two calls in flight";
+  if (rig->write_time_ > Duration{}) {
+    done = [this, done](TxnOutcome outcome) {
+      call_ends_at = rig->now_ + rig->write_time_;
+      call = [=] { done(outcome); };
+    };
+  }
   call = [=, this] {
     if (!reaches_store || !txn.IsWithinLimits()) return done(TxnOutcome::kUnknown);
     auto& stored = rig->stored_;
@@ -118,7 +129,7 @@ void Rig::Step() {
   }
   for (const auto& process : processes_) {
     if (!process->running) continue;
-    if (process->call) std::exchange(process->call, nullptr)();
+    if (process->call && now_ >= process->call_ends_at) std::exchange(process->call, nullptr)();
     process->coordinator->EndTurn();
   }
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""etcd comes back empty while no coordinator runs, or is put back from a snapshot. Then one server crashes, and its tablets stay out.
+"""While no coordinator runs, etcd is emptied or put back from a snapshot. Then one server crashes, and its tablets stay out.
 
-The way back in docs/operations.md stops every server. Cause: only a running coordinator writes its map back, and only into an empty etcd;
+The way back in docs/operations.md stops every server. Cause: only a running coordinator writes its map back;
 nothing takes the map from the servers, which all have it. With CONTROL=1 etcd keeps its data.
 """
 from rig_operations import *
