@@ -3,20 +3,19 @@
 - Row: none
 - State: partly fixed
 - Found by: an independent tester
-- Cost: a sweep of every primary that spans a move and then a whole shutdown and restart can again miss the slot that moved
+- Cost: a clean stop writes one more note into the files, which older programs pass over. After a start from their files, each node still fails one sweep
 
 After `gimbal local down` and `up` with 10 shards, redis-py's `scan_iter()` failed 10 times in a row, and so did `flushall()`. [An earlier
 fix](bug-a-sweep-missed-slots-across-a-restart.md) had caused that: a process whose first map gives it no slots fails one sweep. An heir's first map often comes before it has joined.
 A stock client stops at the first error, so each attempt used up the warning of one node.
 
-If the first map shows a shutdown and does not list the process yet, the first map that lists it now decides. An heir has its slots back in that one, and
-does not warn. `test_a_clean_restart_of_the_cluster_fails_no_sweep` fails without the fix.
+The first remedy let an heir that joined with any slots keep quiet. That brought a wrong answer back: a sweep that spanned a move and then the restart missed the slot that had moved.
+
+Now a shard that stops writes down the slots that a sweep may still look for at its address: those that it owns, and those that it has lately lost. Its heir counts each of
+them as lost for as long as it does not own it. It also assumes that its ancestor was swept. So an ordinary restart fails no sweep, and one that follows a move does.
+`test_a_clean_restart_of_the_cluster_fails_no_sweep` shows the first, and `test_a_sweep_that_spans_a_move_and_then_a_restart_of_the_cluster_fails` the second.
 
 We first looked in the first map for what the earlier process at this address owned. That failed, since a process that is not listed finds no address of its own there.
 
-**What remains.**
-
-- A rolling restart really moves every node's slots, and `gimbal recover` may. For ten minutes after either, each node fails one sweep, so a stock client
-  may need as many attempts as there are shards. This is by reading. The proxy, Gimbal's client and `gimbal flush` are not affected.
-- An heir does not know which slots its ancestor had lost just before the shutdown; that would take a new item in its files. A sweep that began before such a move and goes on
-  after the restart misses the slot with no error. `test_a_sweep_that_spans_a_move_and_then_a_restart_of_the_cluster_fails` is expected to fail.
+**What remains.** A rolling restart really moves every node's slots, and `gimbal recover` may. For ten minutes after either, each node fails one sweep, so a stock client
+may need as many attempts as there are shards. This is by reading. The proxy, Gimbal's client and `gimbal flush` are not affected.

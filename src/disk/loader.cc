@@ -131,6 +131,7 @@ Loaded Loader::Run() {
   loaded_.end.position = std::max(loaded_.end.position, past_all) + unread_bytes_;
   loaded_.end.written_at = replay_.SavedAt();
   loaded_.heir_of = replay_.HeirOf();
+  if (!loaded_.heir_of.empty()) loaded_.expected_slots = replay_.ExpectedSlots();
   loaded_.copies = replay_.TakeCopies();
   return std::move(loaded_);
 }

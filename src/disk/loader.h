@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,8 @@ struct Loaded {
   bool ends_soundly = false;
   // The incarnations whose exact last state this is.
   std::vector<ServerId> heir_of;
+  // For an heir: SweepGuard::ExpectedSlots() as of that state.
+  std::optional<std::vector<SlotRange>> expected_slots;
   // One for each damaged or foreign file.
   std::vector<std::string> complaints;
   // The most that the store's slots needed during the load.

@@ -108,9 +108,13 @@ struct PendingEntry {
 //
 // If `copies` is kTail, nothing was closed: the item has all the entries that were pending in one
 // copy at that moment. A program that does not know this finds the count wrong too, and goes on.
+//
+// The same holds for a note, whose content is in `lacking_tails`. That of kExpectedSlots comes just
+// before the closing items, and has SweepGuard::ExpectedSlots(), each as a first slot and a size.
 struct Closed {
   static constexpr uint64_t kPart = ~uint64_t{0};
   static constexpr uint64_t kTail = kPart - 1;
+  static constexpr uint64_t kExpectedSlots = kPart - 2;
   static constexpr uint64_t kHasParts = uint64_t{1} << 62;
 
   // The incarnation that it belonged to, then those that this one was the heir of.

@@ -87,7 +87,10 @@ bool Replay::ReplayAhead() {
   return std::ranges::all_of(ahead_, [this](const auto& next) {
     item_position_ = next.first;
     closed_.reset();
-    if (!std::holds_alternative<item::Closed>(next.second)) closing_parts_.clear();
+    if (!std::holds_alternative<item::Closed>(next.second)) {
+      closing_parts_.clear();
+      expected_.reset();
+    }
     return std::visit([this](const auto& body) { return this->On(body); }, next.second);
   });
 }
@@ -100,6 +103,7 @@ void Replay::Gap() {
   redundant_sweep_.reset();
   closed_.reset();
   closing_parts_.clear();
+  expected_.reset();
 }
 
 Copy* Replay::Following(const CopyName& name) const {
@@ -240,10 +244,19 @@ bool Replay::On(item::Closed closed) {
     RestoreTail(closed.pending);
     return true;
   }
+  if (closed.copies == item::Closed::kExpectedSlots) {
+    expected_.emplace();
+    for (const auto [first, size] : closed.lacking_tails) {
+      if (size > kSlotCount - first) return false;
+      expected_->push_back({first, static_cast<Slot>(first + size - 1)});
+    }
+    return true;
+  }
   if (closed.copies == item::Closed::kPart) {
     std::ranges::move(closed.pending, std::back_inserter(closing_parts_));
     return true;
   }
+  closed_expecting_ = std::exchange(expected_, std::nullopt).value_or(std::vector{kAllSlots});
   std::vector<item::PendingEntry> parts = std::exchange(closing_parts_, {});
   if (closed.copies >= item::Closed::kHasParts) {
     closed.copies -= item::Closed::kHasParts;

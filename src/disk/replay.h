@@ -35,6 +35,8 @@ class Replay {
 
   // Empty unless the last item closed the stream, and no copy is missing or behind.
   std::vector<ServerId> HeirOf() const { return closed_.value_or(item::Closed{}).incarnations; }
+  // From the note before that item. Without one, which older programs do not write, it is them all.
+  std::vector<SlotRange> ExpectedSlots() const { return closed_expecting_; }
   // Of the block whose items come next.
   void SetTime(WallMs written_at) { run_ended_at_.back() = written_at; }
   // Every slot has a copy that the stream followed until then. Those that a gap has left behind are
@@ -85,6 +87,9 @@ class Replay {
   std::vector<WallMs> run_ended_at_{0};
   std::optional<item::Closed> closed_;
   std::vector<item::PendingEntry> closing_parts_;
+  // Of the latest note, if no closing item has followed it yet; and of the latest closing item.
+  std::optional<std::vector<SlotRange>> expected_;
+  std::vector<SlotRange> closed_expecting_;
 };
 
 }  // namespace gimbal

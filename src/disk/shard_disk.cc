@@ -117,6 +117,7 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
              PutInTable(context, loaded, tablets.slots()), loaded.peak_bytes),
       load_status_(StatusOf(loaded)),
       awaits_map_(!loaded.copies.empty() || !load_status_.ok()),
+      expected_slots_(std::move(loaded.expected_slots)),
       next_beat_(context.clock.Now()),
       flushed_at_(next_beat_),
       next_look_for_stalls_(next_beat_) {
@@ -181,7 +182,11 @@ void ShardDisk::Work() {
   for (int slices = 1; slices < kUrgentSlicesMax && saver_.HasUrgentWork(); ++slices) saver_.Work();
 }
 
-void ShardDisk::Close() {
+void ShardDisk::Close(const std::vector<SlotRange>& expected) {
+  note_to_heir_ = {.copies = item::Closed::kExpectedSlots};
+  for (const SlotRange slots : expected) {
+    note_to_heir_.lacking_tails.push_back({slots.first, slots.Size()});
+  }
   closing_ = true;
   closing_from_ = stream_.position();
   failures_while_closing_ = 0;
@@ -221,7 +226,7 @@ void ShardDisk::WriteClosed() {
       for (const Entry& entry : copy->pending) closed.pending.push_back({copy->id, entry});
     }
   }
-  stream_.AddClosed(std::move(closed));
+  stream_.AddClosed(std::move(closed), {note_to_heir_});
   closed_at_ = stream_.position();
 }
 

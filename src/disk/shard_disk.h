@@ -30,6 +30,8 @@ class ShardDisk {
   // An error if the server must not start: RESOURCE_EXHAUSTED if the folder holds more than it has
   // memory for. Then nothing has been loaded, and the shard awaits a map for ever.
   const absl::Status& load_status() const { return load_status_; }
+  // Empty unless the shard is an heir.
+  const std::optional<std::vector<SlotRange>>& expected_slots() const { return expected_slots_; }
 
   void Advance(Instant now);
   Instant NextDeadline() const { return next_beat_; }
@@ -38,7 +40,8 @@ class ShardDisk {
   void Work();
 
   // The shard has been sealed for good: saves what is missing, and marks the stream as exact.
-  void Close();
+  // Its heir finds `expected` in expected_slots().
+  void Close(const std::vector<SlotRange>& expected = {kAllSlots});
   bool IsClosed() const { return closed_at_ && stream_.done() >= *closed_at_; }
   // It is neither failing nor far behind, so Close() can be expected to save everything.
   bool IsWorking() const { return stream_.Trouble(context_.clock.Now()).empty(); }
@@ -68,6 +71,8 @@ class ShardDisk {
   const absl::Status load_status_;
   bool awaits_map_;
   size_t copies_listed_ = 0;
+  const std::optional<std::vector<SlotRange>> expected_slots_;
+  item::Closed note_to_heir_;
 
   Instant next_beat_;
   Instant flushed_at_;

@@ -67,7 +67,7 @@ void StreamWriter::AddTogether(const Item& first, const Item& second) {
   Add(second);
 }
 
-void StreamWriter::AddClosed(item::Closed closed) {
+void StreamWriter::AddClosed(item::Closed closed, std::vector<item::Closed> notes) {
   // Nothing is left out however long the backlog gets, since the entries are in memory anyway.
   const uint64_t run = run_;
   const auto add = [&](item::Closed&& next) {
@@ -75,6 +75,10 @@ void StreamWriter::AddClosed(item::Closed closed) {
     Add(std::move(next));
   };
   Flush();
+  for (item::Closed& note : notes) {
+    add(std::move(note));
+    Flush();
+  }
   if (EncodedBytes(closed) > limits_.closing_bytes) {
     for (item::PendingEntry& pending : std::exchange(closed.pending, {})) {
       add({.copies = item::Closed::kPart, .pending = {std::move(pending)}});

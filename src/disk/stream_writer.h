@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <string>
+#include <vector>
 
 #include "base/prefetch.h"
 #include "disk/block_queue.h"
@@ -47,8 +48,8 @@ class StreamWriter {
   }
   // Like Add(), but a loss of power leaves both or neither.
   void AddTogether(const Item& first, const Item& second);
-  // Like Add(), for an item of any size.
-  void AddClosed(item::Closed closed);
+  // Like Add(), for an item of any size. Each of the notes goes before it, in a block of its own.
+  void AddClosed(item::Closed closed, std::vector<item::Closed> notes = {});
   // Lets the scribe remove what is before that, once all that was added so far is safe.
   void SetNeededFrom(StreamPosition position) { needed_from_ = position; }
   void Flush();

@@ -59,6 +59,9 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
                 Lookahead(tablets_.slots())},
       pool_(services_, *group_, options.index) {
   AddBackgroundTasks();
+  if (disk_ != nullptr && disk_->expected_slots()) {
+    commands_.sweep_guard().Inherit(*disk_->expected_slots());
+  }
   group_->SetExecutor(options.index, &executor_);
 }
 
@@ -206,7 +209,7 @@ void Shard::Stop() {
   const auto lock = Lock();
   if (std::exchange(stopped_, true)) return;
   tablets_.SealAll();
-  if (disk_ != nullptr) disk_->Close();
+  if (disk_ != nullptr) disk_->Close(commands_.sweep_guard().ExpectedSlots());
 }
 
 bool Shard::RunQueuedRequests() {

@@ -139,7 +139,6 @@ def test_a_clean_restart_of_the_cluster_fails_no_sweep(cluster):
         assert cluster.connect(server.name).call("FLUSHALL") == "OK"
 
 
-@pytest.mark.xfail(strict=True, reason="a node's files do not say which slots it had lost before it stopped")
 def test_a_sweep_that_spans_a_move_and_then_a_restart_of_the_cluster_fails(cluster):
     _, giver = move_a_slot_between_two_turns(cluster, ["SCAN", 0])
     shut_down_and_start(cluster)

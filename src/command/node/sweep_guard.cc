@@ -1,6 +1,7 @@
 #include "command/node/sweep_guard.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/marks.h"
@@ -10,16 +11,8 @@ namespace {
 
 // Stands for whatever an earlier process at this address owned.
 constexpr TabletRef kPredecessors{kAllSlots, Epoch{}};
-// The same, from a start after `gimbal shutdown` until the map lists this process. If it is an
-// heir, that map gives it the slots that the earlier one stopped with.
-constexpr TabletRef kStoppedPredecessors{{0, 0}, Epoch{}};
-
-bool IsReturningFromAShutdown(NodeId self, const ClusterMap& map) {
-  return map.FindServer(self.server) == nullptr &&
-         std::ranges::any_of(map.servers(), [](const auto& entry) {
-           return entry.second.state == ServerState::kStopping;
-         });
-}
+// Marks slots that an ancestor's files name. No real loss has it, since it is the first epoch.
+constexpr Epoch kInherited{1};
 
 }  // namespace
 
@@ -48,16 +41,36 @@ void SweepGuard::OnMapChanged(NodeId self, const ClusterMap& map, std::span<cons
   } else if (!owner_since_) {
     owner_since_ = is_first ? Instant::min() : now;
   }
-  if (map.FindServer(self.server) != nullptr) {
-    auto earlier = losses_.extract(kStoppedPredecessors);
-    if (earlier && !owner_since_) losses_[kPredecessors] = earlier.mapped();
-  }
   if (!is_first) return;
   // So that a cursor from an earlier process is unlikely to be taken.
   tag_ = static_cast<uint64_t>(self.server) % kTagMax;
-  if (owner_since_) return;
-  const bool may_inherit = IsReturningFromAShutdown(self, map);
-  losses_[may_inherit ? kStoppedPredecessors : kPredecessors] = {now, ++losses_seen_};
+  if (!inherited_) {
+    if (!owner_since_) losses_[kPredecessors] = {now, ++losses_seen_};
+    return;
+  }
+  // They count as lost for as long as this process does not have them.
+  for (const SlotRange slots : *inherited_) {
+    losses_[{slots, kInherited}] = {now, ++losses_seen_};
+  }
+  // A sweep may have passed the ancestor.
+  swept_at_.fill(now);
+}
+
+std::vector<SlotRange> SweepGuard::ExpectedSlots() const {
+  if (parts_.empty()) return inherited_.value_or(std::vector{kAllSlots});
+  std::vector<bool> expected(kSlotCount);
+  for (const auto& [tablet, loss] : losses_) {
+    if (std::ranges::all_of(loss.harmless, std::identity())) continue;
+    std::fill_n(expected.begin() + tablet.slots.first, tablet.slots.Size(), true);
+  }
+  std::vector<SlotRange> ranges;
+  for (const Slot slot : kAllSlots.Each()) {
+    const bool is_shown = parts_[slot] >= (shown_as_stand_in_ ? Part::kStandIn : Part::kOwner);
+    if (!expected[slot] && !is_shown) continue;
+    if (ranges.empty() || ranges.back().last + 1 != slot) ranges.push_back({slot, slot});
+    ranges.back().last = slot;
+  }
+  return ranges;
 }
 
 void SweepGuard::Update(const Tablet& tablet, Part part, Instant now) {
@@ -101,7 +114,7 @@ Unswept SweepGuard::Advance(Instant now) {
 
 bool SweepGuard::IsMadeGood(const TabletRef& loss) {
   // The slots that it has been given since need not be those.
-  if (loss == kPredecessors || loss == kStoppedPredecessors) return false;
+  if (loss == kPredecessors) return false;
   return std::ranges::min(PartsOf(loss.slots)) != Part::kNone;
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/time.h"
@@ -35,6 +36,11 @@ class SweepGuard {
   // For each kind of sweep, the latest loss that cannot spoil a connection's next one.
   using Known = std::array<uint64_t, 2>;
   Known KnownToANewConnection() const { return {losses_seen_, losses_seen_}; }
+
+  // The slots that a sweep may still look for here: those that the node has, or has lately lost.
+  std::vector<SlotRange> ExpectedSlots() const;
+  // What those were when this process's ancestor stopped. It comes before the first map.
+  void Inherit(std::vector<SlotRange> expected) { inherited_ = std::move(expected); }
 
   void OnMapChanged(NodeId self, const ClusterMap& map, std::span<const Tablet> changed,
                     Instant now);
@@ -82,6 +88,8 @@ class SweepGuard {
   // Instant::max() stands for this turn.
   std::array<Instant, 2> swept_at_{Instant::min(), Instant::min()};
 
+  // It matters only until the first map.
+  std::optional<std::vector<SlotRange>> inherited_;
   std::map<TabletRef, Loss> losses_;
   uint64_t losses_seen_ = 0;
   Instant next_forgetting_at_ = Instant::min();

@@ -48,14 +48,32 @@ TEST_F(SweepGuardTest, AProcessThatStartsWithoutSlotsMayHaveReplacedAPrimary) {
 }
 
 TEST_F(SweepGuardTest, AnHeirOfAShutdownThatJoinsWithItsSlotsHasLostNone) {
+  guard_.Inherit({kAllSlots});
   Give(kOther, ServerState::kStopping);
   Give(kSelf);
   EXPECT_FALSE(WarnsANewConnection());
 }
 
 TEST_F(SweepGuardTest, AProcessThatHasYetToJoinAfterAShutdownWarns) {
+  guard_.Inherit({{5, 5}});
   Give(kOther, ServerState::kStopping);
   EXPECT_TRUE(WarnsANewConnection());
+}
+
+TEST_F(SweepGuardTest, AnHeirMayHaveBeenSweptInItsAncestorsTime) {
+  guard_.Inherit({kAllSlots});
+  Give(kSelf);
+  EXPECT_FALSE(guard_.Advance(now_).by_scans);
+}
+
+TEST_F(SweepGuardTest, SlotsAreExpectedUntilTheirLossIsOld) {
+  guard_.Inherit({{5, 5}});
+  EXPECT_EQ(guard_.ExpectedSlots(), (std::vector{SlotRange{5, 5}}));
+  Give(kSelf);
+  Give(kOther);
+  EXPECT_EQ(guard_.ExpectedSlots(), std::vector{kAllSlots});
+  guard_.Advance(now_ + 11min);
+  EXPECT_TRUE(guard_.ExpectedSlots().empty());
 }
 
 TEST_F(SweepGuardTest, AProcessThatJoinsWithoutSlotsAfterAShutdownWarnsThoughItGetsSome) {
