@@ -3,7 +3,7 @@
 - Row: W18
 - State: partly fixed
 - Found by: the outside review of 3e19b13
-- Cost: for ten minutes after some moves and faults, each node that lost slots fails one sweep, and one on each older connection; `Seal` has two more flags
+- Cost: for ten minutes after some moves and faults, each node that lost slots fails one sweep, and one on each older connection; `Seal` has two more flags. While the cluster is scanned those ten minutes do not end, and the coordinator answers each report with a new message
 
 Every primary said `OK` to `FLUSHALL`, and a slot that had moved meanwhile kept its keys. A scan missed such a slot in the same way. A stock
 client asks one primary after another. If a slot goes from B to A after A's turn and before B's, both answer truthfully for what they own.
@@ -18,15 +18,22 @@ assumes that an earlier one at its address had some.
 
 The story `a-slot-moves-to-a-node-that-was-swept` and `test_a_sweep_of_every_primary_fails_if_a_slot_has_slipped_past_it` fail without the fix.
 
-**What remains.** No request says which sweep it belongs to. After the move, B sees the same bytes on a new connection from a client that is
-finishing a spoilt sweep as from one that is beginning a sound one. It can fail them all, and then no sweep ever succeeds, or it can stop at some point. So a miss goes
-unnoticed in these cases:
+**Long scans.** A scan of a large cluster takes more than ten minutes, and that is also when the balancer stops waiting for it. The coordinator knows that some shard is being scanned.
+Once that has lasted 30 s, with no pause of 10 s, it tells every shard so with `ScansGoOn`. For scans, a shard then counts its ten minutes back from the start of that stretch, until it has heard
+no such news for ten minutes. `ANodeThatWasScannedSaysSoUntilAllScansHaveEnded`, `ALossCountsForScansUntilAllHaveEnded` and `EveryServerHearsOfALongScan` test the parts.
+A story of that length is more than the simulator allows. By hand, on real processes, a scan that reached the giver 615 s after the move got the error, and got none before the change.
+[A restart of the cluster](bug-sweeps-failed-once-for-each-shard-after-a-restart.md) hides no loss either.
+
+**Why the rest cannot be mended.** No request says which sweep it belongs to. Take two histories. In the first, a client asks A, the slot moves, and at some later time the client connects to B and asks it.
+In the second, the client that asked A has given up, and the one that connects to B is another, which will ask A next. Every server gets the same bytes at the same times in both, so B must give the same answer.
+If that is a success without the slot, the first sweep is wrong. If it includes the slot, the second sweep counts it twice, and a flush of B alone deletes A's keys. If it is an error, the second sweep fails.
+This holds however many errors B has given, and however long ago the move was. So B either fails every sweep for ever or can miss one. It misses one in these cases:
 
 - Another sweep has had the error, and this one opens its connection to B only after the move. `test_the_second_of_two_scans_on_new_connections_fails_too` is expected to fail.
 - The client answers the error by asking B alone again, or does not load the map again although A is new to it.
-- More than ten minutes pass between A's turn and the move, or between the move and B's turn.
-- The client adds up `DBSIZE`. Each count is right for its moment, and monitors ask single nodes all the time, so it is not failed.
-  `test_the_sum_of_dbsize_misses_no_slot_that_moves_between_two_counts` is expected to fail.
+- Ten minutes pass in which the coordinator sees no steady scanning, or a round of `FLUSHALL` takes that long. `ALossCountsUntilItIsUndoneOrOld` shows the forgetting; a process test would take that long.
+- The client adds up `DBSIZE`. Each count is right for its moment. One error for each loss would not help here: monitors ask single nodes all the time, and would take it before the sum does.
+  The sum can also be too high, if B is asked first. `test_the_sum_of_dbsize_misses_no_slot_that_moves_between_two_counts` is expected to fail.
 
 Three other ways were weighed and not built. Failing every sweep at B for a fixed time covers any number of clients, but only sweeps that are shorter
 than that time, and it refuses all others meanwhile. If B passed a `FLUSHALL` on to A, a flush of B alone would delete A's keys. If B passed a scan on, later scans

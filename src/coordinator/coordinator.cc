@@ -55,6 +55,9 @@ class Coordinator::Parts {
     if (report.leaving && term->ledger().Confirmed()) {
       outbox.Send(from, MapUpdate{map().cluster(), report.map_version, report.map_version});
     }
+    // Shards allow for ten minutes by themselves, so short scans need cause no traffic.
+    const Duration scanned_for = senses.reports.ScannedFor().value_or(Duration{});
+    if (scanned_for >= 30s) outbox.Send(from, ScansGoOn{scanned_for});
     const bool news = !report.replicas.empty() || !report.silent.empty() || report.leaving ||
                       !map().IsLive(from.server) || !map().DescendsFrom(report.map_version);
     if (news) Hurry();

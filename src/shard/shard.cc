@@ -154,6 +154,11 @@ void Shard::On(NodeId from, const MapChecked& checked) {
   if (from.IsCoordinator() && map_follower_.OnChecked(checked)) waitlist_.OnChanged(kAllSlots);
 }
 
+void Shard::On(NodeId from, const ScansGoOn& news) {
+  if (!from.IsCoordinator()) return;
+  commands_.sweep_guard().OnScansGoOn(news.scanned_for, context_.clock.Now());
+}
+
 void Shard::On(NodeId from, const StopAnyway& order) {
   if (from.IsCoordinator() && order.server == options_.server.id && stopped_ && departure_) {
     departure_->OnForced();

@@ -123,6 +123,7 @@ class Shard : private TabletEvents, private NodeView {
   void On(NodeId from, const MapUpdate& update);
   void On(NodeId from, const MapWanted& wanted) { map_follower_.OnWanted(from, wanted); }
   void On(NodeId from, const MapChecked& checked);
+  void On(NodeId from, const ScansGoOn& news);
   void On(NodeId from, const StopAnyway& order);
   void On(NodeId from, const Outcome& outcome);
   void On(NodeId from, const Ping& ping);

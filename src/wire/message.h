@@ -27,7 +27,7 @@ struct Piece {
 using Message = std::variant<Append, Ack, Ping, Pong, Seal, Sealed, Install, Outcome, KeyPull,
                              KeyReply, SlotPull, SlotChunk, Report, LoadReport, MapWanted,
                              MapUpdate, Probe, Echo, Relayed, LatencyReport, MapCheck, MapChecked,
-                             Piece, SizeQuery, SizeReply, LinkReport, StopAnyway>;
+                             Piece, SizeQuery, SizeReply, LinkReport, StopAnyway, ScansGoOn>;
 
 // The longest message is the Install or Sealed of a merge. A backup may hold two of the owner's
 // windows, since it hears of commits late, and encoding less than triples the smallest entries.

@@ -1,6 +1,7 @@
 #pragma once
 
-// What shards tell the coordinators. All that comes back is MapUpdate, MapChecked and StopAnyway.
+// What shards tell the coordinators. All that comes back is MapUpdate, MapChecked, ScansGoOn and
+// StopAnyway.
 
 #include <cstdint>
 #include <map>
@@ -217,6 +218,13 @@ struct MapChecked {
   MapVersion version = 0;
   Duration age{};
   GIMBAL_FIELDS(check_sent_at, version, age)
+};
+
+// The active coordinator's answer to a report, while clients have been scanning some shard or other
+// for a long time. That may be one sweep of every primary.
+struct ScansGoOn {
+  Duration scanned_for{};
+  GIMBAL_FIELDS(scanned_for)
 };
 
 // From the active coordinator, after `gimbal shutdown --force`: the server may exit even if its

@@ -11,6 +11,8 @@ namespace {
 
 // Stands for whatever an earlier process at this address owned.
 constexpr TabletRef kPredecessors{kAllSlots, Epoch{}};
+// Stands for the losses that only a scan of over kSweepTimeMax can have missed.
+constexpr TabletRef kOldLosses{kAllSlots, Epoch{UINT32_MAX}};
 // Marks slots that an ancestor's files name. No real loss has it, since it is the first epoch.
 constexpr Epoch kInherited{1};
 
@@ -100,16 +102,42 @@ void SweepGuard::OnSeal(const Seal& seal, Instant now) {
   loss.harmless[static_cast<size_t>(Sweep::kFlush)] |= seal.unswept.by_flushes;
 }
 
+void SweepGuard::OnScansGoOn(Duration scanned_for, Instant now) {
+  if (scans_seen_at_ < now - kSweepTimeMax) scans_began_at_ = now;
+  scans_began_at_ = std::min(scans_began_at_, now - std::clamp<Duration>(scanned_for, 0s, 24h));
+  scans_seen_at_ = now;
+}
+
+// Scans may go on for good, so the losses that are kept for their sake become one.
+void SweepGuard::Forget(Instant long_ago, Instant before_all_scans) {
+  constexpr auto kScan = static_cast<size_t>(Sweep::kScan);
+  Loss old{.at = Instant::min(), .harmless = {true, true}, .reported = {true, true}};
+  for (const auto& [tablet, loss] : losses_) {
+    if (loss.at >= long_ago || loss.at < before_all_scans) continue;
+    if (loss.number == 0 || loss.harmless[kScan] || IsMadeGood(tablet)) continue;
+    old.at = std::max(old.at, loss.at);
+    old.number = std::max(old.number, loss.number);
+    old.harmless[kScan] = false;
+    old.reported[kScan] &= loss.reported[kScan];
+  }
+  std::erase_if(losses_, [&](const auto& entry) { return entry.second.at < long_ago; });
+  if (old.number != 0) losses_[kOldLosses] = old;
+}
+
 Unswept SweepGuard::Advance(Instant now) {
   const Instant long_ago = now - kSweepTimeMax;
+  const Instant before_all_scans =
+      scans_seen_at_ < long_ago ? long_ago : scans_began_at_ - kSweepTimeMax;
   if (now >= next_forgetting_at_) {
     next_forgetting_at_ = now + 1s;
-    std::erase_if(losses_, [&](const auto& entry) { return entry.second.at < long_ago; });
+    Forget(long_ago, before_all_scans);
   }
   for (Instant& at : swept_at_) at = std::min(at, now);
-  if (!owner_since_ || *owner_since_ > long_ago) return {};
-  return {.by_scans = swept_at_[static_cast<size_t>(Sweep::kScan)] < long_ago,
-          .by_flushes = swept_at_[static_cast<size_t>(Sweep::kFlush)] < long_ago};
+  const auto is_unswept = [&](Sweep sweep, Instant since) {
+    return owner_since_ && *owner_since_ <= since && swept_at_[static_cast<size_t>(sweep)] < since;
+  };
+  return {.by_scans = is_unswept(Sweep::kScan, before_all_scans),
+          .by_flushes = is_unswept(Sweep::kFlush, long_ago)};
 }
 
 bool SweepGuard::IsMadeGood(const TabletRef& loss) {

@@ -27,7 +27,8 @@ bool AnswersFor(NodeId node, const Tablet& tablet, const ClusterMap& map);
 // may have spoilt. See journal/bug-sweeps-missed-slots-that-moved.md.
 class SweepGuard {
  public:
-  // A sweep of the whole cluster is taken to last no longer. A scan of one node may.
+  // A sweep of the whole cluster is taken to last no longer, unless the coordinator says that scans
+  // are going on. A scan of one node may last for any time.
   static constexpr Duration kSweepTimeMax = 10min;
   // A cursor carries a tag from 1 to this. More would take it past 2^53, and some clients keep it
   // in a double.
@@ -47,6 +48,7 @@ class SweepGuard {
   void OnSeal(const Seal& seal, Instant now);
   void OnMapShown() { shown_as_stand_in_ |= stands_in_; }
   void OnSwept(Sweep sweep) { swept_at_[static_cast<size_t>(sweep)] = Instant::max(); }
+  void OnScansGoOn(Duration scanned_for, Instant now);
   // Returns what this node's seals should say now.
   Unswept Advance(Instant now);
 
@@ -77,6 +79,7 @@ class SweepGuard {
   }
   void Update(const Tablet& tablet, Part part, Instant now);
   bool IsMadeGood(const TabletRef& loss);
+  void Forget(Instant long_ago, Instant before_all_scans);
 
   // By slot. Empty until there are tablets.
   std::vector<Part> parts_;
@@ -87,6 +90,9 @@ class SweepGuard {
   std::optional<Instant> owner_since_;
   // Instant::max() stands for this turn.
   std::array<Instant, 2> swept_at_{Instant::min(), Instant::min()};
+  // The latest stretch in which the cluster was scanned with no pause as long as kSweepTimeMax.
+  Instant scans_began_at_ = Instant::min();
+  Instant scans_seen_at_ = Instant::min();
 
   // It matters only until the first map.
   std::optional<std::vector<SlotRange>> inherited_;

@@ -116,5 +116,37 @@ TEST_F(SweepGuardTest, AStandInWarnsOnlyIfAClientMayHaveSeenIt) {
   }
 }
 
+TEST_F(SweepGuardTest, ANodeThatWasScannedSaysSoUntilAllScansHaveEnded) {
+  Give(kSelf);
+  guard_.OnSwept(Sweep::kScan);
+  guard_.Advance(now_);
+  guard_.OnScansGoOn(30s, now_ + 30s);
+  // As from a new coordinator, or after a pause.
+  guard_.OnScansGoOn(30s, now_ + 9min);
+  EXPECT_FALSE(guard_.Advance(now_ + 18min).by_scans);
+  EXPECT_TRUE(guard_.Advance(now_ + 18min).by_flushes);
+  EXPECT_TRUE(guard_.Advance(now_ + 20min).by_scans);
+}
+
+TEST_F(SweepGuardTest, ALossCountsForScansUntilAllHaveEnded) {
+  Give(kSelf);
+  Give(kOther);
+  const SweepGuard::Known older_connection{};
+  const auto warns = [&](Sweep sweep, SweepGuard::Known known) {
+    return guard_.TakeWarning(sweep, known);
+  };
+  for (Duration time = 1min; time < 1h; time += 1min) {
+    guard_.OnScansGoOn(time, now_ + time);
+    guard_.Advance(now_ + time);
+  }
+  EXPECT_FALSE(warns(Sweep::kFlush, older_connection));
+  EXPECT_TRUE(warns(Sweep::kScan, guard_.KnownToANewConnection()));
+  guard_.Advance(now_ + 61min);
+  EXPECT_FALSE(warns(Sweep::kScan, guard_.KnownToANewConnection()));
+  EXPECT_TRUE(warns(Sweep::kScan, older_connection));
+  guard_.Advance(now_ + 71min);
+  EXPECT_FALSE(warns(Sweep::kScan, older_connection));
+}
+
 }  // namespace
 }  // namespace gimbal

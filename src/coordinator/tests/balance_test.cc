@@ -155,6 +155,13 @@ TEST_F(Balance, AStepThatWaitsForAScanDoesNotKeepItsSlotsFromBeingRelieved) {
   EXPECT_LT(PeakRequests(), 2);
 }
 
+TEST_F(Balance, EveryServerHearsOfALongScan) {
+  Form(4);
+  server("s2").scanned = true;
+  Run(40s);
+  EXPECT_GT(server("s1").told_of_scans_for, 35s);
+}
+
 TEST_F(Balance, ADrainDoesNotWaitForAScan) {
   Form(4);
   server("s2").scanned = true;

@@ -36,6 +36,7 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     bool worn = false;
     bool leaving = false;
     bool scanned = false;
+    Duration told_of_scans_for{};
     // Its pings take a hundred times as long as the others'. It takes `pings_` to show that.
     bool limps = false;
     // Of each shard, apart from the reads of `clients_`.

@@ -136,6 +136,10 @@ void Rig::Step() {
 
 void Rig::Send(NodeId to, const Message& message) {
   Server& server = servers_.at(to.server);
+  if (const auto* news = std::get_if<ScansGoOn>(&message)) {
+    server.told_of_scans_for = news->scanned_for;
+    return;
+  }
   const auto& update = std::get<MapUpdate>(message);
   if (!server.running || update.to <= server.map.version()) return;
   for (const Tablet& tablet : update.tablets) {
