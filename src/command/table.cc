@@ -322,7 +322,7 @@ constexpr Command kCluster[] = {
 constexpr Command kServer[] = {
     Node("info [section...]", -1, h::Info, "Describes this node.",
          "Has fewer fields. Memory is the whole server's, and avg_ttl is always 0. In a move or a "
-         "repair, db0 counts only the keys that have arrived."),
+         "repair, db0 can be a second behind."),
     Node("role", 1, h::ShowRole, "Says whether this address is a primary's or a replica's.",
          "Lists no replicas and no offsets. A replica names its own shard as its primary."),
     Node("dbsize", 1, h::DbSize, "Counts the keys in the slots that this node owns.",

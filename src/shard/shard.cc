@@ -310,11 +310,20 @@ NodeFacts Shard::Facts() const {
                   .uptime = context_.clock.Now() - started_at_};
   for (const Replica& replica : tablets_.replicas().All()) {
     if (!replica.IsOwner()) continue;
+    size_t keys = 0;
+    size_t expiring_keys = 0;
     for (const Slot slot : replica.ref().slots.Each()) {
       const SlotStore& records = *tablets_.slots()[slot].copy->records;
-      facts.keys += records.RecordCount();
-      facts.expiring_keys += records.ExpiringRecordCount();
+      keys += records.RecordCount();
+      expiring_keys += records.ExpiringRecordCount();
     }
+    // Until all the keys have arrived, it goes by the latest count of a complete copy.
+    if (const Fill& fill = *tablets_.fills().Find(replica.ref()); fill.slots_incomplete > 0) {
+      keys = std::max<size_t>(keys, fill.keys_whole);
+      expiring_keys = std::min(keys, std::max<size_t>(expiring_keys, fill.expiring_keys_whole));
+    }
+    facts.keys += keys;
+    facts.expiring_keys += expiring_keys;
   }
   return facts;
 }

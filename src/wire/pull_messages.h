@@ -133,7 +133,11 @@ struct SizeQuery {
 struct SizeReply {
   TabletRef tablet;
   uint64_t bytes = 0;
-  GIMBAL_FIELDS(tablet, bytes)
+  // For the filler's INFO. Both are 0 from a server of format 3.
+  uint64_t keys = 0;
+  uint64_t expiring_keys = 0;
+  GIMBAL_FIELDS(tablet, bytes, keys, expiring_keys)
+  static constexpr size_t kFieldsAdded = 2;
 };
 
 // Not a message: a chunk whose records are still in the donor's store, with a list for each part.

@@ -43,6 +43,19 @@ def test_info_counts_the_keys_that_expire(cluster):
     assert "keys=3,expires=1," in owner.call("INFO", "keyspace")
 
 
+def test_info_counts_the_keys_that_have_not_arrived(cluster):
+    keys = [key_in(10, i) for i in range(2000)]
+    cluster.client().pipeline([("SET", key, "v" * 1000, "EX", 9999) for key in keys])
+    target = cluster.outsiders(cluster.tablet(10))[0]
+    # At this rate it would take half an hour.
+    cluster.admin("move", "10", "--to", target, "--max-rate", "1K", "--no-wait", "--ownership-first")
+    connection = cluster.connect(target)
+    wait_until(lambda: "keys=2000,expires=2000," in connection.call("INFO", "keyspace"), "the whole count")
+    assert cluster.client().pipeline([("DEL", key) for key in keys[:10]]) == [1] * 10
+    wait_until(lambda: "keys=1990,expires=1990," in connection.call("INFO", "keyspace"), "the count to follow")
+    assert target in cluster.tablet(10)["filling"]
+
+
 def test_dbsize_is_right_or_refused_in_slots_that_are_filling(new_cluster):
     cluster = new_cluster()
     records, proxy = load(cluster.client(), (10, 10), 10_000), Connection(cluster.add_proxy().port)

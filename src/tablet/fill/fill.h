@@ -65,6 +65,9 @@ struct Fill {
   bool waits_for_memory = false;
   // The size of a complete copy, once a holder has told it.
   std::optional<uint64_t> bytes_whole;
+  // Its keys, and those of them that expire, as told with that.
+  uint64_t keys_whole = 0;
+  uint64_t expiring_keys_whole = 0;
   // When it last did, or else `began_at`.
   Instant size_heard_at;
   Instant began_at;

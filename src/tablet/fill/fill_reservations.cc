@@ -31,14 +31,16 @@ bool HasPlentyOfRoom(const MemoryPool& pool) {
 }  // namespace
 
 void FillReservations::OnQuery(NodeId from, const SizeQuery& query) {
-  uint64_t bytes = 0;
+  SizeReply reply{query.tablet};
   for (const Slot slot : query.tablet.slots.Each()) {
     const Copy* copy = slots_[slot].copy.get();
     while (copy != nullptr && !copy->IsComplete()) copy = copy->older.get();
     if (copy == nullptr) return;
-    bytes += copy->records->NeededBytes();
+    reply.bytes += copy->records->NeededBytes();
+    reply.keys += copy->records->RecordCount();
+    reply.expiring_keys += copy->records->ExpiringRecordCount();
   }
-  context_.outbox.Send(from, SizeReply{query.tablet, bytes});
+  context_.outbox.Send(from, reply);
 }
 
 void FillReservations::OnReply(const SizeReply& reply) {
@@ -46,6 +48,8 @@ void FillReservations::OnReply(const SizeReply& reply) {
   if (fill == nullptr || fill->slots_incomplete == 0) return;
   // The bound keeps the pool's sums from overflowing.
   fill->bytes_whole = std::min<uint64_t>(reply.bytes, 16 * context_.pool.Budget());
+  fill->keys_whole = reply.keys;
+  fill->expiring_keys_whole = reply.expiring_keys;
   fill->size_heard_at = context_.clock.Now();
   const uint64_t held = std::min(*fill->bytes_whole, BytesHeld(reply.tablet.slots));
   const bool had_plenty = HasPlentyOfRoom(context_.pool);
