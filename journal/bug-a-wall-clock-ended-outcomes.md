@@ -1,9 +1,9 @@
 # One server's wrong wall clock made it forget `ONCE` outcomes
 
 - Row: W4
-- State: partly fixed
+- State: fixed
 - Found by: the outside review of 3e19b13
-- Cost: a new member of a tablet, or a server that has been restarted or paused, keeps outcomes for up to 75 s longer
+- Cost: a new member of a tablet, or a server that has been restarted or paused, keeps outcomes for up to 75 s longer. The files have a new note, which older programs pass over; its cost was not measured
 
 A backup's wall clock was two minutes ahead for 5 s. It erased every outcome, and when it later became the owner, a repeat after 6 s was
 applied again. An owner whose clock was behind stored outcomes that had expired already, with the same result.
@@ -14,11 +14,13 @@ note of 24 intervals ago. A pause counts as one interval, so a repeat that waits
 With right clocks and no move, outcomes go after 75 s as before. No format changed.
 
 The loader left out every outcome that had expired by the clock at the start, so a server that came back with a wrong clock forgot them
-too. It now also loads those that were written in the last 72 s of the stream, which the server held when it stopped. For that it reads
-the last two files twice. Each shard loads at most a 32nd of the memory in this way, because one whose stream ended long ago must not keep
-a full server from starting. Beyond that amount the loader still trusts the wall clock. It does so too for a clock that was stepped ahead
-in the last minute before the stop and is still ahead. `OnceRecordsThatHaveExpiredAreNotLoaded` now tests a stream that has
-just ended too, and was seen to fail without this.
+too. Our first remedy also loaded those that were written in the last 72 s of the stream, up to a 32nd of the memory for each shard. It still trusted the clock beyond
+that amount, and when the clock was stepped ahead just before the stop. The limit could not simply go: an idle shard's stream ended long ago, and its last outcomes must not keep
+a full server from starting.
+
+Now the shard writes what `LogAges` says into its stream, also when it is idle. The loader finds the latest such note in the last two files, and applies the rule of a running
+server: an outcome is left out only if it has expired and is old. So it loads what the shard held at the end, which fits. The first remedy remains for a stream whose last run has no
+note, as one of an older program has none. The tests `OutcomesOnDisk` cover a stop and a crash.
 
 The stories `a-backups-wall-clock-ends-no-outcome` and `an-owners-wall-clock-ends-no-outcome`, and the unit tests
 `AnOutcomeIsForgottenWhenBothClocksSaySo` and `APausedShardForgetsNoOutcome`, were seen to fail with the old rules.

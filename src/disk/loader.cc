@@ -29,9 +29,16 @@ bool IsOverLimit(const MemoryPool& pool) {
 // A member holds a ONCE record for at least this long.
 constexpr WallMs kOutcomesHeldMs = 72'000;
 
-// The time of the last sound block, which the last file may lack; or else the end of time.
-WallMs EndOfStream(Folder& folder, std::span<const std::string> files) {
-  WallMs end = std::numeric_limits<WallMs>::max();
+struct EndOfStream {
+  // The time of the last sound block, which the last file may lack; or else the end of time.
+  WallMs at = std::numeric_limits<WallMs>::max();
+  // The latest note of kOldThrough in that block's run. Older programs write none.
+  std::optional<item::Closed> note;
+  uint64_t run = 0;
+};
+
+EndOfStream ReadEndOfStream(Folder& folder, std::span<const std::string> files) {
+  EndOfStream end;
   const auto last_two = files.last(std::min<size_t>(files.size(), 2));
   folder.ReadEach(last_two, [&](const std::string& /*name*/, const auto& bytes) {
     for (std::string_view rest = bytes.value_or(""); !rest.empty();) {
@@ -39,7 +46,13 @@ WallMs EndOfStream(Folder& folder, std::span<const std::string> files) {
       std::string_view payload = frame.payload;
       BlockHead head;
       if (frame.verdict != CheckedFrame::Verdict::kSound || !Decode(payload, head)) return;
-      end = std::max<WallMs>(head.written_at, 0);
+      end.at = std::max<WallMs>(head.written_at, 0);
+      if (std::exchange(end.run, head.run) != head.run) end.note.reset();
+      Item first;
+      auto* closed = Decode(payload, first) ? std::get_if<item::Closed>(&first) : nullptr;
+      if (closed != nullptr && closed->copies == item::Closed::kOldThrough) {
+        end.note = std::move(*closed);
+      }
       rest.remove_prefix(frame.size);
     }
   });
@@ -111,9 +124,10 @@ Loaded Loader::Run() {
   const std::vector<std::string> ours = ChooseFiles(*names);
   if (!GoesOn()) return {.refusal = loaded_.refusal};
 
-  const WallMs ended_at = EndOfStream(folder_, ours);
-  replay_.SetEnd(ended_at);
-  near_the_end_from_ = ended_at - kOutcomesHeldMs;
+  const EndOfStream end = ReadEndOfStream(folder_, ours);
+  if (end.note) replay_.SetOldThrough(OldThroughIn(*end.note));
+  replay_.SetEnd(end.at);
+  near_the_end_from_ = end.at - kOutcomesHeldMs;
   folder_.ReadEach(ours, [&](const std::string& name, const auto& bytes) {
     if (!GoesOn()) return;
     if (!bytes.ok()) {
@@ -132,6 +146,7 @@ Loaded Loader::Run() {
   loaded_.end.written_at = replay_.SavedAt();
   loaded_.heir_of = replay_.HeirOf();
   if (!loaded_.heir_of.empty()) loaded_.expected_slots = replay_.ExpectedSlots();
+  loaded_.old_through = replay_.TakeOldThrough();
   loaded_.copies = replay_.TakeCopies();
   return std::move(loaded_);
 }

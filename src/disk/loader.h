@@ -26,6 +26,8 @@ struct Loaded {
   std::vector<ServerId> heir_of;
   // For an heir: SweepGuard::ExpectedSlots() as of that state.
   std::optional<std::vector<SlotRange>> expected_slots;
+  // It covers every ONCE record that was left out.
+  OldThrough old_through = OldThrough(kSlotCount);
   // One for each damaged or foreign file.
   std::vector<std::string> complaints;
   // The most that the store's slots needed during the load.

@@ -111,10 +111,13 @@ struct PendingEntry {
 //
 // The same holds for a note, whose content is in `lacking_tails`. That of kExpectedSlots comes just
 // before the closing items, and has SweepGuard::ExpectedSlots(), each as a first slot and a size.
+// That of kOldThrough begins a block, and has an OldThrough: each slot where that changes, and one
+// more than the version.
 struct Closed {
   static constexpr uint64_t kPart = ~uint64_t{0};
   static constexpr uint64_t kTail = kPart - 1;
   static constexpr uint64_t kExpectedSlots = kPart - 2;
+  static constexpr uint64_t kOldThrough = kPart - 3;
   static constexpr uint64_t kHasParts = uint64_t{1} << 62;
 
   // The incarnation that it belonged to, then those that this one was the heir of.
@@ -126,6 +129,12 @@ struct Closed {
 };
 
 }  // namespace item
+
+// By slot: the version up to which ONCE records are too old for a repeat, whatever the wall clock
+// says. See LogAges.
+using OldThrough = std::vector<Version>;
+item::Closed ToNote(const OldThrough& old_through);
+OldThrough OldThroughIn(const item::Closed& note);
 
 // The position in this list is the tag on disk.
 using Item = std::variant<item::Image, item::Swept, item::Applied, item::Advanced, item::Dropped,

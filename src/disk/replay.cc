@@ -128,28 +128,28 @@ void Replay::Finish(std::unique_ptr<Copy> copy) {
   slots_[copy->slot].push_back(std::move(copy));
 }
 
-bool Replay::LeavesOut(const Record& record) {
+bool Replay::LeavesOut(const Record& record, Slot slot, bool in_an_image) {
   if (record.key.space != KeySpace::kOnce || !record.ExpiredAt(now_)) return false;
-  if (!near_the_end_) return true;
-  expired_bytes_loaded_ += EncodedSize(record);
-  return expired_bytes_loaded_ > store_.pool().Budget() / kExpiredOutcomesShare;
+  if (knows_what_is_old_) return record.version <= old_through_[slot];
+  if (!SeemsOld(record, in_an_image)) return false;
+  old_through_[slot] = std::max(old_through_[slot], record.version);
+  return true;
 }
 
 // Even an image near the end has ONCE records that were erased before the stream ended.
-bool Replay::LeavesOutOfAnImage(const Record& record) {
-  if (record.key.space != KeySpace::kOnce || !record.ExpiredAt(std::min(now_, ended_at_))) {
-    return false;
-  }
+bool Replay::SeemsOld(const Record& record, bool in_an_image) {
+  if (in_an_image && !record.ExpiredAt(ended_at_)) return false;
   if (!near_the_end_) return true;
-  expired_image_bytes_loaded_ += EncodedSize(record);
-  return expired_image_bytes_loaded_ > store_.pool().Budget() / kExpiredOutcomesShare;
+  size_t& loaded = in_an_image ? expired_image_bytes_loaded_ : expired_bytes_loaded_;
+  loaded += EncodedSize(record);
+  return loaded > store_.pool().Budget() / kExpiredOutcomesShare;
 }
 
 bool Replay::MergeIntoSweep(std::string_view run) {
   std::string kept;
   std::string_view rest = run;
   while (const std::optional<Record> record = TakeRecord(rest)) {
-    if (!LeavesOutOfAnImage(*record)) continue;
+    if (!LeavesOut(*record, sweep_->slot, /*in_an_image=*/true)) continue;
     kept += run.substr(0, run.size() - rest.size() - EncodedSize(*record));
     run = rest;
   }
@@ -159,7 +159,7 @@ bool Replay::MergeIntoSweep(std::string_view run) {
 void Replay::Restore(std::string_view run, Copy& copy) {
   std::string_view rest = run;
   while (const std::optional<Record> record = TakeRecord(rest)) {
-    if (!LeavesOut(*record)) continue;
+    if (!LeavesOut(*record, copy.slot, /*in_an_image=*/false)) continue;
     copy.records->Restore(run.substr(0, run.size() - rest.size() - EncodedSize(*record)));
     run = rest;
   }
@@ -244,6 +244,7 @@ bool Replay::On(item::Closed closed) {
     RestoreTail(closed.pending);
     return true;
   }
+  if (closed.copies == item::Closed::kOldThrough) return true;
   if (closed.copies == item::Closed::kExpectedSlots) {
     expected_.emplace();
     for (const auto [first, size] : closed.lacking_tails) {

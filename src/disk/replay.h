@@ -20,6 +20,15 @@ class Replay {
   // ONCE records that have expired by `now` are left out, since their erasure is not logged.
   Replay(Store& store, WallMs now) : store_(store), now_(now), slots_(kSlotCount) {}
 
+  // The stream's latest note of which ones are old. No other is left out, since the shard held the
+  // others to the end. The next two matter only without this.
+  void SetOldThrough(OldThrough old_through) {
+    old_through_ = std::move(old_through);
+    knows_what_is_old_ = true;
+  }
+  // It covers every record that was left out.
+  OldThrough TakeOldThrough() { return std::move(old_through_); }
+
   // Whether the coming items are so near the end of the stream that their ONCE records were still
   // held then. Those are loaded whatever `now` is, since the wall clock may be wrong.
   void SetNearTheEnd(bool near) { near_the_end_ = near; }
@@ -60,8 +69,8 @@ class Replay {
   // The copy's finished image, if that has missed nothing.
   Copy* Following(const CopyName& name) const;
   Copy* BeingSwept(const CopyName& name) const;
-  bool LeavesOut(const Record& record);
-  bool LeavesOutOfAnImage(const Record& record);
+  bool LeavesOut(const Record& record, Slot slot, bool in_an_image);
+  bool SeemsOld(const Record& record, bool in_an_image);
   bool MergeIntoSweep(std::string_view run);
   void Restore(std::string_view run, Copy& copy);
   void Remove(const CopyName& name);
@@ -70,6 +79,8 @@ class Replay {
 
   Store& store_;
   WallMs now_;
+  OldThrough old_through_ = OldThrough(kSlotCount);
+  bool knows_what_is_old_ = false;
   bool near_the_end_ = false;
   WallMs ended_at_ = 0;
   size_t expired_bytes_loaded_ = 0;

@@ -118,6 +118,9 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
       load_status_(StatusOf(loaded)),
       awaits_map_(!loaded.copies.empty() || !load_status_.ok()),
       expected_slots_(std::move(loaded.expected_slots)),
+      old_through_(std::move(loaded.old_through)),
+      bytes_between_notes_(setup.limits.slack_bytes / 4),
+      noted_at_(stream_.position()),
       next_beat_(context.clock.Now()),
       flushed_at_(next_beat_),
       next_look_for_stalls_(next_beat_) {
@@ -141,8 +144,33 @@ void ShardDisk::DisownLoadedCopies() {
   Mark("disk.was_another_clusters");
   status_.complaints.push_back(path_ + " has files of another cluster, which are set aside");
   status_.heir_of.clear();
+  std::ranges::fill(old_through_, Version{});
   stream_.BeginNewStream();
   tablets_.slots().FreeAllLoaded();
+}
+
+void ShardDisk::NoteOld(SlotRange slots, Version through) {
+  for (Version& old : std::span(old_through_).subspan(slots.first, slots.Size())) {
+    old_through_changed_ |= old < through;
+    old = std::max(old, through);
+  }
+}
+
+// A load looks for it in the last run of the last two files, so it is repeated though unchanged.
+void ShardDisk::WriteOldThroughIfDue() {
+  constexpr size_t kShareOfTheStream = 16;
+  const size_t bytes_max =
+      noted_in_run_ != stream_.run() ? 0 : bytes_between_notes_ + kShareOfTheStream * note_bytes_;
+  if (!old_through_changed_ && stream_.position() - noted_at_ <= bytes_max) return;
+  stream_.Flush();
+  if (stream_.run() == 0) return;
+  noted_in_run_ = stream_.run();
+  const StreamPosition before = stream_.position();
+  stream_.Add(ToNote(old_through_));
+  stream_.Flush();
+  noted_at_ = stream_.position();
+  note_bytes_ = noted_at_ - before;
+  old_through_changed_ = false;
 }
 
 void ShardDisk::Advance(Instant now) {
@@ -164,6 +192,7 @@ void ShardDisk::Advance(Instant now) {
     saver_.SaveStalledEntries(tablets_.replicas());
     next_look_for_stalls_ = now + kStallInterval;
   }
+  if (IsWriting() && stream_.run() != 0) WriteOldThroughIfDue();
   if (now - flushed_at_ >= kFlushInterval || closing_) {
     stream_.Flush();
     flushed_at_ = now;
@@ -226,7 +255,7 @@ void ShardDisk::WriteClosed() {
       for (const Entry& entry : copy->pending) closed.pending.push_back({copy->id, entry});
     }
   }
-  stream_.AddClosed(std::move(closed), {note_to_heir_});
+  stream_.AddClosed(std::move(closed), {ToNote(old_through_), note_to_heir_});
   closed_at_ = stream_.position();
 }
 

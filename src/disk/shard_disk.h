@@ -33,6 +33,9 @@ class ShardDisk {
   // Empty unless the shard is an heir.
   const std::optional<std::vector<SlotRange>>& expected_slots() const { return expected_slots_; }
 
+  // The shard may now forget the slots' ONCE records up to that version, and so may a load.
+  void NoteOld(SlotRange slots, Version through);
+
   void Advance(Instant now);
   Instant NextDeadline() const { return next_beat_; }
   bool HasWork() const { return IsWriting() && saver_.HasWork(); }
@@ -59,6 +62,7 @@ class ShardDisk {
   std::string Trouble() const;
   void DisownLoadedCopies();
   bool SweepsBeforeClosing() const;
+  void WriteOldThroughIfDue();
   void WriteClosed();
 
   Context& context_;
@@ -73,6 +77,14 @@ class ShardDisk {
   size_t copies_listed_ = 0;
   const std::optional<std::vector<SlotRange>> expected_slots_;
   item::Closed note_to_heir_;
+
+  OldThrough old_through_;
+  bool old_through_changed_ = false;
+  const size_t bytes_between_notes_;
+  // Of the latest note of it, or of the load.
+  uint64_t noted_in_run_ = 0;
+  StreamPosition noted_at_;
+  size_t note_bytes_ = 0;
 
   Instant next_beat_;
   Instant flushed_at_;

@@ -38,6 +38,26 @@ class SavingShard final : Clock, Outbox, TabletEvents {
     }
   }
 
+  // Stores outcomes in slot 0 that expire in 75 s. Returns the last one's version.
+  Version WriteOutcomes(size_t count) {
+    if (tablets_.slots()[0].copy == nullptr) tablets_.slots().StartCopy(0, Version{});
+    Copy& copy = *tablets_.slots()[0].copy;
+    for (; count > 0; --count) {
+      Entry entry{0, Next(copy.through)};
+      const std::string name = std::to_string(static_cast<uint64_t>(entry.version));
+      AppendRecord({{name, KeySpace::kOnce},
+                    std::string(kValueBytes, 'v'),
+                    entry.version,
+                    ValueType::kString,
+                    wall + 75'000},
+                   entry.records);
+      copy.Apply(entry, *this);
+      copy.through = entry.version;
+      if (count % 50 == 1) Idle(4ms);
+    }
+    return copy.through;
+  }
+
   // A turn of a shard that is never idle.
   void BusyTurn(Duration time) {
     now_ += time;
@@ -61,9 +81,11 @@ class SavingShard final : Clock, Outbox, TabletEvents {
     EXPECT_TRUE(disk.IsClosed());
   }
 
+  WallMs wall = 1;
+
  private:
   Instant Now() const override { return now_; }
-  WallMs WallNow() const override { return 1; }
+  WallMs WallNow() const override { return wall; }
   void Send(NodeId, const Message&) override {}
   void OnCommitted(Slot, Version) override {}
   void OnKeyPulled(Slot, uint64_t) override {}
@@ -208,6 +230,65 @@ TEST(ShardDisk, ASweepDoesNotSaveAgainWhatIsWrittenMeanwhile) {
     const auto record = loaded.copies[0]->Find({std::to_string(key)});
     EXPECT_EQ(record.value_or(Record{}).value.size(), kValueBytes + (key < kKeys / 2 ? 1 : 0));
   }
+}
+
+class OutcomesOnDisk : public testing::TestWithParam<bool> {
+ protected:
+  static constexpr size_t kBudget = 64 * kMiB;
+  static constexpr WallMs kHour = 3'600'000;
+  // Far more than the share of the memory that a load gives to those which it is unsure of.
+  static constexpr size_t kMany = 1000;
+
+  size_t OutcomesLoadedAt(WallMs now) {
+    GetParam() ? shard_.Close() : shard_.Idle(300ms);
+    MemoryPool pool(kBudget, MemoryPool::Backing::kHeap);
+    Store store(pool);
+    const auto records = std::move(LoadFolder(folder_, {"s1"}, store, now).copies.at(0)->records);
+    return records->IndexSize() - records->RecordCount();
+  }
+
+  MemoryPool pool_{kBudget, MemoryPool::Backing::kHeap};
+  MemoryFolder folder_;
+  SavingShard shard_{pool_, folder_};
+};
+INSTANTIATE_TEST_SUITE_P(StoppedOrCrashed, OutcomesOnDisk, testing::Bool());
+
+TEST_P(OutcomesOnDisk, AllThatAreNotOldAreLoadedThoughTheClockIsAhead) {
+  shard_.disk.NoteOld({0, 0}, shard_.WriteOutcomes(10));
+  shard_.WriteOutcomes(kMany);
+  EXPECT_EQ(OutcomesLoadedAt(kHour), kMany);
+}
+
+TEST_P(OutcomesOnDisk, TheyAreLoadedThoughTheClockWasSteppedBeforeTheEnd) {
+  shard_.WriteOutcomes(10);
+  shard_.Idle(200ms);
+  shard_.wall += kHour;
+  shard_.Write(0, 1, 1);
+  EXPECT_EQ(OutcomesLoadedAt(shard_.wall), 10);
+}
+
+TEST_P(OutcomesOnDisk, AnIdleShardWritesDownThatTheyAreOld) {
+  const Version last = shard_.WriteOutcomes(kMany);
+  shard_.Idle(1s);
+  shard_.disk.NoteOld({0, 0}, last);
+  EXPECT_EQ(OutcomesLoadedAt(kHour), 0);
+}
+
+TEST_P(OutcomesOnDisk, ThoseThatAnOlderProgramForgotStayForgotten) {
+  shard_.WriteOutcomes(10);
+  shard_.Close();
+  // A later run with no note.
+  Store store(pool_);
+  BlockHead head = LoadFolder(folder_, {"s1"}, store).end;
+  head.follows = head.run++;
+  head.written_at = kHour;
+  std::string block;
+  Encode(head, block);
+  folder_.files.rbegin()->second.bytes += FrameHead(FileKind::kLog, block) + block;
+
+  const Loaded loaded = LoadFolder(folder_, {"s1"}, store, kHour);
+  EXPECT_EQ(loaded.copies.at(0)->records->IndexSize(), 0);
+  EXPECT_EQ(OldThroughIn(ToNote(loaded.old_through))[0], loaded.copies[0]->through);
 }
 
 }  // namespace

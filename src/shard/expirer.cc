@@ -19,10 +19,10 @@ constexpr size_t kPendingEntriesMax = 256;
 
 }  // namespace
 
-void Expirer::Advance(Instant now) {
+void Expirer::Advance(Instant now, LogAges::OnOld on_old) {
   if (now < next_grant_at_) return;
   next_grant_at_ = now + kGrantInterval;
-  ages_.Advance(now, tablets_.replicas());
+  ages_.Advance(now, tablets_.replicas(), on_old);
   slots_due_ = std::min(slots_due_ + kSlotsPerGrant, kSlotCount);
 }
 

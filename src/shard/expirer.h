@@ -17,7 +17,7 @@ class Expirer {
       : context_(context), tablets_(tablets), transaction_(context.clock, tablets.slots()) {}
 
   // Grants the slots to look at in the coming interval.
-  void Advance(Instant now);
+  void Advance(Instant now, LogAges::OnOld on_old);
   bool HasWork() const { return slots_due_ > 0; }
   void Work();
 

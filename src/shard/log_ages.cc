@@ -12,7 +12,7 @@ constexpr size_t kIntervalsUntilOld = 72s / kNoteInterval;
 
 }  // namespace
 
-void LogAges::Advance(Instant now, const Replicas& replicas) {
+void LogAges::Advance(Instant now, const Replicas& replicas, OnOld on_old) {
   if (now < next_note_at_) return;
   next_note_at_ = now + kNoteInterval;
   if (notes_.size() > kIntervalsUntilOld) notes_.pop_front();
@@ -22,6 +22,8 @@ void LogAges::Advance(Instant now, const Replicas& replicas) {
     note.push_back(
         {replica.ref().slots, replica.log().empty() ? replica.last() : replica.commit()});
   }
+  if (notes_.size() <= kIntervalsUntilOld) return;
+  for (const CommitPoint& point : notes_.front()) on_old(point.slots, point.commit);
 }
 
 Version LogAges::OldThrough(Slot slot) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <vector>
 
@@ -15,7 +17,9 @@ namespace gimbal {
 // only time in which the shard ran, since a repeat may wait in the socket of one that is paused.
 class LogAges {
  public:
-  void Advance(Instant now, const Replicas& replicas);
+  using OnOld = absl::FunctionRef<void(SlotRange slots, Version through)>;
+  // Tells `on_old` whenever OldThrough() may have changed.
+  void Advance(Instant now, const Replicas& replicas, OnOld on_old);
 
   // This shard has known for 72 s or more that the slot's log reaches up to here.
   Version OldThrough(Slot slot) const;

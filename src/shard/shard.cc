@@ -260,7 +260,9 @@ void Shard::Advance() {
   if (disk_ != nullptr) disk_->Advance(now);
   map_follower_.Advance(now);
   reporter_.Advance(now);
-  expirer_.Advance(now);
+  expirer_.Advance(now, [this](SlotRange slots, Version through) {
+    if (disk_ != nullptr) disk_->NoteOld(slots, through);
+  });
   if (departure_) departure_->Advance(now);
   pool_.Flush();
 }
