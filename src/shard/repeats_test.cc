@@ -39,6 +39,14 @@ TEST_F(ServingTest, AMultiplexedWriteKeepsTheDeadlineThatItFollowed) {
   EXPECT_THAT(client.output, HasSubstr(":3\r\n:10\r\n"));
 }
 
+TEST_F(ServingTest, AFlushDeletesNothingAfterItsDeadline) {
+  const int64_t now_ms = std::stoll(Ask("GIMBAL DEADLINE\r\n").substr(1));
+  const Client& client = Connect(fmt::format("GIMBAL DEADLINE {}\r\nFLUSHALL\r\n", now_ms - 1));
+  Turns(1000);
+  EXPECT_THAT(client.output, HasSubstr("-UNCERTAIN"));
+  EXPECT_EQ(Ask("EXISTS h\r\n"), ":1\r\n");
+}
+
 TEST_F(ServingTest, ALongOutcomeIsRepeatedWhenLittleMemoryIsLeft) {
   const std::string last = std::to_string(kValueBytesMax - 1);
   ASSERT_THAT(Ask(Encode({"SETRANGE", "k", last, "x"})), StartsWith(":"));

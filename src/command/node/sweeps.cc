@@ -169,7 +169,10 @@ constexpr size_t kFlushKeysPerRound = 2048;
 class FlushSlots final : public Procedure {
  public:
   explicit FlushSlots(const NodeCall& call)
-      : node_(call.node), guard_(call.sweep_guard), known_losses_(call.client.known_losses) {}
+      : node_(call.node),
+        guard_(call.sweep_guard),
+        known_losses_(call.client.known_losses),
+        deadline_(call.client.writes_deadline) {}
 
   std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) override {
     if (RefuseWithoutAMap(node_, reply)) return {};
@@ -177,6 +180,10 @@ class FlushSlots final : public Procedure {
     if (!last.error.empty()) {
       const std::string_view why = std::string_view(last.error).substr(1, last.error.size() - 3);
       reply.Error(fmt::format("UNCERTAIN only some keys may have been deleted: {}", why));
+      return {};
+    }
+    if (missed_deadline_) {
+      reply.Error("UNCERTAIN only some keys may have been deleted before the deadline passed");
       return {};
     }
     std::erase_if(active_, [](const auto& entry) { return !entry.second.next; });
@@ -201,6 +208,9 @@ class FlushSlots final : public Procedure {
   }
 
   void RunStep(Slot slot, Transaction& transaction) override {
+    // Here, because a step may have been held.
+    missed_deadline_ |= node_.MonotonicNow() > deadline_;
+    if (missed_deadline_) return;
     Progress& progress = active_.at(slot);
     progress.next = transaction.Scan(progress.from, kFlushKeysPerRound / active_.size(),
                                      [&](const Record& record) { transaction.Delete(record.key); });
@@ -225,6 +235,8 @@ class FlushSlots final : public Procedure {
   const NodeView& node_;
   SweepGuard& guard_;
   SweepGuard::Known& known_losses_;
+  const Instant deadline_;
+  bool missed_deadline_ = false;
   bool has_begun_ = false;
   std::vector<Slot> waiting_;
   std::map<Slot, Progress> active_;
