@@ -145,6 +145,21 @@ def test_a_late_key_is_a_tryagain_element_and_never_nil(new_cluster):
     wait_until(lambda: proxy.call("GET", late) == "v", "the key to be served again")
 
 
+@pytest.mark.parametrize("commands", [[("SCAN", 0)], [("DBSIZE",)], [("MULTI",), ("GET", "k"), ("EXEC",)]],
+                         ids=["scan", "dbsize", "exec"])
+def test_the_read_deadline_covers_every_kind_of_read(new_cluster, commands):
+    cluster = new_cluster(servers=3, disks=False)
+    proxy = cluster.connect(cluster.add_proxy("--read-deadline-ms", 100, "--timeout-ms", 50_000).name)
+    assert proxy.call("SET", "k", 1) == "OK"
+    pause_together(cluster.servers)
+    proxy.socket.settimeout(25)
+    try:
+        assert proxy.pipeline(commands)[-1].code == "TRYAGAIN"
+    finally:
+        for server in cluster.servers:
+            server.resume()
+
+
 def test_the_timeout_counts_from_arrival_also_behind_writes_to_the_same_key(cluster):
     proxy = cluster.connect(cluster.add_proxy("--timeout-ms", 10).name)
     wait_until(lambda: proxy.call("SET", "k", 0) == "OK", "the proxy to connect")

@@ -42,6 +42,8 @@ struct RelayedRequest {
   Form form = Form::kPlain;
   Protocol protocol = Protocol::kResp2;
   bool is_read = false;
+  // Also set for reads that are not sent as plain ones: SCAN, DBSIZE, and an EXEC with no write.
+  bool has_read_deadline = false;
   bool is_sweep = false;
   // The session's round in which it was parsed or, once it is, sent.
   uint64_t round = 0;

@@ -74,7 +74,7 @@ bool MayBeARepeat(RelayedRequest::Form form, Args args) {
 }
 
 bool KeepsItsDeadline(const RelayedRequest& request, const Timeouts& timeouts) {
-  return request.is_read && timeouts.read;
+  return request.has_read_deadline && timeouts.read;
 }
 
 bool IsSameRead(const RelayedRequest& one, const RelayedRequest& other) {
@@ -211,7 +211,7 @@ void Session::RelayOnKeys(const Route& route, Args args) {
   }
   const ExecArguments exec = ExecArguments::Of(args);
   RelayedRequest& request = Enqueue(Form::kExec, args, /*is_read=*/false);
-  if (!route.writes) request.too_old_at = Instant::max();
+  if (!route.writes) NoteThatItOnlyReads(request);
   for (size_t i = 0; i < exec.watched.size(); i += 2) order_.Add(request, exec.watched[i]);
   ForEachQueued(exec.queued, [&](Args queued) {
     if (const Command* inner = FindCommand(queued[0])) {
@@ -226,10 +226,19 @@ void Session::RelayOnKeys(const Route& route, Args args) {
 void Session::RelayAlone(Form form, Args args, bool writes) {
   last_runs_alone_ = true;
   RelayedRequest& request = Enqueue(form, args, /*is_read=*/false);
-  if (!writes) request.too_old_at = Instant::max();
+  if (!writes) NoteThatItOnlyReads(request);
   const client::CommandKind kind = client::KindOf(args[0]);
   request.is_sweep = kind == client::CommandKind::kCountKeys || kind == client::CommandKind::kFlush;
   Admit(request);
+}
+
+// WATCH is a part of a transaction that writes, and has that one's time.
+void Session::NoteThatItOnlyReads(RelayedRequest& request) const {
+  request.too_old_at = Instant::max();
+  if (request.form == Form::kWatch) return;
+  request.deadline -= DeadlineFor(request, now_) - now_;
+  request.has_read_deadline = true;
+  request.deadline += DeadlineFor(request, now_) - now_;
 }
 
 void Session::BeginSpreading(Args mget) {
@@ -267,7 +276,7 @@ RelayedRequest& Session::Enqueue(Form form, Args args, bool is_read) {
   RelayedRequest& request = requests_.emplace_back();
   request.form = form;
   request.protocol = client_.protocol;
-  request.is_read = is_read;
+  request.is_read = request.has_read_deadline = is_read;
   request.round = round_;
   const Arrival& arrival = form == Form::kElement ? spread_arrival_ : input_arrival_;
   request.arrived = arrival.at;
@@ -294,7 +303,7 @@ void Session::Admit(RelayedRequest& request) {
 
 Instant Session::DeadlineFor(const RelayedRequest& request, Instant now) const {
   const Timeouts& timeouts = services_.timeouts;
-  return now + (request.is_read ? timeouts.read.value_or(timeouts.request) : timeouts.request);
+  return now + (KeepsItsDeadline(request, timeouts) ? *timeouts.read : timeouts.request);
 }
 
 // Every connection may have one request in flight, so the end of one always lets it go on.

@@ -128,6 +128,7 @@ class Session {
   void RelayOnKeys(const Route& route, Args args);
   void RelayAlone(Form form, Args args, bool writes);
   void ResendFirst();
+  void NoteThatItOnlyReads(RelayedRequest& request) const;
   void BeginSpreading(Args mget);
   void Spread();
   void Answer(std::string_view reply);
