@@ -1,10 +1,12 @@
-"""The tools' writes cannot arrive after the tool has gone on without them."""
+"""The tools' writes cannot arrive after the tool has gone on without them, or be applied twice."""
 
 import socketserver
 import threading
 import time
 
-from harness import Connection, run_gimbal
+import pytest
+
+from harness import Connection, Error, run_gimbal, slot_of
 
 
 def now_ms():
@@ -49,3 +51,57 @@ def test_import_repeats_an_unanswered_write_only_after_its_deadline(tmp_path):
     assert result.returncode == 0, result.stderr
     (_, first_deadline), (repeated_at, _) = server.writes[:2]
     assert first_deadline is not None and repeated_at > first_deadline
+
+
+class DoubtsTheFirstWrite(socketserver.BaseRequestHandler):
+    """Passes writes on to the owner of the key `k`. After the first it changes that key, and says UNCERTAIN."""
+
+    def handle(self):
+        link, owner = Connection(None, connected=self.request), self.server.owner
+        while True:
+            try:
+                words = link.read()
+            except ConnectionError:
+                return link.close()
+            if words[:2] == ["CLUSTER", "SLOTS"]:
+                reply = f"*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$9\r\n127.0.0.1\r\n:{self.server.server_address[1]}"
+            elif words[0] == "GIMBAL":
+                reply = "-ERR unknown subcommand"
+            elif "SLOTLOAD" not in words and words[0] != "SET":
+                reply = "+OK"
+            else:
+                answer = owner.call(*(word.encode("latin-1") for word in words))
+                reply = f"-{answer}" if isinstance(answer, Error) else "+OK"
+                if self.server.change and not isinstance(answer, Error):
+                    self.server.seen = owner.call("GET", "k")
+                    owner.call(*self.server.change)
+                    self.server.change, reply = None, "-UNCERTAIN the owner has changed"
+            self.request.sendall(reply.encode() + b"\r\n")
+
+
+def value_after_a_repeat(cluster, change, *tool):
+    owner = cluster.connect(cluster.tablet(slot_of("k"))["owner"])
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), DoubtsTheFirstWrite) as server:
+        server.owner, server.change, server.seen = owner, change, None
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            result = run_gimbal(*tool, "--servers", f"127.0.0.1:{server.server_address[1]}")
+        finally:
+            server.shutdown()
+    assert (result.returncode, server.seen) == (0, "loaded"), result.stderr
+    return owner.call("GET", "k")
+
+
+def test_a_restore_that_repeats_a_write_undoes_no_later_one(new_cluster, tmp_path):
+    cluster, backup = new_cluster(servers=3, disks=False), tmp_path / "backup"
+    assert cluster.client().call("SET", "k", "loaded") == "OK"
+    assert run_gimbal("backup", backup, "--servers", cluster["s1"].address).returncode == 0
+    assert value_after_a_repeat(cluster, ("DEL", "k"), "restore", backup, "--keep-existing") is None
+    assert value_after_a_repeat(cluster, ("SET", "k", "later"), "restore", backup) == "later"
+
+
+@pytest.mark.xfail(strict=True, reason="the commands of a file are repeated with no name")
+def test_an_import_of_a_file_that_repeats_a_write_undoes_no_later_one(new_cluster, tmp_path):
+    (tmp_path / "commands").write_text("SET k loaded\n")
+    cluster = new_cluster(servers=3, disks=False)
+    assert value_after_a_repeat(cluster, ("SET", "k", "later"), "import", "--file", tmp_path / "commands") == "later"

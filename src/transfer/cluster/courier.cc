@@ -23,6 +23,8 @@ constexpr Duration kRestMax = 100ms;
 // a silent server for the map takes seconds.
 constexpr Duration kPatience = 15s;
 constexpr int kFruitlessRoundsMax = 8;
+// Servers remember an outcome for 60 s and a margin, and a repeat has some seconds to arrive.
+constexpr Duration kDoubtMax = 50s;
 
 bool WasNotRun(std::string_view error) {
   return error.starts_with("MOVED") || error.starts_with("TRYAGAIN");
@@ -44,7 +46,7 @@ absl::Status Courier::Deliver() {
   const SystemClock clock;
   int fruitless_rounds = 0;
   for (Instant progressed_at = clock.Now(); !jobs_.empty();) {
-    const Instant began = clock.Now();
+    const Instant began = round_began_at_ = clock.Now();
     done_bytes_ = 0;
     awaits_fill_ = false;
     setback_ = owners_.empty() ? LearnOwners() : absl::OkStatus();
@@ -97,7 +99,16 @@ absl::Status Courier::RunRound() {
       break;
     }
     std::string commands;
-    for (const Slot slot : slots) commands += jobs_[slot].front().command;
+    for (const Slot slot : slots) {
+      const Job& job = jobs_[slot].front();
+      if (job.in_doubt_since && SystemClock().Now() - *job.in_doubt_since > kDoubtMax) {
+        // So that what this round has sent to others cannot arrive after the tool has ended.
+        for (const auto& [other, status] : sent) links_.at(other).WaitUntilSettled();
+        return absl::UnavailableError(
+            fmt::format("slot {}: UNCERTAIN it is too late to repeat a write safely", slot));
+      }
+      commands += job.command;
+    }
     sent[to] = writes ? (*link)->SendWrites(commands) : (*link)->Send(commands);
   }
   for (const auto& [to, status] : sent) {
@@ -119,10 +130,11 @@ absl::Status Courier::Collect(const Endpoint& from, const std::vector<Slot>& slo
           reply.ok() ? std::string((*reply)->text) : "UNCERTAIN " + std::string(sent.message());
       setback_ = absl::UnavailableError(fmt::format("slot {}: {}", slot, error));
       awaits_fill_ |= error.find(kSlotIsFilling) != std::string::npos;
-      if (WasNotRun(error) || (error.starts_with("UNCERTAIN") && queue.front().repeatable)) {
-        continue;
-      }
-      return setback_;
+      if (WasNotRun(error)) continue;
+      Job& job = queue.front();
+      if (!error.starts_with("UNCERTAIN") || !job.repeatable) return setback_;
+      if (job.named && !job.in_doubt_since) job.in_doubt_since = round_began_at_;
+      continue;
     }
     if (absl::Status taken = on_reply_(slot, **reply); !taken.ok()) return taken;
     done_bytes_ += queue.front().command.size();

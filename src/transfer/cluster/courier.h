@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,10 @@ class Courier {
     bool repeatable = true;
     // The same for all the jobs of a courier.
     bool writes = true;
+    // It is under ONCE, so it may be run again only while the servers remember its outcome.
+    bool named = false;
+    // When it was first sent with an outcome that is not known.
+    std::optional<Instant> in_doubt_since;
   };
   // Gets each reply that is no error, and may add jobs.
   using OnReply = std::function<absl::Status(Slot slot, const RespValue& reply)>;
@@ -75,6 +80,7 @@ class Courier {
   absl::Status setback_;
   // An owner has said that a slot is on its way to it. That takes as long as the move does.
   bool awaits_fill_ = false;
+  Instant round_began_at_;
 };
 
 }  // namespace gimbal::transfer
