@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Client, run_gimbal, wait_until
+from harness import Client, members, run_gimbal, wait_until
 
 KEYS = 20_000
 
@@ -568,3 +568,20 @@ def test_a_server_lets_no_client_in_while_it_loads(new_cluster):
     wait_until(lambda: server.log().count("serving at") > starts, "the server to take its ports")
     with pytest.raises(ConnectionRefusedError):
         socket.create_connection(("127.0.0.1", server.port))
+
+
+@pytest.mark.xfail(strict=True, reason="only a seed can lead a client to a rebuilt map")
+def test_a_proxy_whose_only_seed_is_gone_finds_a_rebuilt_cluster(new_cluster):
+    cluster = new_cluster(servers=4)
+    proxy = cluster.connect(cluster.add_proxy(seeds=[cluster["s4"]]).name)
+    assert proxy.call("SET", "k", "v") == "OK"
+    cluster["s4"].kill()
+    cluster.wait_for(lambda status: all("s4" not in members(tablet) for tablet in status["tablets"]), "the repair")
+    cluster.wait_settled()
+    rest = cluster.servers[:3] + cluster.coordinators + cluster.etcd
+    crash(rest)
+    put_back(cluster, "etcd1")
+    start(rest)
+    cluster.wait_for(lambda status: sum(server["state"] == "up" for server in status["servers"]) == 3, "the servers")
+    recover(cluster)
+    wait_until(lambda: proxy.call("GET", "k") == "v", "the proxy to serve", timeout=5)

@@ -65,10 +65,10 @@ class Cluster:
             *(["--data-dir", self.folder / name] if self.disks else []), *flags,
         ])
 
-    def add_proxy(self, *flags):
+    def add_proxy(self, *flags, seeds=None):
         """Returns when it listens."""
         name, port = f"p{len(self.proxies) + 1}", self.ports.take(2)
-        servers = ",".join(server.address for server in self.servers)
+        servers = ",".join(server.address for server in seeds or self.servers)
         proxy = self._add(self.proxies, name, port, [GIMBAL, "proxy", "--servers", servers, "--port", port, *flags])
         wait_until(lambda: "map" in proxy.log() or not proxy.running(), "the proxy to start")
         return proxy
