@@ -16,3 +16,6 @@ The stories are `a-member-catches-up-a-large-slot-in-place`, the same with a dis
 
 **What is left.** If the others have given up their horizon, a slot that fits neither beside its old copy nor on another server stays at two complete copies until data is deleted or a server is added. And a part is still not given back if the changes alone
 do not fit, or if clients fill the server while a slot comes whole. `tests/known/scripts/large_slot_with_many_deletions_stays_at_two_copies.py` shows the first.
+
+Since `swarm-memory` demands healing from a full cluster, it can meet what is left. One of 1,540 seeds failed, 10477, as that change was made: two returning members of a full cluster never finished 15 slots.
+One of them had put off a slot that would not fit beside its old copy. We took that for the cause, and did not examine it further.
