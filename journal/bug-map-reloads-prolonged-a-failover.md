@@ -37,5 +37,8 @@ The tests are `ManyTabletsTest.ReportsGoOnButTheirListsAreHeldToARate` and those
 The outside check's scenario was then run four times, with a set-up that repeats refused splits, on 32 cores at a load average of about 200. **It failed each time**, with outages of 14 to 45 s, and none was healthy within 60 s.
 But the links were no longer full. In the run in which they were counted, each survivor sent and received under 3 MB a second during the failover, while a shard got about 7% of a core. The coordinator also lost its term again and again, to the standbys or because etcd answered too late.
 So the 2 s have still not been seen to hold in that setting, and need a run on a machine with cores to spare.
+A fifth run, at a load average of about 100, had an outage of 16 s and was not healthy within 60 s either.
 
-`CLUSTER SLOTS` remains unlimited. `tests/known/scripts/map_reloads_prolong_a_failover.py` now adds 150 stock clients that keep asking for it.
+`test_two_crashes_in_the_largest_map_are_survived_within_2_s` took 4.4 and 4.2 s, and so failed, at load averages of about 200 and 100. Run twice beside the earlier program as the load fell from 100 to 65, it took 1.85 and 1.38 s against 2.18 and 1.25 s.
+
+`CLUSTER SLOTS` remains unlimited. `tests/known/scripts/map_reloads_prolong_a_failover.py` now adds 150 stock clients that keep asking for it. In its one run, on the crowded machine and with no control, writes were back after 27.6 s.
