@@ -13,8 +13,8 @@ def now_ms():
     return int(time.clock_gettime(time.CLOCK_BOOTTIME) * 1000)
 
 
-class HangsUpOnTheFirstWrite(socketserver.BaseRequestHandler):
-    """A server that owns every slot. It notes when each write came, and its deadline."""
+class FakeServer(socketserver.BaseRequestHandler):
+    """It owns every slot, and notes when each write came, and its deadline. A write gets the next of `replies`; None hangs up."""
 
     def handle(self):
         link, deadline = Connection(None, connected=self.request), None
@@ -33,24 +33,35 @@ class HangsUpOnTheFirstWrite(socketserver.BaseRequestHandler):
                 reply = "-ERR unknown subcommand"
             elif words[0] == "SET":
                 self.server.writes.append((now_ms(), deadline))
-                if len(self.server.writes) == 1:
+                if (reply := next(self.server.replies, "+OK")) is None:
                     return link.close()
             self.request.sendall(reply.encode() + b"\r\n")
 
 
-def test_import_repeats_an_unanswered_write_only_after_its_deadline(tmp_path):
-    (tmp_path / "commands").write_text("SET k 1\n")
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), HangsUpOnTheFirstWrite) as server:
-        server.writes = []
+def run_import(tmp_path, commands, replies):
+    (tmp_path / "commands").write_text(commands)
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), FakeServer) as server:
+        server.writes, server.replies = [], iter(replies)
         threading.Thread(target=server.serve_forever).start()
         try:
             result = run_gimbal("import", "--file", tmp_path / "commands",
                                 "--servers", f"127.0.0.1:{server.server_address[1]}")
+            return result, now_ms(), server.writes
         finally:
             server.shutdown()
+
+
+def test_import_repeats_an_unanswered_write_only_after_its_deadline(tmp_path):
+    result, _, writes = run_import(tmp_path, "SET k 1\n", [None])
     assert result.returncode == 0, result.stderr
-    (_, first_deadline), (repeated_at, _) = server.writes[:2]
+    (_, first_deadline), (repeated_at, _) = writes[:2]
     assert first_deadline is not None and repeated_at > first_deadline
+
+
+def test_import_stops_at_an_error_only_after_the_deadline_of_its_other_writes(tmp_path):
+    result, ended_at, writes = run_import(tmp_path, "SET a 1\nSET b 1\n", ["-OOM no room", None])
+    assert result.returncode == 1 and "OOM" in result.stderr
+    assert ended_at > writes[0][1]
 
 
 class DoubtsTheFirstWrite(socketserver.BaseRequestHandler):

@@ -112,7 +112,11 @@ absl::Status Courier::RunRound() {
     sent[to] = writes ? (*link)->SendWrites(commands) : (*link)->Send(commands);
   }
   for (const auto& [to, status] : sent) {
-    if (absl::Status ended = Collect(to, batches[to], status); !ended.ok()) return ended;
+    if (absl::Status ended = Collect(to, batches[to], status); !ended.ok()) {
+      // The rest of this round's writes may still be on their way.
+      for (const auto& [endpoint, link] : links_) link.WaitUntilSettled();
+      return ended;
+    }
   }
   return absl::OkStatus();
 }
