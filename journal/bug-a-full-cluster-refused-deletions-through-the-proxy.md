@@ -18,3 +18,6 @@ the caller's own name, whose repeat needs no memory either. A name that the call
 name can still get `OOM`.
 
 `ADeletionWhoseNameFindsNoRoomGoesWithoutIt` and `AWriteWithoutItsNameFollowsNoAttemptThatMayHaveBeenApplied` were seen to fail without the fix.
+
+An independent tester then found that `FLUSHALL` through the proxy still stopped with `OOM` on a full cluster of small keys, however often it was repeated. Its steps, `SLOTFLUSH`, were not
+counted as deletions. They are now, and `AStepOfAFlushWhoseNameFindsNoRoomGoesWithoutIt` failed without that.

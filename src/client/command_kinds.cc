@@ -75,8 +75,8 @@ bool IsOrCarries(Words command, bool (*test)(Words)) {
 
 // Some of these delete only with a time that has passed, or with a hash's last field.
 bool IsDeletion(Words command) {
-  constexpr std::array kNames{"del",    "unlink",  "getdel",   "delv",     "hdel",
-                              "expire", "pexpire", "expireat", "pexpireat"};
+  constexpr std::array kNames{"del",       "unlink", "getdel",  "delv",     "hdel",
+                              "slotflush", "expire", "pexpire", "expireat", "pexpireat"};
   return !command.empty() &&
          std::ranges::any_of(kNames, [&](std::string_view name) { return Is(command[0], name); });
 }

@@ -99,6 +99,15 @@ TEST_F(ClientTest, ADeletionWhoseNameFindsNoRoomGoesWithoutIt) {
                           MatchesRegex("ONCE .* INCR k"), "ONCE 7 1 0 DEL k"));
 }
 
+TEST_F(ClientTest, AStepOfAFlushWhoseNameFindsNoRoomGoesWithoutIt) {
+  SetMembers({0});
+  Connect();
+  shards_[0].script = {"-OOM x\r\n", "*2\r\n:0\r\n:1\r\n"};
+  EXPECT_EQ(Await(client_->Call({"SLOTFLUSH", "k", "0"}, Keep())).outcome, Outcome::kOk);
+  EXPECT_THAT(shards_[0].received,
+              ElementsAre(MatchesRegex("ONCE .* SLOTFLUSH k 0"), "SLOTFLUSH k 0"));
+}
+
 TEST_F(ClientTest, AWriteWithoutItsNameFollowsNoAttemptThatMayHaveBeenApplied) {
   SetMembers({0, 1, 2});
   Connect();
