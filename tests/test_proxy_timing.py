@@ -33,6 +33,16 @@ def test_by_default_a_request_is_answered_within_2_s(cluster):
     wait_until(is_timely, "an answer within 2 s", timeout=20)
 
 
+def test_a_watched_exec_that_was_not_run_is_nil(cluster):
+    proxy = connect_to_proxy(cluster, "--timeout-ms", 3000)
+    wait_until(lambda: proxy.pipeline([("UNWATCH",), ("WATCH", "k")]) == ["OK", "OK"], "the watch")
+    pause_together(cluster.servers)
+    transaction = [("MULTI",), ("GET", "k"), ("EXEC",)]
+    replies = proxy.pipeline(transaction * 2)
+    # A client that was told to try again would do so without its watch. The second transaction has none.
+    assert replies[2] is None and replies[5].code == "TRYAGAIN"
+
+
 @pytest.mark.parametrize("commands", [[("WATCH", "k")] * 40, [("MGET", *range(20_000))]], ids=["WATCH", "MGET"])
 def test_the_timeout_counts_from_receipt_also_for_what_must_wait_to_be_parsed(cluster, commands):
     proxy = connect_to_proxy(cluster, "--timeout-ms", 500)

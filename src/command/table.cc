@@ -223,7 +223,8 @@ constexpr Command kTransactions[] = {
               "All keys, watched ones too, must be in one slot. Sends and writes at most 8 MiB. "
               "One whose work is estimated at over 30 ms, such as seven passes over a hash of "
               "90,000 fields, gets an error and has no effect. MOVED and OOM come here, not as "
-              "commands are queued; after WATCH, nil comes instead of MOVED.")),
+              "commands are queued; after WATCH, nil comes instead of MOVED, TRYAGAIN and "
+              "CLUSTERDOWN.")),
     After(InMulti::kRunsAtOnce,
           Node("discard", 1, h::Discard, "Forgets the queued commands and the watches.")),
     After(InMulti::kRunsAtOnce,

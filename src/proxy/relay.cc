@@ -76,6 +76,10 @@ void WriteExec(Args args, const client::Reply& value, Reply& reply) {
 }
 
 void WriteTimeOut(const RelayedRequest& request, std::string_view why, Reply& reply) {
+  if (request.form == Form::kExec && !ExecArguments::Of(request.args.args()).watched.empty()) {
+    // A client would try again without its watches. Told of a change, it starts over.
+    return reply.NilArray();
+  }
   const std::string error = fmt::format("TRYAGAIN {} the cluster has not answered in time{}{}",
                                         kRetryHintMs, why.empty() ? "" : ": ", why);
   if (request.form != Form::kMGet) return reply.Error(error);

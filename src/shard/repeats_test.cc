@@ -47,6 +47,35 @@ TEST_F(ServingTest, AFlushDeletesNothingAfterItsDeadline) {
   EXPECT_EQ(Ask("EXISTS h\r\n"), ":1\r\n");
 }
 
+// A client that was told to try again would do so without its watch.
+TEST_F(ServingTest, AWatchedExecThatWasNotRunIsNil) {
+  Client& held = Connect("WATCH k\r\n");
+  Client& behind = Connect("WATCH k\r\n");
+  backups_acknowledge_ = false;
+  // These fill the log.
+  for (int i = 0; i < 40; ++i) Connect(Encode({"SET", "{k}1", std::string(kValueBytesMax, 'v')}));
+  Turns(200);
+  const std::string transaction = "MULTI\r\nSET k v\r\nEXEC\r\n";
+  held.Send(transaction);
+  behind.Send(Repeat("SET {k}2 v\r\n", 2000) + transaction);
+  const Client& unwatched = Connect(transaction);
+  for (int turn = 0; turn < 2000; ++turn) {
+    Turns(1, 1ms);
+    behind.Send("");
+  }
+  EXPECT_EQ(held.output, "+OK\r\n+OK\r\n+QUEUED\r\n*-1\r\n");
+  EXPECT_THAT(behind.output, testing::EndsWith("timed out\r\n+OK\r\n+QUEUED\r\n*-1\r\n"));
+  EXPECT_THAT(unwatched.output, testing::StartsWith("+OK\r\n+QUEUED\r\n-TRYAGAIN"));
+}
+
+TEST_F(ServingTest, AWatchedExecThatMayBeAppliedIsUncertain) {
+  Client& client = Connect("WATCH k\r\n");
+  backups_acknowledge_ = false;
+  client.Send("MULTI\r\nSET k v\r\nEXEC\r\n");
+  Turns(200, 10ms);
+  EXPECT_THAT(client.output, testing::StartsWith("+OK\r\n+OK\r\n+QUEUED\r\n-UNCERTAIN"));
+}
+
 TEST_F(ServingTest, ALongOutcomeIsRepeatedWhenLittleMemoryIsLeft) {
   const std::string last = std::to_string(kValueBytesMax - 1);
   ASSERT_THAT(Ask(Encode({"SETRANGE", "k", last, "x"})), StartsWith(":"));

@@ -44,6 +44,12 @@ bool MayShareASlot(const Route& one, const Route& other) {
          (one.slot && other.slot && (one.spans_slots || other.spans_slots));
 }
 
+// An EXEC has used up its watches, so a client that did as these errors say would send it again
+// without them. Both mean that it was not applied. Told of a change, the client starts over.
+bool InvitesARepeatWithoutWatches(const Route& route, std::string_view reply) {
+  return route.watches && (reply.starts_with("-TRYAGAIN") || reply.starts_with("-CLUSTERDOWN"));
+}
+
 // A count waits only for the last of the entries that it read. In their own epoch that commits them
 // all, but a handover that splits the tablet decides on each part's log by itself.
 bool OutlivedItsEpoch(const Request& request, const SlotTable& slots) {
@@ -149,6 +155,10 @@ void Session::Dispatch(Args args) {
     services_.run_queue.Charge({});
   } else if (!Start(call, args, out)) {
     return;
+  }
+  if (InvitesARepeatWithoutWatches(call.route, reply.Written())) {
+    reply.Discard();
+    reply.NilArray();
   }
   if (!client_.procedure) return NoteAnsweredAtOnce();
   procedure_deadline_ = deadlines_.ForNewRequest(services_.clock.Now());
@@ -348,6 +358,10 @@ void Session::Complete(Request& request) {
   SetState(request, State::kAnswered);
   services_.waitlist.Leave(request);
   const Route& route = request.call.route;
+  if (InvitesARepeatWithoutWatches(route, request.reply)) {
+    request.reply.clear();
+    Reply(request.reply, request.call.protocol).NilArray();
+  }
   if (route.procedure != nullptr) {
     // A step has no reply of its own. What it wrote is an error, for its procedure.
     if (!request.reply.empty()) round_.error = std::exchange(request.reply, {});

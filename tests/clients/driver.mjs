@@ -18,6 +18,7 @@ const connect = {
     return {
       client,
       swap: async (key, value) => (await client.multi().get(key).set(key, value).exec())[0][1],
+      ownerOf: (slot) => new Promise((resolve) => client.refreshSlotsCache(() => resolve(client.slots[slot][0]))),
       keys: async () => (await onPrimaries((node) => node.scanStream().toArray())).flat(2),
       count: async () => sum(await onPrimaries((node) => node.dbsize())),
       flush: () => onPrimaries((node) => node.flushall()),

@@ -2,7 +2,8 @@
 
 import pytest
 
-from harness import Error, load, wait_until
+from clients.test_libraries import NodeLibrary, node_modules  # noqa: F401
+from harness import Error, key_in, load, wait_until
 
 pytestmark = pytest.mark.xfail(raises=AssertionError, reason="a known issue")
 
@@ -28,3 +29,18 @@ def test_a_full_cluster_deletes_under_the_callers_own_name(new_cluster):
             count += 1
     replies = client.pipeline([("DELV", key, "ONCE", 1, i) for i, key in enumerate(keys)])
     assert not any(isinstance(reply, Error) for reply in replies)
+
+
+def test_ioredis_keeps_its_watch_through_a_move(request, new_cluster, node_modules):  # noqa: F811
+    cluster, key = new_cluster(), key_in(10)
+    other, library = cluster.client(), NodeLibrary("ioredis", cluster["s1"].port, "primaries")
+    request.addfinalizer(library.close)
+    library.run([["set", key, 100]])
+    library.run([["watch", key]])
+    other.call("DECRBY", key, 70)
+    target = cluster.outsiders(cluster.tablet(10))[0]
+    cluster.admin("move", "10", "--to", target)
+    # A MOVED for any slot makes it load the map too.
+    wait_until(lambda: library.run([["ownerOf", 10]]) == [cluster[target].address], "the client to learn of the move")
+    library.run([["swap", key, 99]])
+    assert other.call("GET", key) == "30"
