@@ -141,3 +141,19 @@ def test_sigterm_in_a_pipeline_ends_the_connection_in_good_order(cluster):
             replies.append(proxy.read())
     assert replies == list(range(1, int(direct.call("GET", key_in(0))) + 1))
     assert cluster["p1"].wait() == 0
+
+
+def test_sigterm_answers_the_writes_behind_reads_that_cannot_end_in_time(cluster):
+    proxy, direct, count = connect_to_proxy(cluster, "--timeout-ms", 3000), cluster.client(), 30
+    for key in range(count):
+        wait_until(lambda: direct.call("SET", str(key), "v" * 2**20) == "OK", "a large value")
+    # The replies to most of the reads find no room, so they must be fetched again, one at a time. The write runs ahead.
+    proxy.socket.sendall(b"".join(encode("GET", key) for key in range(count)) + encode("SET", "written", 1))
+    wait_until(lambda: direct.call("GET", "written") == "1", "the write")
+    time.sleep(0.5)
+    pause_together(cluster.servers)
+    cluster["p1"].terminate()
+    last = [proxy.read() for _ in range(count + 1)][-1]
+    # On a slow machine the servers may have been paused before they answered the write.
+    assert last == "OK" or last.code == "UNCERTAIN"
+    assert cluster["p1"].wait() == 0

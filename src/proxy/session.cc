@@ -326,6 +326,7 @@ void Session::Send(RelayedRequest& request) {
         std::min(request.deadline + (excused_ - std::exchange(request.excused_before, excused_)),
                  DeadlineFor(request, now_));
   }
+  request.deadline = std::min(request.deadline, services_.answer_by);
   const bool may_go = now_ < request.deadline && (request.bytes <= kSmallBytesMax ||
                                                   services_.orphaned_bytes < kOrphanedBytesMax);
   if (may_go && SendToCluster(request, std::min(request.deadline, request.too_old_at) - now_,

@@ -49,6 +49,9 @@ struct SessionServices {
   Pauses pauses;
   // Those that have requests in the library.
   size_t sessions_in_flight = 0;
+  // Once the proxy is stopping, no deadline is later than this, whatever time was excused. The
+  // replies to writes that ran ahead must still get out.
+  Instant answer_by = Instant::max();
 };
 
 // One client's conversation with the proxy. Commands without keys are answered here, by the code

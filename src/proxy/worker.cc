@@ -125,7 +125,10 @@ void Worker::SetUsers(Users users) {
 
 void Worker::Leave() {
   loop_.Post([this] {
-    leave_by_ = loop_.Now() + sessions_.timeouts.request + kLastRepliesTime;
+    const Timeouts& timeouts = sessions_.timeouts;
+    const Duration timeout = std::max(timeouts.request, timeouts.read.value_or(Duration{}));
+    sessions_.answer_by = clock_.Now() + timeout;
+    leave_by_ = loop_.Now() + timeout + kLastRepliesTime;
     DrainConnections();
   });
 }
