@@ -17,7 +17,7 @@ namespace gimbal {
 // Shares a shard's time among its connections. See journal/one-meter-one-budget.md.
 //
 // A connection runs requests for a slice of at most kTurnBudget, and then yields. New input is run
-// as it arrives, and each of the three lanes is served in order; each of those four begins slices
+// as it arrives, and each of the four lanes is served in order; each of those five begins slices
 // for at most kTurnBudget in a turn. A request that alone needs more is stopped by its meter, and
 // run again from the lane of costly requests. So a turn has at most one costly request, however
 // many connections send them, and they get at most half of the time while anything else is waiting.
@@ -31,6 +31,9 @@ class RunQueue {
     // Connections that have used up a slice, and have more to run.
     kPipelines,
     kCostly,
+    // Connections whose request has timed out. The rest of their input has waited as long, and has
+    // no time left to wait behind newcomers.
+    kOverdue,
   };
 
   class Task;
@@ -76,15 +79,20 @@ class RunQueue {
   void Enqueue(Task& task, Lane lane);
   void Remove(Task& task);
   bool Has(Lane lane) const { return !lanes_[static_cast<size_t>(lane)].in_order.empty(); }
-  bool HasAny() const { return Has(Lane::kReady) || Has(Lane::kPipelines) || Has(Lane::kCostly); }
+  bool HasAny() const {
+    return Has(Lane::kReady) || Has(Lane::kPipelines) || Has(Lane::kCostly) || Has(Lane::kOverdue);
+  }
 
   // Serves the pipelines and the costly requests. That comes before the shard looks for new input,
   // so that what arrives during a costly request is answered before the next one runs. If they
   // leave no memory for new input, they are left out of the next turn.
   void BeginTurn();
-  // Serves the ready lane, and calls `flush` after each pass, since that can wake more requests.
+  // Serves the overdue lane and then the ready one. It calls `flush` after each pass over the
+  // latter, since that can wake more requests.
   template <typename Flush>
   void EndTurn(Flush flush) {
+    Restart();
+    Serve(Lane::kOverdue);
     Restart();
     do {
       Serve(Lane::kReady);
@@ -128,7 +136,7 @@ class RunQueue {
   const Clock& clock_;
   const ClientMemory& memory_;
   // Each has at most one entry for each connection, and for each request that was forwarded.
-  std::array<Lines, 3> lanes_;
+  std::array<Lines, 4> lanes_;
   // Of the present budget; the clock is not read until its first slice begins.
   Instant began_ = Instant::max();
   Duration used_{};

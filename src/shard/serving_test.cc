@@ -108,6 +108,19 @@ TEST_F(ServingTest, UnderOverloadWritesAreRefusedWhileTheyCouldStillCommit) {
   EXPECT_EQ(ClientsWith(":") + ClientsWith("-TRYAGAIN"), kClients);
 }
 
+// The time of each turn stands for the costly requests that are run in some of them.
+TEST_F(ServingTest, ACrowdOfCostlyPipelinesIsAnsweredInTime) {
+  std::vector<const Client*> crowd;
+  for (int i = 0; i < 900; ++i) crowd.push_back(&Connect(Repeat("HLEN h\r\n", 4)));
+  Turns(1400, 1ms);
+  // These are still waiting for their first slice when the others' first requests time out.
+  for (int i = 0; i < 900; ++i) Connect("HLEN h\r\n");
+  Turns(500, 1ms);
+  EXPECT_GT(ClientsWith(":"), 0);
+  EXPECT_EQ(std::ranges::count_if(crowd, [](auto* one) { return Count("\n", one->output) < 4; }),
+            0);
+}
+
 TEST_F(ServingTest, AClientThatWaitsForEachReplyIsNeverTakenForLate) {
   Client& client = Connect("");
   for (int request = 0; request < 4; ++request) {

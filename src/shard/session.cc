@@ -392,10 +392,10 @@ void Session::OnWaitEnded(Request& request, End end) {
   if (end == End::kWoken) return run_queue.Enqueue(*this, Lane::kReady);
   if (end == End::kTimedOut) {
     deadlines_.NoteTimeOut();
-    // The session may have been queued only for this request, behind many costly ones.
-    if (request.costly) run_queue.Remove(*this);
+    // The session may have been queued for this request, behind many others.
+    run_queue.Remove(*this);
     GiveUp(request, WhyTimedOut(request));
-    run_queue.Enqueue(*this, Lane::kReady);
+    run_queue.Enqueue(*this, Lane::kOverdue);
   } else {
     const bool holds =
         end == End::kCommitted && !OutlivedItsEpoch(request, services_.executor.slots());

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Hundreds of connections each keep four costly requests on one large hash in flight. Some answers take over 2 s.
 
-That breaks "a running server answers every request within 2 s". The cause is not established. The late answers are refusals of requests
+That breaks "a running server answers every request within 2 s". It now shows only on a crowded machine. The late answers are refusals of requests
 that were pipelined behind others which timed out. With CONTROL=1 there are only four connections.
 """
 from rig_known import *
