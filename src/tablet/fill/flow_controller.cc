@@ -14,6 +14,12 @@ constexpr WallMs kPeriodMs = 10;
 constexpr double kRateMinForMoves = 8e6;
 constexpr double kRateMinForRepairs = 48e6;
 constexpr double kRateInitial = 200e6;
+// The most that a move takes through a shard that has requests. The steering cannot see all harm:
+// some comes in rare stalls, some on other shards, and some is done before the first verdict. See
+// journal/bug-p99-rises-in-a-move.md.
+constexpr double kRateMaxBesideRequests = 32e6;
+// A shard has requests until none has come for this long.
+constexpr Duration kRequestsMemory = 1s;
 // These steps balance when two periods in five miss the target. Noise alone makes under a quarter
 // miss it, however wide the noise is, so it cannot hold the rate down.
 constexpr double kRateGrowth = 1.2;
@@ -94,7 +100,11 @@ constexpr Duration kProbeTimeout = 100ms;
 }  // namespace
 
 FlowController::FlowController(const Clock& clock)
-    : clock_(clock), rate_(kRateInitial), rate_used_(kRateInitial), bucket_(kRateBurst) {
+    : clock_(clock),
+      rate_(kRateInitial),
+      rate_beside_requests_(kRateMaxBesideRequests),
+      rate_used_(kRateInitial),
+      bucket_(kRateBurst) {
   BeginPeriod(clock.Now());
   ForgetLinks();
 }
@@ -104,6 +114,7 @@ void FlowController::Advance(Instant now, LatencyWindow& latencies, bool never_i
   const std::optional<Duration> p99 = latencies.TakeP99();
   overloaded_ = never_idle && p99 > kOverloadLatency;
   had_requests_ |= p99.has_value();
+  if (p99) had_requests_at_ = now;
   EndPeriod(now, p99);
   BeginPeriod(now);
 }
@@ -127,7 +138,10 @@ void FlowController::EndPeriod(Instant now, std::optional<Duration> p99) {
   }
   if (!flowed_) {
     if (p99 && !overloaded_ && now > flowed_at_ + kNeighboursTime) LearnLatency(*p99, 1);
-    if (now > flowed_at_ + kRateMemory) rate_ = rate_used_ = kRateInitial;
+    if (now > flowed_at_ + kRateMemory) {
+      rate_ = rate_used_ = kRateInitial;
+      rate_beside_requests_ = kRateMaxBesideRequests;
+    }
     return;
   }
   const bool over_target = p99 > latency_target_ && normal_latency_.size() > 0;
@@ -136,7 +150,10 @@ void FlowController::EndPeriod(Instant now, std::optional<Duration> p99) {
 
 void FlowController::EndPause(Duration p99) {
   // If requests miss the target even now, the cuts were made for something that data did not cause.
-  if (p99 > latency_target_) rate_ = std::max(rate_, kRateInitial / 2);
+  if (p99 > latency_target_) {
+    rate_ = std::max(rate_, kRateInitial / 2);
+    rate_beside_requests_ = std::max(rate_beside_requests_, kRateMaxBesideRequests / 2);
+  }
   LearnLatency(p99, kWeightOfAPause);
 }
 
@@ -151,9 +168,11 @@ void FlowController::LearnLatency(Duration p99, size_t weight) {
 void FlowController::SteerRate(Duration length, bool harmed) {
   rate_used_ += (bytes_spent_ / Seconds(length) - rate_used_) / kUseMemoryPeriods;
   if (harmed) Mark("flow.cut_the_rate");
-  rate_ = std::min(rate_ * (harmed ? kRateCut : kRateGrowth),
-                   std::max(rate_used_ * kRateOverUseMax, kRateInitial / 2));
-  rate_ = std::max(rate_, kRateMinForMoves);
+  const double step = harmed ? kRateCut : kRateGrowth;
+  rate_ = std::clamp(rate_ * step, kRateMinForMoves,
+                     std::max(rate_used_ * kRateOverUseMax, kRateInitial / 2));
+  rate_beside_requests_ =
+      std::clamp(rate_beside_requests_ * step, kRateMinForMoves, kRateMaxBesideRequests);
 }
 
 void FlowController::BeginPeriod(Instant now) {
@@ -176,10 +195,12 @@ void FlowController::BeginPeriod(Instant now) {
 }
 
 double FlowController::RateFor(Purpose purpose) const {
-  return purpose == Purpose::kRepair ? std::max(rate_, kRateMinForRepairs) : rate_;
+  if (purpose == Purpose::kRepair) return std::max(rate_, kRateMinForRepairs);
+  return period_began_at_ < had_requests_at_ + kRequestsMemory ? rate_beside_requests_ : rate_;
 }
 
 Instant FlowController::ReadyAt(Purpose purpose, Instant now) {
+  purpose_ = purpose;
   const Instant paid_at = bucket_.ReadyAt(RateFor(purpose), now);
   if (pause_periods_left_ == 0) return paid_at;
   // The pause ends in Advance(), even if the period is already over.

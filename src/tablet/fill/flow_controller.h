@@ -20,6 +20,7 @@ namespace gimbal {
 //   and memory. Every 10 ms the p99 of those requests, from their arrival in the kernel to their
 //   reply, is compared with what it is without bulk data, and the rate rises or falls. Fillers and
 //   donors each have their own, so a donor that suffers gives less and the others give more.
+//   While the shard has requests, a move also stays under a fixed ceiling. A repair has none.
 // - The window, of bytes asked for and not received, protects the links. The filler sends probes on
 //   the connections that writes use, and the window shrinks when their round trips grow.
 //   Probes do not see a queue that only bulk data stands in, so the time that pulls wait sets a
@@ -68,7 +69,8 @@ class FlowController {
   // There is nothing more to pull, and the next fill may use other links.
   void ForgetLinks();
 
-  double rate() const { return rate_; }
+  // For the kind of data that last wanted to pass.
+  double rate() const { return RateFor(purpose_); }
   size_t window_bytes() const { return static_cast<size_t>(window_); }
   // The highest p99 of requests, and round trip of probes, that count as unharmed; 0 if not known.
   Duration latency_target() const { return latency_target_; }
@@ -120,10 +122,15 @@ class FlowController {
   int pause_periods_left_ = 0;
   // Since the last pause began.
   bool had_requests_ = false;
+  Instant had_requests_at_ = Instant::min();
 
+  // For repairs, and for moves through a shard that has no requests.
   double rate_;
+  // For other moves. It takes the same steps, but under a low ceiling.
+  double rate_beside_requests_;
   // What has really flowed in the last few periods, in bytes a second.
   double rate_used_;
+  Purpose purpose_ = Purpose::kMove;
   TokenBucket bucket_;
   Baseline<64> normal_latency_;
   Duration latency_target_{};

@@ -151,12 +151,17 @@ class Machine : public Clock {
       bytes += step_bytes;
       recent_rate_ += (step_bytes / Seconds(kStep) - recent_rate_) / 10;
       const double slowness = 1 + recent_rate_ / rate_that_doubles_latency;
+      if ((bytes_since_stall_ += step_bytes) >= bytes_per_stall) {
+        bytes_since_stall_ = 0;
+        stalled_until_ = now_ + stall_length;
+      }
       for (Shard& shard : shards_) {
-        const Duration stall = random_() % 1000 < stalls_per_1000_steps ? 5ms : 0ms;
+        const Duration stall = (random_() % 1000 < stalls_per_1000_steps ? 5ms : 0ms) +
+                               std::max(stalled_until_ - now_, Duration{});
         for (int i = 0; i < 10; ++i) {
           const auto latency =
               stall + std::chrono::round<Duration>(mean_latency * slowness * spread_(random_));
-          shard.requests.Record(latency);
+          if (has_requests) shard.requests.Record(latency);
           all.Record(latency);
         }
       }
@@ -165,13 +170,18 @@ class Machine : public Clock {
   }
 
   static constexpr double kRateMax = 2.6e9;
+  static constexpr double kRateMaxForMoves = 32e6;
 
   // Data comes to the shard in bursts of at most 256 KB, one in this many steps.
   unsigned steps_per_burst = 1;
   Duration mean_latency = 100us;
   double rate_that_doubles_latency = 1e9;
   unsigned stalls_per_1000_steps = 0;
+  // The data itself stops the shards, as fresh memory does, once in this many bytes.
+  double bytes_per_stall = 1e18;
+  Duration stall_length{};
   bool never_idle = false;
+  bool has_requests = true;
 
  private:
   static constexpr Duration kStep = 100us;
@@ -186,55 +196,114 @@ class Machine : public Clock {
   Instant now_;
   std::deque<Shard> shards_;
   double recent_rate_ = 0;
+  double bytes_since_stall_ = 0;
+  Instant stalled_until_;
   std::mt19937 random_{1};
   std::exponential_distribution<double> spread_;
 };
 
 TEST(FlowController, FindsTheRateThatRequestsCanBear) {
-  for (const double harmful_rate : {100e6, 1e9, 5e9}) {
+  for (const double harmful_rate : {50e6, 100e6, 1e9, 5e9}) {
     for (const size_t shards : {1, 4}) {
-      Machine machine(shards);
-      machine.rate_that_doubles_latency = harmful_rate * static_cast<double>(shards);
-      const Duration before = machine.Run(1s, std::nullopt).p99;
-      const auto during = machine.Run(20s, Purpose::kMove);
-      EXPECT_LT(during.p99, before * 1.4) << harmful_rate << " with " << shards;
-      EXPECT_GT(during.bytes_per_second, machine.rate_that_doubles_latency / 10);
+      for (const Purpose purpose : {Purpose::kMove, Purpose::kRepair}) {
+        // A repair's floor is more than these requests can bear.
+        if (purpose == Purpose::kRepair && harmful_rate < 1e9) continue;
+        Machine machine(shards);
+        machine.rate_that_doubles_latency = harmful_rate * static_cast<double>(shards);
+        const Duration before = machine.Run(1s, std::nullopt).p99;
+        const auto during = machine.Run(20s, purpose);
+        EXPECT_LT(during.p99, before * 1.4) << harmful_rate << " with " << shards;
+        const double least = purpose == Purpose::kMove
+                                 ? std::min(harmful_rate / 10, Machine::kRateMaxForMoves / 2)
+                                 : harmful_rate / 10;
+        EXPECT_GT(during.bytes_per_second, least * static_cast<double>(shards));
+      }
     }
   }
 }
 
-TEST(FlowController, IsNotHeldDownByStallsThatItDidNotCause) {
+// Each stall spoils one period, and so few spoiled periods never bring the rate down.
+TEST(FlowController, KeepsP99InAMoveWhoseDataCausesRareStalls) {
   Machine machine;
   machine.rate_that_doubles_latency = 1e12;
-  machine.stalls_per_1000_steps = 10;
-  machine.Run(1s, std::nullopt);
-  EXPECT_GT(machine.Run(5s, Purpose::kMove).bytes_per_second, Machine::kRateMax / 2);
+  machine.bytes_per_stall = 20e6;
+  machine.stall_length = 2ms;
+  const Duration before = machine.Run(1s, std::nullopt).p99;
+  EXPECT_LT(machine.Run(10s, Purpose::kMove).p99, before * 1.5);
 }
 
-TEST(FlowController, IsNotHeldDownByStallsWhenDataComesInBursts) {
+TEST(FlowController, HoldsAMoveUnderItsCeilingFromTheStartButNotARepair) {
   Machine machine;
   machine.rate_that_doubles_latency = 1e12;
-  machine.stalls_per_1000_steps = 8;
-  machine.steps_per_burst = 50;
   machine.Run(1s, std::nullopt);
-  EXPECT_GT(machine.Run(20s, Purpose::kMove).bytes_per_second, Machine::kRateMax / 50 / 2);
+  const auto expect_a_slow_move = [&] {
+    for (const Duration time : {50ms, 2000ms}) {
+      const double rate = machine.Run(time, Purpose::kMove).bytes_per_second;
+      EXPECT_LT(rate, Machine::kRateMaxForMoves * 1.1);
+      EXPECT_GT(rate, Machine::kRateMaxForMoves / 2);
+    }
+  };
+  expect_a_slow_move();
+  EXPECT_GT(machine.Run(2s, Purpose::kRepair).bytes_per_second, Machine::kRateMax / 2);
+  expect_a_slow_move();
 }
 
-TEST(FlowController, LearnsThatAMoveHasChangedWhatIsNormal) {
+TEST(FlowController, HasNoCeilingForAShardWithoutRequests) {
   Machine machine;
-  machine.rate_that_doubles_latency = 1e12;
-  machine.Run(1s, std::nullopt);
-  machine.mean_latency *= 2;
-  machine.Run(500ms, Purpose::kMove);
-  EXPECT_GT(machine.Run(400ms, Purpose::kMove).bytes_per_second, Machine::kRateMax / 2);
+  machine.Run(1s, Purpose::kMove);
+  machine.has_requests = false;
+  machine.Run(2s, Purpose::kMove);
+  EXPECT_GT(machine.Run(1s, Purpose::kMove).bytes_per_second, Machine::kRateMax / 2);
 }
 
-TEST(FlowController, DoesNotTakeAShardThatIsNeverIdleButQuickForOverloaded) {
-  Machine machine;
-  machine.rate_that_doubles_latency = 1e12;
-  machine.never_idle = true;
-  machine.Run(1s, std::nullopt);
-  EXPECT_GT(machine.Run(2s, Purpose::kMove).bytes_per_second, Machine::kRateMax / 2);
+// The tests of this suite run for moves and for repairs.
+class FlowControllerFor : public testing::TestWithParam<Purpose> {
+ protected:
+  FlowControllerFor() { machine_.rate_that_doubles_latency = 1e12; }
+
+  // The rate over that time, as a share of the most that the ceiling and the data allow.
+  double SpeedOver(Duration time) {
+    const double most =
+        GetParam() == Purpose::kMove ? Machine::kRateMaxForMoves : Machine::kRateMax;
+    return machine_.Run(time, GetParam()).bytes_per_second / most;
+  }
+
+  Machine machine_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, FlowControllerFor, testing::Values(Purpose::kMove, Purpose::kRepair));
+
+TEST_P(FlowControllerFor, IsNotHeldDownByStallsThatItDidNotCause) {
+  machine_.stalls_per_1000_steps = 10;
+  machine_.Run(1s, std::nullopt);
+  EXPECT_GT(SpeedOver(5s), 0.5);
+}
+
+TEST_P(FlowControllerFor, IsNotHeldDownByStallsWhenDataComesInBursts) {
+  machine_.steps_per_burst = 50;
+  Machine calm;
+  calm.rate_that_doubles_latency = machine_.rate_that_doubles_latency;
+  calm.steps_per_burst = machine_.steps_per_burst;
+  machine_.stalls_per_1000_steps = 8;
+  machine_.Run(1s, std::nullopt);
+  // A move cannot save up its allowance between bursts, so it gets less even without stalls.
+  const double on_offer = GetParam() == Purpose::kMove
+                              ? calm.Run(20s, Purpose::kMove).bytes_per_second
+                              : Machine::kRateMax / 50;
+  EXPECT_GT(machine_.Run(20s, GetParam()).bytes_per_second, on_offer / 2);
+}
+
+TEST_P(FlowControllerFor, LearnsThatTheDataHasChangedWhatIsNormal) {
+  machine_.Run(1s, std::nullopt);
+  machine_.mean_latency *= 2;
+  machine_.Run(500ms, GetParam());
+  EXPECT_GT(SpeedOver(400ms), 0.5);
+}
+
+TEST_P(FlowControllerFor, DoesNotTakeAShardThatIsNeverIdleButQuickForOverloaded) {
+  machine_.never_idle = true;
+  machine_.Run(1s, std::nullopt);
+  EXPECT_GT(SpeedOver(2s), 0.5);
 }
 
 TEST(FlowController, NeverLearnsAnOverloadAndNeverStopsForOne) {
