@@ -11,6 +11,10 @@ MiB](bug-pings-starved-the-failover-of-many-tablets.md) of an urgent link. `OneT
 
 The other half is open. When clients write values of 1 MB far faster than links of 50 Mbit/s can carry them, a ping waits behind what TCP
 has in flight, and the link is called broken. The remedy would be to [pace entries](long-messages.md#limits) by the delay that they cause,
-and it has not been tried. `tests/known/scripts/large_writes_break_links.py` shows it.
+and that has not been built. `tests/known/scripts/large_writes_break_links.py` shows it.
 
 In one run of that script on a crowded machine, tablets were re-formed 169 times, and writes failed until 35 s after the load had ended.
+
+We tried a simpler bound: a kernel send buffer of 256 KiB on urgent links, by `ReserveSendBuffer(128 KiB)` in `PeerLink::Introduce`. In one run each, on a crowded machine, the re-formings at 50 Mbit/s fell from 124 to none.
+There were still 62 at 20 Mbit/s, and 694 at 10 Mbit/s. Writes of 1 MB over loopback were no slower. Two crashes in the largest map took 1.25 s to survive with it and 1.3 s without in the one quiet pair of runs, and 4 to 7 s either way in the others.
+It is not in the program. It only narrows the bug, it limits every link to 256 KiB a round trip, and the fault tests have not been run with it.
