@@ -19,4 +19,4 @@ The tester also saw one run in about fifteen lose 402 keys with no disk lost, un
 which this change closes. That was not confirmed.
 
 `swarm-of-restarts` already cut the power again during a recovery, but with no stalled writes, no requests between the cuts and no shortage of memory. `swarm-of-power-cuts` now has all three.
-Its first 60 seeds lost nothing. We did not run it with this bug planted, so that does not explain the 402 keys either.
+Its first 60 seeds lost nothing. We did not run it with this bug planted, so that does not explain the 402 keys either. [A later find](bug-a-recovery-on-slow-disks-left-a-slot-on-none.md) may.

@@ -231,6 +231,36 @@ void ARecoveryIsRunAgainBeforeTheLossShows(Story& s) {
   s.See("GET k", "kept");
 }
 
+// Every disk raises its alarm, and no backup has room for the slot twice.
+void SlowDisksKeepWhatARecoveryHasNotSaved(Story& s) {
+  const std::string value(20'000, 'v');
+  for (size_t i = 0; i < kTight.memory_budget * 6 / 10 / value.size(); ++i) {
+    s.See(s.console.Send({"SET", KeyIn(Story::kSlot, std::to_string(i)), value}), "+OK");
+  }
+  LetTheDisksCatchUp(s);
+  s.RunFor(3s);
+  CrashEveryServer(s);
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kHung);
+  s.Recover();
+  const auto has_it_loaded = [&](NodeId member) {
+    const Copy* copy =
+        s.ServerOf(member).loop(0).shard().tablets().slots()[Story::kSlot].copy.get();
+    while (copy != nullptr && !copy->loaded) copy = copy->older.get();
+    return copy != nullptr;
+  };
+  s.RunFor(6s);
+  Expect(std::ranges::any_of(s.tablet().members, has_it_loaded),
+         "every member has dropped its loaded copy, and none has saved a new one");
+  // One disk that works is enough to go on.
+  SetHealth(s.cluster.disk(NumberOf(s.tablet().Owner())), FakeFolder::Health::kSound);
+  s.Await("three copies", [&] { return s.tablet().filling.empty(); });
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
+  s.AwaitSettled();
+  s.See("GET 0", value);
+}
+
 // Were the dead process admitted under another name, a recovery would wait for that name for ever.
 void LateReportsBringNobodyBack(Story& s) {
   const Nodes members = SetSlotApart(s);
@@ -407,6 +437,9 @@ std::vector<Script> RecoveryStories() {
            ARecoveryThatLapsedBeforeItStartedIsRunAgain, kDisks},
           {"a-recovery-is-run-again-before-the-loss-shows", ARecoveryIsRunAgainBeforeTheLossShows,
            kDisks},
+          {"slow-disks-keep-what-a-recovery-has-not-saved",
+           SlowDisksKeepWhatARecoveryHasNotSaved,
+           {.memory_budget = kTight.memory_budget, .disks = true}},
           {"late-reports-bring-nobody-back", LateReportsBringNobodyBack},
           {"holders-return-to-find-their-names-taken", HoldersReturnToFindTheirNamesTaken},
           {"a-useless-holder-ends-no-loss", AUselessHolderEndsNoLoss},

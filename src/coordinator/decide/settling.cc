@@ -15,15 +15,25 @@ const DiskStatus* DiskOf(const Context& context, NodeId node) {
   return report->disk.state == DiskState::kNone ? nullptr : &report->disk;
 }
 
+bool AnyMemberReports(const Context& context, const Tablet& tablet, OnDisk state) {
+  return std::ranges::any_of(tablet.members, [&](NodeId member) {
+    const ReplicaStatus* status = context.reports.StatusOf(member, tablet);
+    return status != nullptr && status->on_disk == state;
+  });
+}
+
 // In a recovery the others free the copies that they loaded, and so drop them from their disks, on
-// the strength of this. So there a copy counts once it is saved, unless its disk may never do that.
+// the strength of this. So there a copy counts once it is saved. A slow disk may never do that, so
+// it is not waited for if another member's has the tablet.
 bool ReportsComplete(const Context& context, NodeId member, const Tablet& tablet) {
   const ReplicaStatus* status = context.reports.StatusOf(member, tablet);
   if (status == nullptr || status->slots_incomplete > 0) return false;
   if (!tablet.recovery || status->on_disk != OnDisk::kSoon) return true;
   const DiskStatus* disk = DiskOf(context, member);
-  return (disk != nullptr && disk->trouble.starts_with(kDiskIsSlow)) ||
-         Planted("recover.counts_unsaved_copies");
+  const bool is_excused = disk != nullptr && disk->trouble.starts_with(kDiskIsSlow) &&
+                          (AnyMemberReports(context, tablet, OnDisk::kYes) ||
+                           Planted("recover.excuses_every_slow_disk"));
+  return is_excused || Planted("recover.counts_unsaved_copies");
 }
 
 // Whether settling would drop the tablet from a disk that works, while a member's may be mended.
@@ -40,12 +50,7 @@ bool HasABetterDiskOnADonor(const Context& context, const Tablet& tablet) {
 
 // Otherwise a loss of power could find the slots on no disk at all.
 bool AwaitsADisk(const Context& context, const Tablet& tablet) {
-  const auto any = [&](OnDisk state) {
-    return std::ranges::any_of(tablet.members, [&](NodeId member) {
-      const ReplicaStatus* status = context.reports.StatusOf(member, tablet);
-      return status != nullptr && status->on_disk == state;
-    });
-  };
+  const auto any = [&](OnDisk state) { return AnyMemberReports(context, tablet, state); };
   return !tablet.donors.empty() && !any(OnDisk::kYes) &&
          (any(OnDisk::kSoon) || HasABetterDiskOnADonor(context, tablet)) &&
          !Planted("coordinator.settles_before_saved");
