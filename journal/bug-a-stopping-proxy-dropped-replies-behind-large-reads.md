@@ -12,4 +12,4 @@ Now no request that is sent after SIGTERM has a deadline beyond that one timeout
 If `--read-deadline-ms` is the longer timeout, the proxy waits for that.
 
 `test_sigterm_answers_the_writes_behind_reads_that_cannot_end_in_time` in `tests/test_proxy_timing.py` failed without the fix.
-By reading, a `FLUSHALL` or `DBSIZE` of many parts can still outlast the proxy, and then neither it nor what follows is answered. What follows has not been run.
+A `FLUSHALL` [stops at that time too](bug-flushall-ignored-its-deadline.md), with `UNCERTAIN`. By reading, a `DBSIZE` of many parts can still outlast the proxy, and then neither it nor what follows is answered. What follows has not been run.

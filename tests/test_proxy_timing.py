@@ -157,3 +157,13 @@ def test_sigterm_answers_the_writes_behind_reads_that_cannot_end_in_time(cluster
     # On a slow machine the servers may have been paused before they answered the write.
     assert last == "OK" or last.code == "UNCERTAIN"
     assert cluster["p1"].wait() == 0
+
+
+def test_wait_does_not_have_the_read_deadline(cluster):
+    proxy = connect_to_proxy(cluster, "--timeout-ms", 30_000, "--read-deadline-ms", 50)
+    pause_together(cluster.servers)
+    proxy.socket.sendall(encode("INCR", "n") + encode("WAIT", 2, 0))
+    time.sleep(0.2)
+    for server in cluster.servers:
+        server.resume()
+    assert [proxy.read(), proxy.read()] == [1, 2]

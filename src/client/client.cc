@@ -108,9 +108,13 @@ bool Client::Call(Words command, Callback done, Timeout timeout) {
     case CommandKind::kCountKeys:
       return CountClustersKeys(router, timeout, std::move(done));
     case CommandKind::kFlush:
-      return FlushCluster(router, timeout, std::move(done));
+      return FlushCluster(router, timeout, nullptr, std::move(done));
   }
   return router.Submit(operation, std::move(done));
+}
+
+bool Client::Flush(TimeLeft time_left, Callback done) {
+  return FlushCluster(parts_->router, std::nullopt, std::move(time_left), std::move(done));
 }
 
 Transaction& Transaction::Watch(std::string_view key, std::string_view stamp) {

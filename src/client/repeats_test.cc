@@ -108,6 +108,16 @@ TEST_F(ClientTest, AStepOfAFlushWhoseNameFindsNoRoomGoesWithoutIt) {
               ElementsAre(MatchesRegex("ONCE .* SLOTFLUSH k 0"), "SLOTFLUSH k 0"));
 }
 
+TEST_F(ClientTest, AFlushBeginsNoStepWhenItsTimeHasRunOut) {
+  SetMembers({0});
+  Connect();
+  shards_[0].script = {"*2\r\n$1\r\n0\r\n*1\r\n$1\r\nk\r\n"};
+  Duration left = 60s;
+  const bool accepted = client_->Flush([&] { return std::exchange(left, {}); }, Keep());
+  EXPECT_EQ(Await(accepted).outcome, Outcome::kUncertain);
+  EXPECT_THAT(shards_[0].received, testing::Each(testing::Not(testing::HasSubstr("SLOTFLUSH"))));
+}
+
 TEST_F(ClientTest, AWriteWithoutItsNameFollowsNoAttemptThatMayHaveBeenApplied) {
   SetMembers({0, 1, 2});
   Connect();

@@ -62,16 +62,23 @@ Slot SlotOfCursor(std::string_view text) {
 // Scans to the next slot that has a key, empties that one and some after it, and scans on.
 class Flush : public std::enable_shared_from_this<Flush> {
  public:
-  Flush(Router& router, Client::Timeout timeout, Client::Callback done)
-      : router_(router), timeout_(timeout), done_(std::move(done)) {}
+  Flush(Router& router, Client::Timeout timeout, Client::TimeLeft time_left, Client::Callback done)
+      : router_(router),
+        timeout_(timeout),
+        time_left_(std::move(time_left)),
+        done_(std::move(done)) {}
 
   bool ScanFrom(std::string_view cursor) {
     const std::array<std::string_view, 4> scan{"SCAN", cursor, "COUNT", "1"};
-    return ScanCluster(router_, scan, timeout_,
+    return ScanCluster(router_, scan, StepTimeout(),
                        [self = shared_from_this()](const Result& result) { self->OnScan(result); });
   }
 
  private:
+  Client::Timeout StepTimeout() const {
+    return time_left_ ? std::max<Duration>(time_left_(), 1ms) : timeout_;
+  }
+
   void OnScan(const Result& result) {
     if (!NoteOutcome(result)) return Finish();
     const std::string_view cursor = result.reply->elements[0].text;
@@ -94,7 +101,7 @@ class Flush : public std::enable_shared_from_this<Flush> {
     const std::array<std::string_view, 3> words{"SLOTFLUSH", ShortKeyOf(slot), position};
     ++in_flight_;
     router_.Submit(
-        {.verb = Verb::kWrite, .key = words[1], .timeout = timeout_, .words = words},
+        {.verb = Verb::kWrite, .key = words[1], .timeout = StepTimeout(), .words = words},
         [self = shared_from_this(), slot](const Result& result) { self->OnEmptied(slot, result); });
   }
 
@@ -121,6 +128,8 @@ class Flush : public std::enable_shared_from_this<Flush> {
   bool NoteOutcome(const Result& result) {
     if (result.outcome != Outcome::kOk || result.reply->elements.size() < 2) {
       error_ = "only some keys may have been deleted: " + std::string(result.error);
+    } else if (time_left_ && time_left_() <= Duration{}) {
+      error_ = "only some keys may have been deleted: its time has run out";
     }
     return error_.empty();
   }
@@ -133,6 +142,7 @@ class Flush : public std::enable_shared_from_this<Flush> {
 
   Router& router_;
   const Client::Timeout timeout_;
+  const Client::TimeLeft time_left_;
   const Client::Callback done_;
   Slot next_slot_ = 0;
   size_t in_flight_ = 0;
@@ -158,8 +168,10 @@ bool CountClustersKeys(Router& router, Client::Timeout timeout, Client::Callback
   return std::make_shared<Count>(router, timeout, std::move(done))->CountFrom(0);
 }
 
-bool FlushCluster(Router& router, Client::Timeout timeout, Client::Callback done) {
-  return std::make_shared<Flush>(router, timeout, std::move(done))->ScanFrom("0");
+bool FlushCluster(Router& router, Client::Timeout timeout, Client::TimeLeft time_left,
+                  Client::Callback done) {
+  return std::make_shared<Flush>(router, timeout, std::move(time_left), std::move(done))
+      ->ScanFrom("0");
 }
 
 }  // namespace gimbal::client

@@ -232,10 +232,10 @@ void Session::RelayAlone(Form form, Args args, bool writes) {
   Admit(request);
 }
 
-// WATCH is a part of a transaction that writes, and has that one's time.
+// WATCH is a part of a transaction that writes, and has that one's time. WAIT waits for writes.
 void Session::NoteThatItOnlyReads(RelayedRequest& request) const {
   request.too_old_at = Instant::max();
-  if (request.form == Form::kWatch) return;
+  if (request.form == Form::kWatch || IsWord(request.args.args()[0], "wait")) return;
   request.deadline -= DeadlineFor(request, now_) - now_;
   request.has_read_deadline = true;
   request.deadline += DeadlineFor(request, now_) - now_;
@@ -329,10 +329,7 @@ void Session::Send(RelayedRequest& request) {
   request.deadline = std::min(request.deadline, services_.answer_by);
   const bool may_go = now_ < request.deadline && (request.bytes <= kSmallBytesMax ||
                                                   services_.orphaned_bytes < kOrphanedBytesMax);
-  if (may_go && SendToCluster(request, std::min(request.deadline, request.too_old_at) - now_,
-                              services_.cluster, [this, &request](const auto& result) {
-                                OnResult(request, result);
-                              })) {
+  if (may_go && Submit(request)) {
     request.state = State::kSent;
     request.round = round_;
     if (in_flight_++ == 0) {
@@ -343,6 +340,19 @@ void Session::Send(RelayedRequest& request) {
     const std::string_view why = now_ < request.deadline ? "too many requests are waiting" : "";
     Finish(request, request.round, {.outcome = Outcome::kTimedOut, .error = why});
   }
+}
+
+bool Session::Submit(RelayedRequest& request) {
+  const Duration timeout = std::min(request.deadline, request.too_old_at) - now_;
+  const auto done = [this, &request](const auto& result) { OnResult(request, result); };
+  if (!request.is_sweep || client::KindOf(request.args.args()[0]) != client::CommandKind::kFlush) {
+    return SendToCluster(request, timeout, services_.cluster, done);
+  }
+  // Each part has the timeout, but none may outlast the client's deadline or the proxy.
+  const auto time_left = [this, timeout, too_old_at = request.too_old_at] {
+    return std::min(timeout, std::min(too_old_at, services_.answer_by) - services_.clock.Now());
+  };
+  return services_.cluster.Flush(time_left, done);
 }
 
 void Session::OnResult(RelayedRequest& request, const client::Result& result) {

@@ -141,6 +141,8 @@ class Session {
   Instant DeadlineFor(const RelayedRequest& request, Instant now) const;
   bool MaySend() const;
   void Send(RelayedRequest& request);
+  // Returns false if the library has no room for it.
+  bool Submit(RelayedRequest& request);
   void OnResult(RelayedRequest& request, const client::Result& result);
   bool HasRoomForReply(const RelayedRequest& request, const client::Result& result) const;
   // Returns the next request that may have the same result, if there is one.

@@ -187,6 +187,10 @@ class Client {
   [[nodiscard]] bool Call(std::initializer_list<std::string_view> command, Callback done) {
     return Call(Words(command), std::move(done));
   }
+  // FLUSHALL with an end. It asks for the time left before each step, which gets no more than that.
+  // When none is left it stops, as kUncertain.
+  using TimeLeft = std::function<std::chrono::nanoseconds()>;
+  [[nodiscard]] bool Flush(TimeLeft time_left, Callback done);
 
   // Result::value is the key's stamp, for Transaction::Watch(). Take it before reading the key.
   [[nodiscard]] bool Stamp(std::string_view key, Callback done);
