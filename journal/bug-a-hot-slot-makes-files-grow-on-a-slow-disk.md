@@ -1,7 +1,7 @@
 # A hot slot made the files grow on a disk that was under twice as fast as its writes
 
 - Row: H20
-- State: fixed
+- State: partly fixed
 - Found by: an independent tester
 - Cost: none; the disk has less to write
 
@@ -13,3 +13,7 @@ The image of a complete copy now leaves out the versions from the first entry th
 An incomplete copy is swept whole as before, because the records that it pulls are not logged.
 
 `ASweepDoesNotSaveAgainWhatIsWrittenMeanwhile` in `src/disk/shard_disk_test.cc` fails without the fix.
+
+A second tester showed what is left. A sweep gets only the part of the disk's speed that the writes leave. With 34 MB/s of writes to a disk of 36 MB/s, 43 MiB of data had 962 MiB of files after 40 s, and there was no alarm.
+Sweeping ahead of the entries would keep the files short, but the disk would then fall behind and lack recent writes, which is worse. The only other cure is to slow the writes down, and a write never waits for a disk.
+`tests/known/scripts/files_grow_when_writes_take_most_of_the_disk.py` shows it.

@@ -139,11 +139,13 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
 }
 
 // Where etcd is slow or the map is large, a successor is as slow as the one that it deposes. So the
-// wait doubles when one takeover soon follows another, and stays above the gaps between a holder's
-// beats. It changes only with the head, so a claim that fails is repeated at once.
+// wait doubles when one takeover soon follows another, and long gaps between a holder's beats keep
+// it up. They do not raise it, since that holder may be the only one that is slow. It changes only
+// with the head, so a claim that fails is repeated at once.
 void Election::AdjustPatience(const Head& next) {
   if (next.term == head_.term) {
-    patience_ = std::max(patience_ - patience_ / kPatienceDecay, unchanged_for_ * 3 / 2);
+    patience_ =
+        std::clamp(unchanged_for_ * 3 / 2, patience_ - patience_ / kPatienceDecay, patience_);
   } else if (head_.term > 0 && !head_.resigned) {
     const Instant now = clock_.Now();
     if (taken_over_at_ && now - *taken_over_at_ < kShortTerm) patience_ *= 2;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/tests/rig.h"
+#include "coordinator/watch/failure_detector.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -134,6 +135,21 @@ TEST_F(Failure, AServerThatOnlyTheCoordinatorCannotHearKeepsItsTabletsAndGetsNoM
   server("s4").running = false;
   ASSERT_TRUE(RunUntil([&] { return ServesWithout({"s4"}); }));
   EXPECT_EQ(StatusOf("s1").copies, copies);
+}
+
+TEST_F(Failure, OfUnheardServersThatAreApartTheOneWithMoreBrokenLinksIsAccused) {
+  Form(5);
+  std::vector<ServerId> ids;
+  for (const auto& [id, info] : map().servers()) ids.push_back(id);
+  Reports reports(*this);
+  EventLog events(*this);
+  FailureDetector detector(*this, reports, events, {});
+  Run(1s);
+  Report report{.sequence = 1, .server = *map().FindServer(ids[4])};
+  for (size_t other = 1; other <= 3; ++other) report.apart.push_back({ids[0], ids[other]});
+  ASSERT_TRUE(reports.Take({ids[4]}, report));
+  detector.Review(map());
+  for (const ServerId id : ids) EXPECT_EQ(detector.IsAccused(id), id == ids[0]);
 }
 
 TEST_F(Failure, AnUnheardMemberThatKeepsARepairFromEndingIsReplaced) {

@@ -114,6 +114,13 @@ TEST_F(Leadership, SlowWritesDeposeNobodyForLong) {
   EXPECT_FALSE(marks_.contains("coordinator.stepped_down"));
 }
 
+TEST_F(Leadership, AHolderThatSlowsDownByDegreesIsTakenOver) {
+  Form(5, 3);
+  marks_.clear();
+  for (write_time_ = 200ms; write_time_ < 900ms; write_time_ += write_time_ / 5) Run(2s);
+  EXPECT_TRUE(marks_.contains("coordinator.stepped_down"));
+}
+
 TEST_F(Leadership, ASuccessorGetsTheTimeToLoadALargeMap) {
   Form(5, 4);
   load_time_ = 1200ms;

@@ -161,6 +161,24 @@ TEST_F(Planning, ANewcomerLosesWhatARepairGaveItBeforeItsDialFailed) {
   EXPECT_TRUE(RunUntil([&] { return StatusOf("wrong").copies == 0 && Healthy(); }));
 }
 
+TEST_F(Planning, ANewcomerThatRestartsWithItsWrongAddressIsStillOne) {
+  Form(3);
+  Kill("s1");
+  Run(1s);
+  hosts_["again"] = "host-wrong";
+  AddServer("wrong");
+  ASSERT_TRUE(Heals());
+  Kill("wrong");
+  AddServer("again");
+  Run(1s);
+  ASSERT_TRUE(Heals());
+  AddServer("s4");
+  Run(1s);
+  ASSERT_GT(StatusOf("again").copies, 0);
+  Dial({"again"});
+  EXPECT_TRUE(RunUntil([&] { return StatusOf("again").copies == 0 && Healthy(); }));
+}
+
 TEST_F(Planning, AServerThatAnnouncesAnothersAddressIsGivenNothingEvenWhenThatOneHasGone) {
   port_ = 7000;
   hosts_["s6"] = "host-s1";

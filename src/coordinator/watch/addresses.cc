@@ -67,7 +67,9 @@ void Addresses::NoteNewcomers(const ClusterMap& map) {
   for (const auto& entry : reports_.servers()) {
     const ServerInfo& server = entry.second.info;
     if (map.FindServer(server.id) != nullptr || !reports_.Hears(server.id)) continue;
-    const auto had_it = [&](const auto& known) { return known.second.host == server.host; };
+    const auto had_it = [&](const auto& known) {
+      return known.second.host == server.host && !newcomers_.contains(known.first);
+    };
     if (std::ranges::none_of(map.servers(), had_it)) newcomers_.insert(server.id);
   }
 }

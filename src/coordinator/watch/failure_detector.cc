@@ -110,7 +110,7 @@ void FailureDetector::MatchComplaints() {
 }
 
 // If either end of a broken link were heard, it would accuse the other. Of two that are not, it is
-// enough that one goes, and it is the same one for as long as they are apart.
+// enough that one goes: the one with more broken links, or else always the same one.
 void FailureDetector::AccuseThoseApart(const ClusterMap& map) {
   std::set<Link> apart;
   const auto is_unheard = [&](ServerId id) { return map.IsLive(id) && !reports_.Hears(id); };
@@ -121,10 +121,15 @@ void FailureDetector::AccuseThoseApart(const ClusterMap& map) {
       }
     }
   }
+  std::map<ServerId, size_t> broken_links;
   for (const auto& [one, other] : apart) {
-    if (IsAccused(one)) continue;
+    ++broken_links[one];
+    ++broken_links[other];
+  }
+  for (const auto& [one, other] : apart) {
+    if (IsAccused(one) || IsAccused(other)) continue;
     Mark("coordinator.heard_of_servers_apart");
-    accused_.insert(other);
+    accused_.insert(broken_links[one] > broken_links[other] ? one : other);
   }
 }
 

@@ -1,7 +1,9 @@
 #include "node/coordinator/address_check.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
+#include <vector>
 
 namespace gimbal {
 namespace {
@@ -22,19 +24,26 @@ bool IsConnected(const Socket& socket) {
 void AddressCheck::Advance(Coordinator& coordinator, Instant now) {
   if (now < next_look_) return;
   next_look_ = now + kLookInterval;
-  const ClusterMap& map = coordinator.map();
   if (!coordinator.leader().is_self) return dials_.clear();
-  std::erase_if(dials_, [&](const auto& entry) { return !map.IsLive(entry.first); });
+  Look(coordinator.map(), now, std::bind_front(&Coordinator::OnDialled, &coordinator));
+}
 
-  size_t attempts = std::ranges::count_if(
-      dials_, [](const auto& entry) { return entry.second.began_at.has_value(); });
+void AddressCheck::Look(const ClusterMap& map, Instant now,
+                        absl::FunctionRef<void(ServerId, bool)> on_dialled) {
+  std::erase_if(dials_, [&](const auto& entry) { return !map.IsLive(entry.first); });
+  std::vector<ServerId> unreached;
   for (const auto& [id, server] : map.servers()) {
-    if (server.state == ServerState::kDown) continue;
-    Dial& dial = dials_[id];
-    if (dial.reached || (!dial.began_at && ++attempts > kAttemptsMax)) continue;
-    if (const std::optional<bool> reached = Try(server, dial, now)) {
-      dial = {.reached = *reached};
-      coordinator.OnDialled(id, *reached);
+    if (server.state != ServerState::kDown && !dials_[id].reached) unreached.push_back(id);
+  }
+  // Those under way go on, and the other places are for those that have waited longest.
+  std::ranges::stable_sort(unreached, {}, [&](ServerId id) {
+    return std::pair(!dials_[id].began_at, dials_[id].last_ended_at);
+  });
+  unreached.resize(std::min(unreached.size(), kAttemptsMax));
+  for (const ServerId id : unreached) {
+    if (const std::optional<bool> reached = Try(*map.FindServer(id), dials_[id], now)) {
+      dials_[id] = {.reached = *reached, .last_ended_at = now};
+      on_dialled(id, *reached);
     }
   }
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <optional>
 
@@ -16,6 +18,9 @@ class AddressCheck {
  public:
   // Call it in each turn. It never blocks.
   void Advance(Coordinator& coordinator, Instant now);
+  // One look at these servers. `on_dialled` is told whether each attempt that has ended got
+  // through.
+  void Look(const ClusterMap& map, Instant now, absl::FunctionRef<void(ServerId, bool)> on_dialled);
 
  private:
   struct Dial {
@@ -23,6 +28,7 @@ class AddressCheck {
     // Of the present attempt, if there is one.
     std::optional<Instant> began_at;
     bool reached = false;
+    std::optional<Instant> last_ended_at;
   };
 
   // Nothing until the attempt has ended.
