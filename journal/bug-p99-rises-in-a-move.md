@@ -26,9 +26,9 @@ They demand those speeds of a repair, and of a move half of what the ceiling all
 | relief at 50%, auctions | 9 of 10 | 7 of 10 | nine of ten, but more sham moves failed than real ones |
 | relief at 75%, auctions | 7 of 9; the tenth did not fit in the time | 3 of 9 | undecided |
 | relief at 50%, uniform keys | 8 of 10 | 5 of 10 | undecided |
-| loaded target at 50% | not measured | | |
+| loaded target at 50%, uniform keys | 8 of 10 over the final layout's p99; 4 of 10 over the p99 before | 9 of 10 | missed over either alone; all ten are within 1.5 of the higher of the two |
 
-So **the bound is not shown to hold**, and this stays a known issue. With no move at all, p99 on these machines often differs by more than 1.5 times from one stretch to the next.
+So **the bound is not shown to hold**, and this stays a known issue. With no move at all, p99 before a relief often differs by more than 1.5 times from one stretch to the next.
 A relief also takes load off the source, which a sham does not, so the comparison flatters the moves. The worst second of most moves was over 1.5, as was that of most shams.
 The old pace was not measured beside the new on these machines, except in the trial below.
 
@@ -44,7 +44,7 @@ missed, with 1.72 to 2.32. So did one of six periods with no move, with 1.99, so
 ## Every run
 
 These ran on otherwise idle virtual machines of 32 AMD cores, with the review's generator as a stock client and no flags. Six servers had two pinned shards, a spare core and no disk, and held 30 M records.
-Each move was 546 MB, as four ranges at once. In the reliefs no answer was wrong and no request failed. We did not record CPU use or a bare stream's speed.
+Each move was about 546 MB, as four ranges at once. No answer was wrong and no request failed. We did not record CPU use or a bare stream's speed.
 
 Each relief case used one cluster, and the range went back between moves with no load, so only the first move met cold memory. After each move came a sham of the same length, in the first layout, which only asked for the status as the real one does.
 A ratio is of the p99 from the command until three complete copies, over the p99 of the 5 s before. "Freeing" is the highest of the four ratios in the next 2.5 s, and "the sham" the highest of its four. The worst second is of all requests.
@@ -93,6 +93,23 @@ With uniform keys an auction is one read. The letters are the last ways of the f
 | oooo | 41 | 352 | 1.10 | 1.29 | 1.03 | 1.11 | 1.9 | 1.1 | 0.0, 0.0 | 1.21 | 1.9 |
 | oooo | 39 | 1327 | 0.41 | 0.62 | 0.47 | 0.34 | 0.8 | 0.6 | 0.0, 0.0 | **2.86** | 3.3 |
 | Tcco | 39 | 295 | 1.10 | 1.14 | 1.10 | 1.15 | 1.4 | 0.8 | 0.0, 0.0 | **1.57** | 2.4 |
+
+**The loaded target at 50%, uniform keys.** Each move had a fresh cluster. The final p99 was measured once freeing had ended, and the sham followed it in that layout. We did not compare it with a cluster that began that way.
+The generator was 76 to 91% busy at saturation, so it may have been the limit. In the first run the host took so much CPU time that its figures mean nothing: 4.6% of its reads were late before the move, and 0.8% in it. In the others under 0.05% were.
+The loaded target was not measured under auctions.
+
+| thousand keys/s | ways | MB/s | p99 before, µs | the four ratios over that | worst second over that | final p99, µs | the four ratios over that | freeing over that | the sham | its worst second |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 356 | ccco | 33 | 61866 | 0.15, 0.16, 0.19, 0.15 | 0.5 | 492 | **19.20**, **13.95**, **16.17**, **24.18** | 1.0 | 1.16 | 1.6 |
+| 554 | Tccc | 38 | 778 | 0.94, 1.13, 0.96, 0.86 | 1.3 | 1245 | 0.59, 0.51, 0.64, 0.50 | **1.6** | 1.15 | 1.4 |
+| 592 | ccco | 38 | 860 | 1.22, **1.59**, 1.16, 1.27 | 1.6 | 1950 | 0.54, 0.38, 0.61, 0.50 | 1.0 | 0.95 | 1.7 |
+| 572 | Tccc | 38 | 950 | **2.48**, **1.75**, **2.05**, **2.85** | 3.4 | 2556 | 0.92, 0.33, 0.93, 0.91 | 0.8 | 0.92 | 1.4 |
+| 573 | Tccc | 36 | 795 | 1.48, **2.85**, 1.35, **1.59** | 2.0 | 1442 | 0.82, 0.53, 0.86, 0.77 | 1.5 | 0.96 | 2.0 |
+| 652 | Tccc | 33 | 1048 | 1.11, 1.49, 1.12, 1.07 | 1.5 | 7012 | 0.17, 0.12, 0.22, 0.15 | 0.3 | 0.38 | 0.5 |
+| 607 | Tccc | 36 | 860 | 1.02, **1.90**, 0.99, 1.00 | 1.8 | 1737 | 0.50, 0.30, 0.60, 0.44 | 1.1 | 0.59 | 1.6 |
+| 622 | Tccc | 36 | 754 | 1.20, **1.75**, 1.11, 1.18 | 1.5 | 1720 | 0.52, 0.31, 0.62, 0.46 | 0.8 | 0.65 | 1.4 |
+| 569 | Cccc | 40 | 647 | 1.44, **2.56**, 1.37, **1.60** | 2.4 | 1786 | 0.52, 0.39, 0.62, 0.47 | 0.7 | 0.62 | 1.1 |
+| 583 | Tccc | 43 | 729 | 1.26, 1.35, 1.10, 1.30 | 2.6 | 614 | 1.49, 1.16, 1.41, **1.71** | **3.1** | **3.00** | 4.7 |
 
 ## A trial that decided nothing
 
