@@ -39,6 +39,7 @@ std::vector<Case> AllCases() {
   all.push_back(SwarmCase("swarm-sigterm-memory", {.memory = true, .sigterms = true}));
   all.push_back(SwarmCase("swarm-limping", {.limps = true}));
   all.push_back({"swarm-of-full-clusters", RunFullSwarm});
+  all.push_back({"swarm-of-full-machines", RunFullMachinesSwarm});
   all.push_back({"swarm-of-restarts", RunRestartSwarm});
   all.push_back({"swarm-of-power-cuts", RunPowerCutSwarm});
   all.push_back({"swarm-of-losses", [](World& w) { return RunLossSwarm(w, Loss::kOfServers); }});

@@ -28,6 +28,8 @@ Tally RunRestartSwarm(World& world);
 
 // The same for crashes in a cluster that clients have filled to the last tablet.
 Tally RunFullSwarm(World& world);
+// The same with two servers to a machine. The copies must also return to three machines.
+Tally RunFullMachinesSwarm(World& world);
 
 // Losses of power in a row, each during the recovery from the last or just after it.
 Tally RunPowerCutSwarm(World& world);

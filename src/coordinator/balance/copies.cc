@@ -198,14 +198,18 @@ struct Parting {
   ServerId taker;
 };
 
+bool SharesAMachineWith(const Context& context, NodeId node, const Nodes& others) {
+  return std::ranges::any_of(others, [&](NodeId other) {
+    return context.Server(other.server).host == context.Server(node.server).host;
+  });
+}
+
 // As many of the stock's slots as fit on the first of `takers` that is on another machine.
 std::optional<Parting> WhatFitsApart(const Plan& plan, const Plan::Stock& stock,
                                      const Nodes& takers, double level) {
   const Context& context = plan.context();
   const auto taker = std::ranges::find_if(takers, [&](NodeId candidate) {
-    return std::ranges::none_of(stock.tablet->members, [&](NodeId member) {
-      return context.Server(member.server).host == context.Server(candidate.server).host;
-    });
+    return !SharesAMachineWith(context, candidate, stock.tablet->members);
   });
   if (taker == takers.end()) return std::nullopt;
   const MemoryAccount& memory = plan.census().memory();
@@ -230,6 +234,48 @@ std::optional<Nodes> MembersApart(const Plan& plan, const Tablet& tablet, const 
   return kept;
 }
 
+// The largest step that takes a backup's copy off the giver, to one of `takers` on another machine.
+Shedding ChooseWayClearing(Plan& plan, ServerId giver, const Nodes& takers, double level) {
+  const Context& context = plan.context();
+  const MemoryAccount& memory = plan.census().memory();
+  Shedding best;
+  for (Plan::Stock* stock : plan.StocksOn(giver)) {
+    const Tablet& tablet = *stock->tablet;
+    if (tablet.Owner().server == giver) continue;
+    const std::optional<Parting> part = WhatFitsApart(plan, *stock, takers, level);
+    if (!part || memory.SizeOf(part->slots) <= best.bytes_freed) continue;
+    const Nodes members = Substitute(plan, tablet, tablet.members, giver, part->taker);
+    if (!memory.WouldAccept(part->taker, part->slots, kCopies) ||
+        context.detector.IsAccused(part->taker) || context.detector.IsLimping(part->taker) ||
+        context.detector.AnyBroken(members) ||
+        !plan.MayBeginACopy(*stock, members, /*urgent=*/true)) {
+      continue;
+    }
+    best = {true, memory.SizeOf(part->slots), stock, part->slots, members};
+  }
+  return best;
+}
+
+// The machines that lack the tablet are full, so they pass other copies to those that have it.
+// Copies go only that way, and only off servers that are fuller than the balancer makes any, so
+// none comes back.
+void ClearTheWayToPart(Plan& plan, const Tablet& tablet, const Nodes& servers, double level) {
+  const Context& context = plan.context();
+  Nodes givers;
+  Nodes takers;
+  for (const NodeId server : servers) {
+    (SharesAMachineWith(context, server, tablet.members) ? takers : givers).push_back(server);
+  }
+  for (const NodeId giver : givers) {
+    if (plan.census().memory().Room(giver.server) >= 0 || !plan.MaySplit()) return;
+    const Shedding step = ChooseWayClearing(plan, giver.server, takers, level);
+    if (step.stock == nullptr) continue;
+    plan.Step(*step.stock, step.slots, step.members,
+              context.Server(giver.server).name + " needs the memory to part copies");
+    return;
+  }
+}
+
 }  // namespace
 
 bool HasCopiesToPart(const Context& context) {
@@ -248,16 +294,24 @@ void PlanParting(Plan& plan) {
   const Nodes takers = TakersByRoom(plan);
   const double level = plan.census().memory().LevelForParting();
   size_t searches = 0;
+  const Tablet* stuck = nullptr;
   for (Plan::Stock& stock : plan.stocks()) {
     const Tablet& tablet = *stock.tablet;
     if (stock.used_up || map.CountMachines(tablet.members) >= kCopies) continue;
     const std::optional<Parting> parting = WhatFitsApart(plan, stock, takers, level);
+    if (!parting && stuck == nullptr) stuck = &tablet;
     if (!parting) continue;
     if (!plan.MayStep() || ++searches > kSearchesPerRoundMax) return;
     const std::optional<Nodes> members = MembersApart(plan, tablet, *parting);
     if (members && plan.MayBeginACopy(stock, *members, /*urgent=*/true)) {
       plan.Step(stock, parting->slots, *members, "copies share a host");
     }
+  }
+  // A step that is under way may yet make the room. And none is made unless the parting can end.
+  const auto is_moving = [](const Tablet& tablet) { return tablet.move == kBalancerMove; };
+  if (stuck != nullptr && searches == 0 && level > kFullnessForAnyCopy &&
+      std::ranges::none_of(map.tablets(), is_moving)) {
+    ClearTheWayToPart(plan, *stuck, takers, level);
   }
 }
 

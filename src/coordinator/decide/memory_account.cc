@@ -28,6 +28,12 @@ const CopySize* FindContaining(const std::map<Slot, CopySize>& sizes, SlotRange 
   return size.tablet.slots.Contains(slots) ? &size : nullptr;
 }
 
+// A little more than the lowest level at which the copies fit, and at least `level`.
+double LevelAbove(double level, const auto& fit) {
+  while (level < kFullnessWithSlack && !fit(level - kUnevenness)) level += kLevelStep;
+  return std::min(level, kFullnessWithSlack);
+}
+
 }  // namespace
 
 MemoryAccount::MemoryAccount(const Context& context) : context_(context) {
@@ -148,15 +154,28 @@ double MemoryAccount::LevelForParting() const {
   }
   double sharing = 0;
   double needed = 0;
+  // What each server is rid of once the copies are apart. Two full machines may each have twice
+  // what the other lacks, and can then swap it piece by piece through the little room they have.
+  absl::flat_hash_map<const Server*, double> leaving;
   for (const Tablet& tablet : context_.map().tablets()) {
     const Nodes& members = FinalMembers(tablet);
+    const auto parts = [&](NodeId filler) { return PartsCopies(context_.map(), tablet, filler); };
+    if (std::ranges::any_of(tablet.filling, parts)) {
+      for (const Nodes& leavers : {tablet.donors, NotIn(members, tablet.members)}) {
+        for (const NodeId node : leavers)
+          leaving[&servers_.at(node.server)] += SizeOf(tablet.slots);
+      }
+    }
     const size_t used = context_.map().CountMachines(members);
     if (used >= kCopies) continue;
     const double size = SizeOf(tablet.slots);
     sharing += size;
     needed += size * static_cast<double>(kCopies - used);
     std::set<std::string_view> hosts;
-    for (const NodeId member : members) hosts.insert(context_.Server(member.server).host);
+    for (const NodeId member : members) {
+      const bool shares = !hosts.insert(context_.Server(member.server).host).second;
+      if (shares) leaving[&servers_.at(member.server)] += size;
+    }
     for (const std::string_view host : hosts) machines[host].has_already += size;
   }
   const auto all_fit = [&](double level) {
@@ -165,16 +184,24 @@ double MemoryAccount::LevelForParting() const {
     for (const auto& [host, machine] : machines) {
       double room = 0;
       for (const Server* server : machine.servers) {
-        room += std::max(0.0, level * server->budget - server->committed - server->incoming);
+        const double staying = server->committed + server->incoming - leaving[server];
+        room += std::max(0.0, level * server->budget - staying);
       }
       usable += std::min(room, sharing - machine.has_already);
     }
     return usable >= needed;
   };
-  double level = kFullnessForAnyCopy;
-  if (!all_fit(kFullnessWithSlack)) return level;
-  while (level < kFullnessWithSlack && !all_fit(level - kUnevenness)) level += kLevelStep;
-  return std::min(level, kFullnessWithSlack);
+  if (all_fit(kFullnessWithSlack)) return LevelAbove(kFullnessForAnyCopy, all_fit);
+
+  // With a fourth machine, other copies can move out of the way, so the room may be anywhere.
+  std::vector<double> budgets;
+  for (const auto& [host, machine] : machines) {
+    double& budget = budgets.emplace_back();
+    for (const Server* server : machine.servers) budget += server->budget;
+  }
+  const auto fit_somehow = [&](double level) { return AllCopiesFit(budgets, level); };
+  if (machines.size() <= kCopies || !fit_somehow(kFullnessWithSlack)) return kFullnessForAnyCopy;
+  return LevelAbove(kFullnessForAnyCopy + kUnevenness, fit_somehow);
 }
 
 bool MemoryAccount::FitsWithin(double level, ServerId id, SlotRange slots) const {
