@@ -1,9 +1,9 @@
 # Parting copies can fill a machine's last server, and so stop all writes
 
 - Row: none
-- State: open
+- State: partly fixed
 - Found by: an independent tester
-- Cost: none
+- Cost: On three machines or more, a server that is 97% full passes copies to a neighbour on its machine, even with the balancer off, and whatever filled it.
 
 Three machines ran two servers each, 49% full and slowly growing. One server got the SIGTERM of a rolling restart. Its neighbour was given a copy of every tablet, so that none would share a machine, and reached 98.4% of its budget.
 Every write then got `OOM`, until the server was back and the balancer had moved data to it. With the balancer off that went on, although the status was healthy and the restarted server was empty.
@@ -12,4 +12,6 @@ Every write then got `OOM`, until the server was back and the balancer had moved
 It is the price of [parting copies beyond 90%](bug-copies-shared-a-machine-in-a-healthy-cluster.md). While the server is away, either its neighbour holds all the data, or the crash of the other two machines loses some.
 A lower limit for parting would bring that loss back, so we left the limit alone.
 
-What lasts after the server's return could be mended, by evening out memory within a machine even with the balancer off. That has not been tried. It would also move data that an operator has placed by hand, unless the coordinator kept a record of which servers parting had filled.
+What lasted after the server's return is mended. `PlanRoomToServe` passes backups' copies from a server that is 97% full to the emptiest on its machine, with the balancer off too.
+That also helps after [a swap between full machines](bug-full-machines-never-swapped-their-copies.md), which left servers at 98.9% beside neighbours at 91%, where the balancer takes no step.
+`AServerThatWasFilledToKeepCopiesApartGetsRoomBackWithTheBalancerOff` fails without it. The script still fails, because of the writes that are refused while the server is away and in the first seconds after its return.

@@ -45,7 +45,9 @@ void Balancer::Review() {
   // A copy that is on its way out is not yet off its server's account, so one step waits for the
   // last.
   const bool makes_room = now >= calm_at_ && HasARepairThatWaitsForMemory() && !IsMoving();
-  if (repairing || (!on && !HasCopiesToDrain() && !makes_room && !HasCopiesToPart(context_))) {
+  const bool gives_room_back = now >= calm_at_ && HasRoomToGiveBack(context_);
+  if (repairing || (!on && !HasCopiesToDrain() && !makes_room && !gives_room_back &&
+                    !HasCopiesToPart(context_))) {
     memory_ = ownership_ = present_requests_ = {};
     return;
   }
@@ -53,6 +55,7 @@ void Balancer::Review() {
   Plan plan(context_, moves_.Pinned(), Plan::Pace::kLimited);
   if (makes_room) PlanRoomForRepairs(plan);
   PlanParting(plan);
+  if (gives_room_back && !HasARepairThatWaitsForMemory()) PlanRoomToServe(plan);
   if (WaitsForAScan()) {
     if (on) PlanOnlyRelief(plan);
     return plan.CarryOut(moves_);

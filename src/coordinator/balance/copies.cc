@@ -21,6 +21,11 @@ constexpr Duration kRestBeforeShedding = 5s;
 // Each search looks at many servers, and a round must not hold up the coordinator's beats.
 constexpr size_t kSearchesPerRoundMax = 512;
 
+// A server this full is about to refuse writes.
+constexpr double kNearlyOutOfRoom = 0.97;
+// Neighbours whose fullness differs by less are as even as pieces of tablets can make them.
+constexpr double kFullnessGapMin = 0.02;
+
 // Whether a step must keep within the bound on peers.
 enum class Peers { kBounded, kAny };
 
@@ -204,6 +209,16 @@ bool SharesAMachineWith(const Context& context, NodeId node, const Nodes& others
   });
 }
 
+std::optional<Parting> WhatFitsOn(const Plan& plan, const Plan::Stock& stock, ServerId taker,
+                                  double level) {
+  const MemoryAccount& memory = plan.census().memory();
+  std::optional<SlotRange> slots = stock.slots;
+  while (slots && !memory.FitsWithin(level, taker, *slots)) {
+    slots = plan.MaySplit() ? memory.FirstHalf(*slots, taker) : std::nullopt;
+  }
+  return slots ? std::optional(Parting{*slots, taker}) : std::nullopt;
+}
+
 // As many of the stock's slots as fit on the first of `takers` that is on another machine.
 std::optional<Parting> WhatFitsApart(const Plan& plan, const Plan::Stock& stock,
                                      const Nodes& takers, double level) {
@@ -212,12 +227,7 @@ std::optional<Parting> WhatFitsApart(const Plan& plan, const Plan::Stock& stock,
     return !SharesAMachineWith(context, candidate, stock.tablet->members);
   });
   if (taker == takers.end()) return std::nullopt;
-  const MemoryAccount& memory = plan.census().memory();
-  std::optional<SlotRange> slots = stock.slots;
-  while (slots && !memory.FitsWithin(level, taker->server, *slots)) {
-    slots = plan.MaySplit() ? memory.FirstHalf(*slots, taker->server) : std::nullopt;
-  }
-  return slots ? std::optional(Parting{*slots, taker->server}) : std::nullopt;
+  return WhatFitsOn(plan, stock, taker->server, level);
 }
 
 // A server that keeps its room to serve comes before the taker that was found.
@@ -234,15 +244,16 @@ std::optional<Nodes> MembersApart(const Plan& plan, const Tablet& tablet, const 
   return kept;
 }
 
-// The largest step that takes a backup's copy off the giver, to one of `takers` on another machine.
-Shedding ChooseWayClearing(Plan& plan, ServerId giver, const Nodes& takers, double level) {
+// The largest step that takes a backup's copy off the giver. `find_part` says how much of a stock
+// fits where, as a Parting.
+Shedding ChooseBackupToPassOn(Plan& plan, ServerId giver, const auto& find_part) {
   const Context& context = plan.context();
   const MemoryAccount& memory = plan.census().memory();
   Shedding best;
   for (Plan::Stock* stock : plan.StocksOn(giver)) {
     const Tablet& tablet = *stock->tablet;
     if (tablet.Owner().server == giver) continue;
-    const std::optional<Parting> part = WhatFitsApart(plan, *stock, takers, level);
+    const std::optional<Parting> part = find_part(*stock);
     if (!part || memory.SizeOf(part->slots) <= best.bytes_freed) continue;
     const Nodes members = Substitute(plan, tablet, tablet.members, giver, part->taker);
     if (!memory.WouldAccept(part->taker, part->slots, kCopies) ||
@@ -268,7 +279,9 @@ void ClearTheWayToPart(Plan& plan, const Tablet& tablet, const Nodes& servers, d
   }
   for (const NodeId giver : givers) {
     if (plan.census().memory().Room(giver.server) >= 0 || !plan.MaySplit()) return;
-    const Shedding step = ChooseWayClearing(plan, giver.server, takers, level);
+    const Shedding step = ChooseBackupToPassOn(plan, giver.server, [&](const Plan::Stock& stock) {
+      return WhatFitsApart(plan, stock, takers, level);
+    });
     if (step.stock == nullptr) continue;
     plan.Step(*step.stock, step.slots, step.members,
               context.Server(giver.server).name + " needs the memory to part copies");
@@ -276,7 +289,65 @@ void ClearTheWayToPart(Plan& plan, const Tablet& tablet, const Nodes& servers, d
   }
 }
 
+bool HasAStepUnderWay(const ClusterMap& map) {
+  return std::ranges::any_of(map.tablets(),
+                             [](const Tablet& tablet) { return tablet.move == kBalancerMove; });
+}
+
+struct Neighbours {
+  ServerId giver;
+  ServerId taker;
+  // How full the taker may get.
+  double level;
+};
+
+// Each server that is nearly out of room, with the emptiest on its machine if that is much emptier.
+// There are none on fewer than three machines, where copies are not parted.
+std::vector<Neighbours> FindUnevenNeighbours(const Context& context) {
+  std::map<std::string_view, std::vector<std::pair<double, const ServerInfo*>>> machines;
+  for (const ServerInfo* server : context.Willing()) {
+    const Reports::Server* heard = context.reports.Find(server->id);
+    if (heard == nullptr || context.detector.IsShaky(server->id)) continue;
+    const double budget = std::max<double>(1, server->memory_budget);
+    machines[server->host].emplace_back(static_cast<double>(heard->memory_committed) / budget,
+                                        server);
+  }
+  std::vector<Neighbours> found;
+  if (machines.size() < kCopies) return found;
+  for (const auto& [host, servers] : machines) {
+    const auto [least, taker] =
+        *std::ranges::min_element(servers, {}, [](const auto& entry) { return entry.first; });
+    for (const auto& [fullness, giver] : servers) {
+      if (fullness < kNearlyOutOfRoom || fullness - least < kFullnessGapMin) continue;
+      // The giver neither gives more than its room to serve, nor ends up the emptier of the two.
+      const double share = std::min((fullness - least) / 2, fullness - kFullnessForAnyCopy);
+      const double scale =
+          static_cast<double>(giver->memory_budget) / std::max<double>(1, taker->memory_budget);
+      found.push_back({giver->id, taker->id, least + share * std::min(1.0, scale)});
+    }
+  }
+  return found;
+}
+
 }  // namespace
+
+bool HasRoomToGiveBack(const Context& context) { return !FindUnevenNeighbours(context).empty(); }
+
+void PlanRoomToServe(Plan& plan) {
+  const Context& context = plan.context();
+  if (!plan.steps().empty() || HasAStepUnderWay(context.map())) return;
+  for (const Neighbours& pair : FindUnevenNeighbours(context)) {
+    if (!plan.MaySplit()) return;
+    const Shedding step = ChooseBackupToPassOn(plan, pair.giver, [&](const Plan::Stock& stock) {
+      return NodeOn(stock.tablet->members, pair.taker)
+                 ? std::nullopt
+                 : WhatFitsOn(plan, stock, pair.taker, pair.level);
+    });
+    if (step.stock == nullptr) continue;
+    plan.Step(*step.stock, step.slots, step.members,
+              context.Server(pair.giver).name + " needs room to serve");
+  }
+}
 
 bool HasCopiesToPart(const Context& context) {
   std::set<std::string_view> hosts;
@@ -308,9 +379,7 @@ void PlanParting(Plan& plan) {
     }
   }
   // A step that is under way may yet make the room. And none is made unless the parting can end.
-  const auto is_moving = [](const Tablet& tablet) { return tablet.move == kBalancerMove; };
-  if (stuck != nullptr && searches == 0 && level > kFullnessForAnyCopy &&
-      std::ranges::none_of(map.tablets(), is_moving)) {
+  if (stuck != nullptr && searches == 0 && level > kFullnessForAnyCopy && !HasAStepUnderWay(map)) {
     ClearTheWayToPart(plan, *stuck, takers, level);
   }
 }

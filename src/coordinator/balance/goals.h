@@ -21,6 +21,11 @@ bool HasCopiesToPart(const Context& context);
 // Gives each such tablet, or as much of it as fits, a copy on another machine.
 void PlanParting(Plan& plan);
 
+// Keeping copies apart can fill a server to where it refuses writes. These find such a server whose
+// neighbour on its machine has room, and pass some of its backups' copies to that neighbour.
+bool HasRoomToGiveBack(const Context& context);
+void PlanRoomToServe(Plan& plan);
+
 // Takes every copy off the draining servers. Says why, if some copy has nowhere to go. Only the
 // drains that are `forced` may leave a tablet on fewer machines.
 absl::Status PlanDrains(Plan& plan, const std::set<ServerId>& forced);

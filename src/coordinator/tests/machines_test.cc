@@ -129,6 +129,28 @@ TEST_F(Machines, WhatDoesNotFitApartIsToldAndIsPartedWhenThereIsRoom) {
   EXPECT_EQ(SlotsSharing(), 0);
 }
 
+TEST_F(Machines, AServerThatWasFilledToKeepCopiesApartGetsRoomBackWithTheBalancerOff) {
+  FillTo(0.49);
+  FormOn("aabbcc");
+  const auto fullness = [&] {
+    size_t slots = 0;
+    for (const Tablet& tablet : map().tablets()) {
+      slots += tablet.slots.Size() *
+               std::ranges::count(tablet.members, server("s5").info.id, &NodeId::server);
+    }
+    return static_cast<double>(slots * bytes_per_slot_) / static_cast<double>(memory_budget_);
+  };
+  Run(2s);
+  Kill("s6");
+  ASSERT_TRUE(RunUntil([&] { return fullness() > 0.97 && SlotsSharing() == 0; }, 30s));
+  AddServer("s6");
+  EXPECT_FALSE(EverSharesWithin(6s));
+  EXPECT_LT(fullness(), 0.97);
+  const MapVersion version = map().version();
+  Run(3s);
+  EXPECT_EQ(map().version(), version);
+}
+
 TEST_F(Machines, ATabletThatFitsNowhereIsPartedInPieces) {
   FormOn("aab");
   memory_budget_ = kSlotCount * bytes_per_slot_ / 14;
