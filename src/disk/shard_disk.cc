@@ -175,6 +175,9 @@ void ShardDisk::WriteOldThroughIfDue() {
 
 void ShardDisk::Advance(Instant now) {
   stream_.KeepLoadedTime(tablets_.slots().loaded_count() > 0);
+  // A shard that could not save still donates, which can change a copy after the stream was closed.
+  // Only a stream that ends with that mark makes an heir. At 0 nothing was written.
+  if (closed_at_ && *closed_at_ != 0 && stream_.position() > *closed_at_) closed_at_.reset();
   if (now < next_beat_) return;
   const StreamPosition done = stream_.done();
   if (stream_.Poll(now)) {

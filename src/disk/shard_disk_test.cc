@@ -205,6 +205,23 @@ TEST(ShardDisk, ACleanStopAfterABurstOfWritesLeavesShortFiles) {
   EXPECT_LT(BytesIn(folder), 8 * kKeys * kValueBytes);
 }
 
+// A shard that could not save still donates, and a pull can commit its pending entries just after
+// the disk has come back.
+TEST(ShardDisk, AStreamIsClosedAgainAfterALateChange) {
+  MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
+  MemoryFolder folder;
+  SavingShard shard(pool, folder);
+  shard.Write(0, 1, kValueBytes);
+  shard.Close();
+  shard.Write(1, 2, kValueBytes);
+  shard.Idle(200ms);
+  EXPECT_TRUE(shard.disk.IsClosed());
+  Store store(pool);
+  const Loaded loaded = LoadFolder(folder, {"s1"}, store);
+  EXPECT_EQ(store.RecordCount(), 2);
+  EXPECT_FALSE(loaded.heir_of.empty());
+}
+
 TEST(ShardDisk, ASweepDoesNotSaveAgainWhatIsWrittenMeanwhile) {
   constexpr size_t kKeys = 200;
   MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
