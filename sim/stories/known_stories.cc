@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sim/stories/stories.h"
+#include "sim/stories/disk_steps.h"
 
 namespace gimbal::sim {
 namespace {
@@ -80,6 +80,9 @@ void ARepairThatCannotEndLeavesEveryServerRoom(Story& s) {
 std::vector<Script> KnownStories() {
   const Shape small{.chunk_bytes = 32 * 1024, .memory_budget = kBudget};
   return {
+      {"a-second-recovery-ends-after-many-writes",
+       ASecondRecoveryEndsAfterManyWrites,
+       {.memory_budget = 64 << 20, .disks = true}},
       {"donors-give-up-the-memory-that-a-move-needs", DonorsGiveUpTheMemoryThatAMoveNeeds, small},
       {"a-repair-that-cannot-end-leaves-every-server-room",
        ARepairThatCannotEndLeavesEveryServerRoom, small}};

@@ -1,6 +1,6 @@
 // More is lost than the promises cover: the answer is CLUSTERDOWN, there only, and never a guess.
 
-#include "sim/stories/stories.h"
+#include "sim/stories/disk_steps.h"
 
 namespace gimbal::sim {
 namespace {
@@ -312,9 +312,81 @@ void ADeepPipelineIsAnsweredInTime(Story& s) {
   s.Saw("request.refused_behind_a_time_out");
 }
 
+// The power goes again when only the decider of a recovery is complete, and no server has room for
+// the slot twice. It may decide again, with a copy that overlaps the backups' unfinished ones. If
+// its disk is gone a backup decides, whose unfinished copy lies above its complete one.
+template <bool kDecidesAgain, size_t kKeysRewritten = 0>
+void ASecondRecoveryNeedsNoSlotTwice(Story& s) {
+  const std::string value(20'000, 'v');
+  const size_t count = s.cluster.shape().memory_budget * 6 / 10 / value.size();
+  const auto key = [](size_t i) { return KeyIn(Story::kSlot, std::to_string(i)); };
+  const auto save = [&] {
+    LetTheDisksCatchUp(s);
+    const auto is_behind = [&](NodeId member) {
+      return !s.ServerOf(member).loop(0).shard().disk()->Status().trouble.empty();
+    };
+    const bool has_saved =
+        s.RunUntil([&] { return std::ranges::none_of(s.tablet().members, is_behind); }, 60s);
+    Expect(has_saved, "the disks did not catch up");
+    s.RunFor(1s);
+  };
+  for (size_t i = 0; i < count; ++i) s.See(s.console.Send({"SET", key(i), value}), "+OK");
+  for (const char* line : {"SET k old", "SET early old", "SET late old"}) s.See(line, "+OK");
+  save();
+  CrashEveryServer(s);
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  auto bulk = s.Lose<SlotPull>([&](const Envelope& envelope) {
+    return envelope.from != s.tablet().Owner() && Includes(s.tablet().members, envelope.from) &&
+           std::ranges::count(envelope.As<SlotPull>()->asks, Story::kSlot, &SlotAsk::slot) > 0;
+  });
+  s.Recover();
+  s.Await("the decider to be complete",
+          [&] { return s.tablet().recovery && !s.tablet().NeedsItsDecider(); });
+  const ServerNumber decider = NumberOf(s.tablet().Owner());
+  for (size_t i = 0; i != kKeysRewritten; ++i) s.See(s.console.Send({"SET", key(i), value}), "+OK");
+  s.See("SET k first", "+OK");
+  s.See("DEL early", ":1");
+  save();
+  Disk behind = s.cluster.disk(decider);
+  if (!kDecidesAgain) {
+    for (FakeFolder& folder : behind) folder.files.clear();
+  }
+  s.See("SET k second", "+OK");
+  s.See("DEL late", ":1");
+  save();
+  CrashEveryServer(s);
+  // So the next coordinator meets all the servers at once, and leaves the owner as it is.
+  s.faults.CrashEveryCoordinator();
+  s.cluster.disk(decider) = behind;
+  bulk.Lift();
+  const auto see_it_all = [&] {
+    s.See("GET k", "second");
+    s.See("GET early", Story::kNil);
+    s.See("GET late", Story::kNil);
+    for (size_t i = 0; i < count; ++i) s.See(s.console.Send({"GET", key(i)}), value);
+  };
+  s.faults.EndAll();
+  s.RunFor(2 * kRecoveryBound);
+  s.Recover();
+  s.Await("the recovery to start", [&] { return s.tablet().recovery && s.tablet().started; });
+  Expect((NumberOf(s.tablet().Owner()) == decider) == kDecidesAgain, "the wrong server decides");
+  s.AwaitSettled();
+  // A cluster of three would have nobody to replace it with.
+  Expect(!s.HasReached("coordinator.replaced_a_full_member"), "a member ran out of memory");
+  see_it_all();
+  save();
+  CrashEveryServer(s);
+  Recover(s);
+  see_it_all();
+}
+
 }  // namespace
 
+void ASecondRecoveryEndsAfterManyWrites(Story& s) { ASecondRecoveryNeedsNoSlotTwice<true, 900>(s); }
+
 std::vector<Script> LossStories() {
+  constexpr Shape kTightWithDisks{.memory_budget = kTight.memory_budget, .disks = true};
   return {
       {"an-epoch-that-may-have-served-is-not-skipped", AnEpochThatMayHaveServedIsNotSkipped},
       {"a-replaced-filler-claims-no-loss", AReplacedFillerClaimsNoLoss},
@@ -322,6 +394,10 @@ std::vector<Script> LossStories() {
       {"sweeps-do-not-pass-over-a-lost-slot", SweepsDoNotPassOverALostSlot},
       {"a-replaced-owner-counts-no-keys", AReplacedOwnerCountsNoKeys},
       {"a-deep-pipeline-is-answered-in-time", ADeepPipelineIsAnsweredInTime},
+      {"a-second-recovery-by-the-same-decider-ends", ASecondRecoveryNeedsNoSlotTwice<true>,
+       kTightWithDisks},
+      {"a-second-recovery-by-a-backup-ends", ASecondRecoveryNeedsNoSlotTwice<false>,
+       kTightWithDisks},
       {"three-members-return", ThreeMembersReturn},
       {"three-members-are-given-up", ThreeMembersAreGivenUp},
       {"three-donors-return", ThreeDonorsReturn},

@@ -129,12 +129,10 @@ bool Fills::CompleteFromOwnCopy(const Fill& fill, Slot slot) {
   const Copy& copy = *slots_[slot].copy;
   if (copy.since <= KeptThrough(fill, slot))
     return slots_.FoldIntoOlder(slot, /*after_loss=*/false);
-  // After a loss the older copy will do only if it ends where the decider has chosen to go on from.
-  // Pulling from this shard would then give the same records, and need the memory twice.
+  // After a loss an older copy will do only for the decider, and only where pulling from this shard
+  // would give the same records. That would need the memory twice.
   const Tablet* lineage = Lineage(fill);
-  const Copy* older = copy.older.get();
-  return lineage != nullptr && lineage->IsDecider(context_.self) && older != nullptr &&
-         older->IsComplete() && older->through <= copy.since &&
+  return lineage != nullptr && lineage->IsDecider(context_.self) &&
          slots_.FoldIntoOlder(slot, /*after_loss=*/true);
 }
 

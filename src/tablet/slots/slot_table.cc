@@ -36,6 +36,23 @@ bool SameStory(const Copy* a, const Copy* b) {
   return a->installed == b->installed && a->through == b->through && a->promises == b->promises;
 }
 
+// A pull from `older` would leave out its records from after `newer.since`, which may be of writes
+// that a recovery gave up. If `newer` replaces each of them, a fold gives just what that pull
+// would.
+bool ReplacesWhatOverlaps(const Copy& newer, const Copy& older) {
+  std::string bytes;
+  LogCursor cursor{};
+  for (bool ended = false; !ended; bytes.clear()) {
+    ended = older.records->Export(cursor, kFoldedBytesMax, {.after = newer.since}, bytes);
+    std::string_view run = bytes;
+    while (const std::optional<Record> record = TakeRecord(run)) {
+      const std::optional<Record> later = newer.records->Find(record->key);
+      if (!later || later->version < record->version) return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 Version SlotState::CommitOf(const Copy& of) const {
@@ -69,17 +86,37 @@ void SlotTable::NoteAdopted(Copy& copy) {
 }
 
 bool SlotTable::FoldIntoOlder(Slot slot, bool after_loss) {
-  const Copy& newer = *slots_[slot].copy;
-  Copy& older = *newer.older;
+  Copy& newer = *slots_[slot].copy;
+  // A recovery that a loss of power interrupted leaves unfinished copies above the complete one,
+  // or a complete one that overlaps the unfinished ones of others. Pulling is simpler, if it fits.
+  const bool is_tight =
+      after_loss && !FitsBesideLoadedCopies(slot) && !Planted("loss.decider_needs_a_slot_twice");
+  std::unique_ptr<Copy>* link = &newer.older;
+  while (is_tight && *link != nullptr && (*link)->loaded && !(*link)->IsComplete()) {
+    link = &(*link)->older;
+  }
+  if (*link == nullptr || !(*link)->IsComplete()) return false;
+  Copy& older = **link;
   // A map that a coordinator of format 3 has rebuilt has another order of keys.
   if (!older.records->HashesLike(*newer.records)) return false;
   if (newer.records->MemoryBytes() > (after_loss ? kFoldedAfterLossBytesMax : kFoldedBytesMax))
     return false;
-  if (!older.CatchUp(newer.since, context_.events)) return false;
-  Mark("copy.folded_into_an_older_one");
   // A member's `through` stands still from its install. A donor leaves out the records that are
   // later than what its copy claims, so a disk that was told too little would lose those keys.
   const Version commit = slots_[slot].CommitOf(newer);
+  if (after_loss && older.through > newer.since &&
+      !(is_tight && older.through <= commit && ReplacesWhatOverlaps(newer, older))) {
+    return false;
+  }
+  if (!older.CatchUp(newer.since, context_.events)) return false;
+  Mark("copy.folded_into_an_older_one");
+  // The unfinished copies stay below it until it has been saved anew, since the disk may have their
+  // writes nowhere else.
+  if (link != &newer.older) {
+    std::unique_ptr<Copy> lifted = std::exchange(*link, std::move(older.older));
+    lifted->older = std::move(newer.older);
+    newer.older = std::move(lifted);
+  }
   // As one entry, so that the disk has all of it or none.
   Entry changes{.slot = slot, .version = commit};
   LogCursor cursor{};

@@ -1,0 +1,28 @@
+# After a second power cut, the decider of a recovery needed a slot twice
+
+- Row: none
+- State: partly fixed
+- Found by: an independent tester
+- Cost: a decider that has no room for a slot twice reads the latest records of its own copy in one step; unmeasured
+
+Three servers had one slot of over half their memory. The power went, and went again during the recovery, when only its decider was complete. The next `gimbal recover` never ended, and writes got `OOM`. Nothing was lost.
+
+A decider avoids a second copy by folding its new one into the complete one that it has loaded. It did so only if that was the very next copy, and ended no later than the new one began. An interrupted recovery breaks both conditions:
+
+- The former decider's copy has some writes of that recovery, and a backup's unfinished copy has those and more. Once that is pulled, the two overlap.
+- If a former backup decides, its own unfinished copy lies above its complete one.
+
+Either way it pulled the whole slot from itself, beside the copy that it read.
+
+A decider that has no room for that now folds in both cases. A pull would leave out the loaded records from the overlap, which may be of writes that were given up. So it folds only if the new copy replaces every one of them, and the outcome is then that of the pull.
+Nothing is freed first, and the unfinished copies stay until the folded one has been saved anew. Where a second copy fits, nothing has changed.
+
+`story/a-second-recovery-by-the-same-decider-ends` and `story/a-second-recovery-by-a-backup-ends` fail without that. `OverlappingCopies` in `slot_table_test.cc` shows that a write that was given up prevents the fold.
+
+## What is left
+
+A fold is one entry on the disk and one step of the shard, so it takes at most 16 MiB. If the slot's unfinished copies hold more, the decider still waits for memory, as it does if it cannot rule out writes that were given up.
+`known/a-second-recovery-ends-after-many-writes` shows the first, and is expected to fail. Starting the servers with room for the slot twice should end the wait, but was not tried.
+
+Two other ways were considered and not built. Moving the old records into the new copy, as a member that returns does, takes the slot's only complete copy off the disk meanwhile.
+Freeing the loaded copy needs another complete one that reaches as far, and there may be none.
