@@ -16,6 +16,8 @@ constexpr Duration kTakeOverAfter = 500ms;
 // Twice as long as a call to etcd may take. See Election::AdjustPatience().
 constexpr Duration kPatienceMax = 4s;
 constexpr Duration kShortTerm = 2 * kPatienceMax;
+// One slow read does not make a standby forget whom to send the operator to.
+constexpr Duration kHeadTrusted = 2s;
 // Each prompt beat takes back one part in this many.
 constexpr int kPatienceDecay = 12;
 
@@ -84,7 +86,8 @@ std::optional<Recorded> Election::Advance(size_t reach, bool has_the_map) {
 }
 
 Leader Election::rival() const {
-  if (!read_at_ || head_.resigned || head_.holder == config_.seed || unchanged_for_ >= patience_) {
+  const bool is_recent = read_at_ || clock_.Now() < trusted_until_;
+  if (!is_recent || head_.resigned || head_.holder == config_.seed || unchanged_for_ >= patience_) {
     return {};
   }
   return {head_.name, head_.address};
@@ -93,6 +96,7 @@ Leader Election::rival() const {
 void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
   calling_ = false;
   if (!found) {
+    if (read_at_) trusted_until_ = *read_at_ + kHeadTrusted;
     read_at_.reset();
     return SetObstacle(std::string(kUnreachable));
   }

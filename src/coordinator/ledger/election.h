@@ -53,6 +53,8 @@ class Election {
   Instant next_read_;
   // Of the last read, if that succeeded.
   std::optional<Instant> read_at_;
+  // After a read has failed.
+  Instant trusted_until_;
   std::string head_bytes_;
   Head head_;
   // How long the head may stay the same.

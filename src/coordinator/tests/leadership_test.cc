@@ -103,6 +103,16 @@ TEST_F(Leadership, OneThatHearsTheServersReplacesOneThatDoesNot) {
   EXPECT_EQ(map().version(), version);
 }
 
+TEST_F(Leadership, AStandbyStillNamesTheActiveOneAfterAReadHasFailed) {
+  Form(5, 2);
+  Process& standby = *processes_[Active() == processes_[0].get() ? 1 : 0];
+  standby.reaches_store = false;
+  Run(500ms);
+  EXPECT_EQ(standby.coordinator->leader().name, Active()->coordinator->leader().name);
+  Run(2s);
+  EXPECT_EQ(standby.coordinator->leader().name, "");
+}
+
 TEST_F(Leadership, SlowWritesDeposeNobodyForLong) {
   Form(5, 3);
   write_time_ = 700ms;
