@@ -3,7 +3,7 @@
 - Row: none
 - State: partly fixed
 - Found by: an independent tester
-- Cost: each `SLOTLOAD` keeps a `ONCE` outcome in memory for 75 s, which was not measured; a restore stops if it cannot learn an outcome within 50 s
+- Cost: each `SLOTLOAD` keeps a `ONCE` outcome in memory for 75 s, which added 5.8% to an import of 800,000 small keys, so an import that only just fitted can end in `OOM`, as can `restore --keep-existing` on a full cluster; a restore stops if it cannot learn an outcome within 50 s
 
 When a failover leaves a write's outcome unknown, the tools send it again. If the first attempt had been applied, and a client had since read that key and changed it, the repeat put the
 old value back. With `--keep-existing` it brought back a key that had been deleted. We reproduced both with a relay that says `UNCERTAIN` for a write that it has passed on.
