@@ -48,6 +48,8 @@ else()
   sim_test(sigterm_more --cases swarm-sigterm-with-disks,swarm-sigterm-memory --seeds ${seeds})
   # These show open bugs. Each passes here if it fails with its own message.
   foreach(known "donors-give-up-the-memory-that-a-move-needs:waited in vain for the move to end"
+                "an-accepted-loss-keeps-a-transaction-whole:half of an MSET is left"
+                "one-sound-disk-bounds-what-a-power-cut-takes:more than a second is lost"
                 "a-repair-that-cannot-end-leaves-every-server-room:has given up its room to serve"
                 "a-second-recovery-ends-after-many-writes:waited in vain for every tablet to settle")
     string(REPLACE ":" ";" known ${known})

@@ -75,6 +75,49 @@ void ARepairThatCannotEndLeavesEveryServerRoom(Story& s) {
   Expect(pool.Room() > kBudget / 100, "a server has given up its room to serve");
 }
 
+// The new members have only the later write when the three donors are lost.
+void AnAcceptedLossKeepsATransactionWhole(Story& s) {
+  s.losses = Losses::kBeyondPromise;
+  const auto move_alone = [&] {
+    const Epoch before = s.tablet().epoch;
+    s.Move(
+        {.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider()), .new_backups = true});
+    s.AwaitEpochAfter(before);
+  };
+  move_alone();
+  s.AwaitSettled();
+  const Nodes donors = s.tablet().members;
+  s.See(s.console.Send({"MSET", KeyIn(Story::kSlot, "a"), "1", KeyIn(Story::kSlot, "b"), "1"}),
+        "+OK");
+  auto bulk = s.Lose<SlotPull>();
+  move_alone();
+  s.See("INCR a", ":2");
+  for (const NodeId donor : donors) s.Crash(donor);
+  bulk.Lift();
+  s.RunFor(2 * kRecoveryBound);
+  s.AcceptLoss();
+  s.AwaitSettled();
+  Expect(s.Do("EXISTS a") == s.Do("EXISTS b"), "half of an MSET is left");
+}
+
+// The old members' disks have hung, and raised alarms, before the move. The new member's is sound.
+void OneSoundDiskBoundsWhatAPowerCutTakes(Story& s) {
+  LetTheDisksCatchUp(s);
+  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
+  s.See("SET before x", "+OK");
+  s.RunFor(2s);
+  auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider());
+  s.See("SET after x", "+OK");
+  s.RunFor(2s);
+  CrashEveryServer(s);
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
+  bulk.Lift();
+  Recover(s);
+  Expect(s.Do("EXISTS before") == ":1\r\n" && s.Do("EXISTS after") == ":1\r\n",
+         "more than a second is lost");
+}
+
 }  // namespace
 
 std::vector<Script> KnownStories() {
@@ -83,6 +126,10 @@ std::vector<Script> KnownStories() {
       {"a-second-recovery-ends-after-many-writes",
        ASecondRecoveryEndsAfterManyWrites,
        {.memory_budget = 64 << 20, .disks = true}},
+      {"an-accepted-loss-keeps-a-transaction-whole", AnAcceptedLossKeepsATransactionWhole},
+      {"one-sound-disk-bounds-what-a-power-cut-takes",
+       OneSoundDiskBoundsWhatAPowerCutTakes,
+       {.disks = true}},
       {"donors-give-up-the-memory-that-a-move-needs", DonorsGiveUpTheMemoryThatAMoveNeeds, small},
       {"a-repair-that-cannot-end-leaves-every-server-room",
        ARepairThatCannotEndLeavesEveryServerRoom, small}};

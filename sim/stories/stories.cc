@@ -13,13 +13,15 @@ Case CaseOf(std::string_view group, const Script& script) {
 
 }  // namespace
 
+std::vector<Script> GapStories();
+
 std::vector<Case> Stories() {
   std::vector<Case> cases;
   for (const auto& scripts :
        {FillingStories(), HandoverStories(), CoordinatorStories(), LossStories(), DiskStories(),
         RebuildStories(), RewriteStories(), RecoveryStories(), MemoryStories(), ProgressStories(),
         ReturnStories(), CompoundStories(), CostStories(), WayStories(), LimpStories(),
-        DepartureStories(), RepeatStories()}) {
+        DepartureStories(), RepeatStories(), GapStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
   for (const Script& script : KnownStories()) cases.push_back(CaseOf("known", script));
