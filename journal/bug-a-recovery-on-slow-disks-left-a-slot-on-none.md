@@ -15,3 +15,11 @@ Waiting for every slow disk would keep it on two, but then one disk that hangs w
 
 `story/slow-disks-keep-what-a-recovery-has-not-saved` failed in 3 of 3 seeds without the fix (`recover.excuses_every_slow_disk`).
 The tester's script then lost no key at 2, 5 and 8 MB/s. At 2 MB/s three copies took 47 s, not 7, so there we had to raise its limit of 45 s on that wait, which it otherwise reports as a hang.
+
+## Disks that fill up
+
+Another tester then lost nearly all the keys in the same way with disks that became full during the recovery. A failing disk was still always excused, though it had logged
+the dropping of its old copy while it worked. It is now excused only as a slow one is, and at the same cost: while every member's disk is failing, or the decider's is and the others
+lack the room for a second copy, `gimbal recover` does not return until a disk is mended or that server is stopped. The slots serve meanwhile.
+`story/full-disks-keep-what-a-recovery-has-not-saved` fails without this (`recover.excuses_every_failing_disk`).
+The tester's script, whose disks stay full until the second cut, now reports that wait as a hang. Made to go on after 12 s, it lost none of its 18,000 keys.

@@ -232,7 +232,8 @@ void ARecoveryIsRunAgainBeforeTheLossShows(Story& s) {
 }
 
 // Every disk raises its alarm, and no backup has room for the slot twice.
-void SlowDisksKeepWhatARecoveryHasNotSaved(Story& s) {
+template <FakeFolder::Health kHealth>
+void TroubledDisksKeepWhatARecoveryHasNotSaved(Story& s) {
   const std::string value(20'000, 'v');
   for (size_t i = 0; i < kTight.memory_budget * 6 / 10 / value.size(); ++i) {
     s.See(s.console.Send({"SET", KeyIn(Story::kSlot, std::to_string(i)), value}), "+OK");
@@ -242,7 +243,7 @@ void SlowDisksKeepWhatARecoveryHasNotSaved(Story& s) {
   CrashEveryServer(s);
   s.faults.EndAll();
   s.RunFor(kRecoveryBound);
-  SetHealthOfEveryDisk(s, FakeFolder::Health::kHung);
+  SetHealthOfEveryDisk(s, kHealth);
   s.Recover();
   const auto has_it_loaded = [&](NodeId member) {
     const Copy* copy =
@@ -438,7 +439,10 @@ std::vector<Script> RecoveryStories() {
           {"a-recovery-is-run-again-before-the-loss-shows", ARecoveryIsRunAgainBeforeTheLossShows,
            kDisks},
           {"slow-disks-keep-what-a-recovery-has-not-saved",
-           SlowDisksKeepWhatARecoveryHasNotSaved,
+           TroubledDisksKeepWhatARecoveryHasNotSaved<FakeFolder::Health::kHung>,
+           {.memory_budget = kTight.memory_budget, .disks = true}},
+          {"full-disks-keep-what-a-recovery-has-not-saved",
+           TroubledDisksKeepWhatARecoveryHasNotSaved<FakeFolder::Health::kFailing>,
            {.memory_budget = kTight.memory_budget, .disks = true}},
           {"late-reports-bring-nobody-back", LateReportsBringNobodyBack},
           {"holders-return-to-find-their-names-taken", HoldersReturnToFindTheirNamesTaken},

@@ -23,16 +23,21 @@ bool AnyMemberReports(const Context& context, const Tablet& tablet, OnDisk state
 }
 
 // In a recovery the others free the copies that they loaded, and so drop them from their disks, on
-// the strength of this. So there a copy counts once it is saved. A slow disk may never do that, so
-// it is not waited for if another member's has the tablet.
+// the strength of this. So there a copy counts once it is saved. A slow or failing disk may never
+// do that, so it is not waited for if another member's has the tablet.
 bool ReportsComplete(const Context& context, NodeId member, const Tablet& tablet) {
   const ReplicaStatus* status = context.reports.StatusOf(member, tablet);
   if (status == nullptr || status->slots_incomplete > 0) return false;
-  if (!tablet.recovery || status->on_disk != OnDisk::kSoon) return true;
+  if (!tablet.recovery || status->on_disk == OnDisk::kYes) return true;
+  const bool is_saved = AnyMemberReports(context, tablet, OnDisk::kYes);
+  if (status->on_disk == OnDisk::kNo) {
+    const Report* report = context.reports.Latest(member);
+    return is_saved || (report != nullptr && report->disk.state == DiskState::kNone) ||
+           Planted("recover.excuses_every_failing_disk");
+  }
   const DiskStatus* disk = DiskOf(context, member);
   const bool is_excused = disk != nullptr && disk->trouble.starts_with(kDiskIsSlow) &&
-                          (AnyMemberReports(context, tablet, OnDisk::kYes) ||
-                           Planted("recover.excuses_every_slow_disk"));
+                          (is_saved || Planted("recover.excuses_every_slow_disk"));
   return is_excused || Planted("recover.counts_unsaved_copies");
 }
 
