@@ -3,7 +3,7 @@
 - Row: none
 - State: partly fixed
 - Found by: an independent tester
-- Cost: a decider that has no room for a slot twice reads the latest records of its own copy in one step; unmeasured
+- Cost: a decider that has no room for a slot twice folds up to 64 MiB in one step, and briefly holds a few times that beyond its `--memory`; unmeasured
 
 Three servers had one slot of over half their memory. The power went, and went again during the recovery, when only its decider was complete. The next `gimbal recover` never ended, and writes got `OOM`. Nothing was lost.
 
@@ -21,7 +21,8 @@ Nothing is freed first, and the unfinished copies stay until the folded one has 
 
 ## What is left
 
-A fold is one entry on the disk and one step of the shard, so it takes at most 16 MiB. If the slot's unfinished copies hold more, the decider still waits for memory, as it does if it cannot rule out writes that were given up.
+A fold is one entry on the disk and one step of the shard, so it takes at most 64 MiB. With the 16 MiB that other folds may take, the tester's random power cuts under load still hung in both of two runs. With 64 MiB both ended, after 31 cuts in all, with no wrong key.
+The decider still waits for memory in three cases: its own unfinished copy does not fit twice, since it pulls that from itself; the unfinished copies hold more than a fold takes; or it cannot rule out writes that were given up.
 `known/a-second-recovery-ends-after-many-writes` shows the first, and is expected to fail. Starting the servers with room for the slot twice should end the wait, but was not tried.
 
 Two other ways were considered and not built. Moving the old records into the new copy, as a member that returns does, takes the slot's only complete copy off the disk meanwhile.

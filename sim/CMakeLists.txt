@@ -51,7 +51,7 @@ else()
                 "an-accepted-loss-keeps-a-transaction-whole:half of an MSET is left"
                 "one-sound-disk-bounds-what-a-power-cut-takes:more than a second is lost"
                 "a-repair-that-cannot-end-leaves-every-server-room:has given up its room to serve"
-                "a-second-recovery-ends-after-many-writes:waited in vain for every tablet to settle")
+                "a-second-recovery-ends-after-many-writes:waited in vain for the second decider")
     string(REPLACE ":" ";" known ${known})
     list(GET known 0 story)
     list(GET known 1 failure)

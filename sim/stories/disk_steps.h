@@ -46,7 +46,7 @@ inline void Recover(Story& s) {
   s.AwaitSettled();
 }
 
-// A known issue, which shares its steps with the stories of losses. It needs 64 MiB a server.
+// A known issue, which shares its steps with the stories of losses.
 void ASecondRecoveryEndsAfterManyWrites(Story& s);
 
 }  // namespace gimbal::sim

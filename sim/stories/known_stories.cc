@@ -125,7 +125,7 @@ std::vector<Script> KnownStories() {
   return {
       {"a-second-recovery-ends-after-many-writes",
        ASecondRecoveryEndsAfterManyWrites,
-       {.memory_budget = 64 << 20, .disks = true}},
+       {.memory_budget = kTight.memory_budget, .disks = true}},
       {"an-accepted-loss-keeps-a-transaction-whole", AnAcceptedLossKeepsATransactionWhole},
       {"one-sound-disk-bounds-what-a-power-cut-takes",
        OneSoundDiskBoundsWhatAPowerCutTakes,

@@ -318,7 +318,7 @@ void ADeepPipelineIsAnsweredInTime(Story& s) {
 template <bool kDecidesAgain, size_t kKeysRewritten = 0>
 void ASecondRecoveryNeedsNoSlotTwice(Story& s) {
   const std::string value(20'000, 'v');
-  const size_t count = s.cluster.shape().memory_budget * 6 / 10 / value.size();
+  const size_t count = kTight.memory_budget * 6 / 10 / value.size();
   const auto key = [](size_t i) { return KeyIn(Story::kSlot, std::to_string(i)); };
   const auto save = [&] {
     LetTheDisksCatchUp(s);
@@ -371,6 +371,7 @@ void ASecondRecoveryNeedsNoSlotTwice(Story& s) {
   s.Recover();
   s.Await("the recovery to start", [&] { return s.tablet().recovery && s.tablet().started; });
   Expect((NumberOf(s.tablet().Owner()) == decider) == kDecidesAgain, "the wrong server decides");
+  s.Await("the second decider to be complete", [&] { return !s.tablet().NeedsItsDecider(); });
   s.AwaitSettled();
   // A cluster of three would have nobody to replace it with.
   Expect(!s.HasReached("coordinator.replaced_a_full_member"), "a member ran out of memory");
@@ -383,7 +384,9 @@ void ASecondRecoveryNeedsNoSlotTwice(Story& s) {
 
 }  // namespace
 
-void ASecondRecoveryEndsAfterManyWrites(Story& s) { ASecondRecoveryNeedsNoSlotTwice<true, 900>(s); }
+void ASecondRecoveryEndsAfterManyWrites(Story& s) {
+  ASecondRecoveryNeedsNoSlotTwice<false, 220>(s);
+}
 
 std::vector<Script> LossStories() {
   constexpr Shape kTightWithDisks{.memory_budget = kTight.memory_budget, .disks = true};

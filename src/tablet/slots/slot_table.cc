@@ -18,6 +18,9 @@ constexpr size_t kSlotsFreedPerSlice = 64;
 // less.
 constexpr size_t kFoldedBytesMax = 2 * 1024 * 1024;
 constexpr size_t kFoldedAfterLossBytesMax = 8 * kFoldedBytesMax;
+// Where the slot does not fit twice, a pause of the shard is better than a recovery that never
+// ends.
+constexpr size_t kFoldedWithoutRoomBytesMax = 32 * kFoldedBytesMax;
 constexpr size_t kAbsorbedBytesPerSlice = 16 * 1024;
 
 LogTail TailWithoutEntries(Slot slot, const Copy* copy, Instant now) {
@@ -99,7 +102,8 @@ bool SlotTable::FoldIntoOlder(Slot slot, bool after_loss) {
   Copy& older = **link;
   // A map that a coordinator of format 3 has rebuilt has another order of keys.
   if (!older.records->HashesLike(*newer.records)) return false;
-  if (newer.records->MemoryBytes() > (after_loss ? kFoldedAfterLossBytesMax : kFoldedBytesMax))
+  const size_t bytes_max = after_loss ? kFoldedAfterLossBytesMax : kFoldedBytesMax;
+  if (newer.records->MemoryBytes() > (is_tight ? kFoldedWithoutRoomBytesMax : bytes_max))
     return false;
   // A member's `through` stands still from its install. A donor leaves out the records that are
   // later than what its copy claims, so a disk that was told too little would lose those keys.

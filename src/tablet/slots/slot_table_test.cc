@@ -10,20 +10,20 @@ namespace {
 // The loaded copy takes most of the memory, and has one write from after the new copy's `since`.
 class OverlappingCopies : public testing::Test, Clock, Outbox, TabletEvents {
  protected:
-  static constexpr Version kSince{1000};
+  static constexpr Version kSince{10000};
 
   OverlappingCopies() {
     auto loaded = std::make_unique<Copy>();
     loaded->id = 1;
-    loaded->through = Version{1002};
+    loaded->through = Version{10002};
     loaded->records = store_.Create();
     const std::string value(20'000, 'v');
-    for (uint64_t i = 1; i <= 500; ++i) {
+    for (uint64_t i = 1; i <= 2500; ++i) {
       loaded->records->Merge({{std::to_string(i)}, value, Version{i}});
     }
     loaded->records->Merge({{"k"}, "loaded", loaded->through});
     slots_.AddLoaded(std::move(loaded));
-    slots_.StartCopy(0, Version{2000}).Extend(kSince);
+    slots_.StartCopy(0, Version{20000}).Extend(kSince);
   }
 
   SlotStore& records() { return *slots_[0].copy->records; }
@@ -38,7 +38,7 @@ class OverlappingCopies : public testing::Test, Clock, Outbox, TabletEvents {
   void OnChanged(SlotRange) override {}
   void OnNews() override {}
 
-  MemoryPool pool_{16 * kMiB, MemoryPool::Backing::kHeap};
+  MemoryPool pool_{80 * kMiB, MemoryPool::Backing::kHeap};
   Store store_{pool_};
   ClusterMap map_;
   Context context_{{ServerId{1}}, *this, *this, pool_, store_, map_, *this};
@@ -46,15 +46,26 @@ class OverlappingCopies : public testing::Test, Clock, Outbox, TabletEvents {
 };
 
 TEST_F(OverlappingCopies, AreFoldedIfTheNewOneReplacesThatWrite) {
-  records().Merge({{"k"}, "", Version{1003}, ValueType::kTombstone});
+  records().Merge({{"k"}, "", Version{10003}, ValueType::kTombstone});
   ASSERT_TRUE(Fold());
-  EXPECT_EQ(records().RecordCount(), 500);
+  EXPECT_EQ(records().RecordCount(), 2500);
   EXPECT_FALSE(records().Find({"k"}));
+}
+
+TEST_F(OverlappingCopies, AreFoldedAfterManyWrites) {
+  records().Merge({{"k"}, "later", Version{10003}});
+  const std::string value(20'000, 'w');
+  for (uint64_t i = 1; i <= 1000; ++i) {
+    records().Merge({{std::to_string(i)}, value, Version{10003 + i}});
+  }
+  ASSERT_TRUE(Fold());
+  EXPECT_EQ(records().RecordCount(), 2501);
+  EXPECT_EQ(records().Find({"1000"})->value, value);
 }
 
 TEST_F(OverlappingCopies, StayApartIfThatWriteWasGivenUp) {
   EXPECT_FALSE(Fold());
-  records().Merge({{"k"}, "earlier", Version{1001}});
+  records().Merge({{"k"}, "earlier", Version{10001}});
   EXPECT_FALSE(Fold());
   EXPECT_EQ(records().Find({"k"})->value, "earlier");
 }
