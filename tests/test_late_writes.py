@@ -78,7 +78,7 @@ class DoubtsTheFirstWrite(socketserver.BaseRequestHandler):
                 reply = f"*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$9\r\n127.0.0.1\r\n:{self.server.server_address[1]}"
             elif words[0] == "GIMBAL":
                 reply = "-ERR unknown subcommand"
-            elif "SLOTLOAD" not in words and words[0] != "SET":
+            elif "SLOTLOAD" not in words and words[0] not in ("SET", "ONCE"):
                 reply = "+OK"
             else:
                 answer = owner.call(*(word.encode("latin-1") for word in words))
@@ -111,8 +111,50 @@ def test_a_restore_that_repeats_a_write_undoes_no_later_one(new_cluster, tmp_pat
     assert value_after_a_repeat(cluster, ("SET", "k", "later"), "restore", backup) == "later"
 
 
-@pytest.mark.xfail(strict=True, reason="the commands of a file are repeated with no name")
 def test_an_import_of_a_file_that_repeats_a_write_undoes_no_later_one(new_cluster, tmp_path):
     (tmp_path / "commands").write_text("SET k loaded\n")
     cluster = new_cluster(servers=3, disks=False)
     assert value_after_a_repeat(cluster, ("SET", "k", "later"), "import", "--file", tmp_path / "commands") == "later"
+
+
+class KnowsOnce(socketserver.BaseRequestHandler):
+    """It owns every slot, and notes whether each write had a name. A write gets the next of `replies`."""
+
+    def handle(self):
+        link = Connection(None, connected=self.request)
+        while True:
+            try:
+                words = link.read()
+            except ConnectionError:
+                return link.close()
+            reply = "+OK"
+            if words[:2] == ["CLUSTER", "SLOTS"]:
+                reply = f"*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$9\r\n127.0.0.1\r\n:{self.server.server_address[1]}"
+            elif words[0] == "GIMBAL" or words == ["ONCE"]:
+                reply = "-ERR wrong number of arguments"
+            elif "SET" in words:
+                self.server.names.append(words[2] if words[0] == "ONCE" else None)
+                reply = next(self.server.replies, "+OK")
+            self.request.sendall(reply.encode() + b"\r\n")
+
+
+@pytest.mark.parametrize("replies, names, error", [
+    # It waits for the outcome of the first write to make room for the second.
+    (["+OK", "-OOM", "-OOM", "-OOM"], ["1", "2", None, None, None], None),
+    # It has left no outcome to wait for.
+    (["-OOM", "-OOM"], ["1", None], "OOM"),
+    (["-OOM", "-UNCERTAIN"], ["1", None], "UNCERTAIN"),
+    (["-UNCERTAIN", "-OOM"], ["1", "1", "1", None], None),
+])
+def test_an_import_that_is_short_of_memory_drops_its_names_and_then_repeats_nothing(tmp_path, replies, names, error):
+    (tmp_path / "commands").write_text("SET k 1\nSET k 2\n")
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), KnowsOnce) as server:
+        server.names, server.replies = [], iter(replies)
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            result = run_gimbal("import", "--file", tmp_path / "commands",
+                                "--servers", f"127.0.0.1:{server.server_address[1]}")
+        finally:
+            server.shutdown()
+    assert server.names == names
+    assert result.returncode == (1 if error else 0) and (error or "") in result.stderr

@@ -15,6 +15,9 @@ namespace {
 
 constexpr std::array kRepeatable = {"set", "mset", "setex",  "psetex",   "hset",    "hmset",
                                     "del", "hdel", "expire", "expireat", "pexpire", "pexpireat"};
+// At least what ONCE adds to a request.
+constexpr size_t kNameWords = 4;
+constexpr size_t kNameBytes = 128;
 
 absl::Status Queue(Args args, Courier& courier) {
   if (args.size() == 2 && IsWord(args[0], "select") && args[1] == "0") return absl::OkStatus();
@@ -27,6 +30,11 @@ absl::Status Queue(Args args, Courier& courier) {
   Courier::Job job{.repeatable = std::ranges::count(kRepeatable, command->name) > 0};
   AppendCommandHeader(args.size(), job.command);
   for (const std::string_view argument : args) AppendArgument(argument, job.command);
+  // One that has no room for a name is sent only once.
+  if (args.size() + kNameWords > kArgsMax || job.command.size() + kNameBytes > kRequestBytesMax) {
+    job.repeatable = false;
+  }
+  job.wants_name = job.repeatable;
   courier.Add(SlotOfKey(args[command->keys.first]), std::move(job));
   return absl::OkStatus();
 }

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <random>
 #include <thread>
 
+#include "client/resp_writer.h"
 #include "command/command.h"
 #include "io/system_clock.h"
 
@@ -25,6 +27,13 @@ constexpr Duration kPatience = 15s;
 constexpr int kFruitlessRoundsMax = 8;
 // Servers remember an outcome for 60 s and a margin, and a repeat has some seconds to arrive.
 constexpr Duration kDoubtMax = 50s;
+// An outcome expires after 75 s, and then has to be erased and its memory reclaimed.
+constexpr Duration kOutcomeTakesRoomFor = 120s;
+
+std::string NewClientName() {
+  std::random_device entropy;
+  return std::to_string(std::uniform_int_distribution<uint64_t>()(entropy));
+}
 
 bool WasNotRun(std::string_view error) {
   return error.starts_with("MOVED") || error.starts_with("TRYAGAIN");
@@ -33,7 +42,7 @@ bool WasNotRun(std::string_view error) {
 }  // namespace
 
 Courier::Courier(CourierOptions options, OnReply on_reply)
-    : options_(std::move(options)), on_reply_(std::move(on_reply)) {}
+    : options_(std::move(options)), on_reply_(std::move(on_reply)), client_(NewClientName()) {}
 
 void Courier::Add(Slot slot, Job job) {
   job.cost = std::max(job.cost, job.command.size());
@@ -48,13 +57,13 @@ absl::Status Courier::Deliver() {
   for (Instant progressed_at = clock.Now(); !jobs_.empty();) {
     const Instant began = round_began_at_ = clock.Now();
     done_bytes_ = 0;
-    awaits_fill_ = false;
+    awaits_servers_ = false;
     setback_ = owners_.empty() ? LearnOwners() : absl::OkStatus();
     if (absl::IsPermissionDenied(setback_)) return setback_;
     if (absl::Status ran = setback_.ok() ? RunRound() : absl::OkStatus(); !ran.ok()) return ran;
 
     const Instant now = clock.Now();
-    const bool progresses = done_bytes_ > 0 || awaits_fill_;
+    const bool progresses = done_bytes_ > 0 || awaits_servers_;
     fruitless_rounds = progresses ? 0 : fruitless_rounds + 1;
     if (fruitless_rounds > kFruitlessRoundsMax && now - progressed_at > kPatience) return setback_;
     Duration rest = setback_.ok() ? std::min(now - began, kRestMax) : kRetryInterval;
@@ -82,6 +91,39 @@ Courier::Batches Courier::PickBatches() {
   return batches;
 }
 
+void Courier::AppendAttempt(Job& job, std::string& out) {
+  // One that may have been applied keeps its name, whatever has happened since.
+  if (!job.in_doubt_since) {
+    const bool is_named = job.wants_name && !met_oom_ && !(servers_lack_once_ && job.repeatable);
+    job.sequence = is_named ? ++sequence_ : 0;
+  }
+  std::string_view rest = job.command;
+  if (job.sequence != 0) {
+    const std::string sequence = std::to_string(job.sequence);
+    const std::initializer_list<std::string_view> name = {"ONCE", client_, sequence, "0"};
+    size_t words = 0;
+    std::from_chars(rest.begin() + 1, rest.end(), words);
+    AppendCommandHeader(name.size() + words, out);
+    for (const std::string_view word : name) AppendArgument(word, out);
+    rest.remove_prefix(rest.find('\n') + 1);
+  }
+  out += rest;
+}
+
+bool Courier::Outlasts(std::string_view error, Job& job) {
+  const bool is_named = job.sequence != 0;
+  if (error.starts_with("OOM")) {
+    met_oom_ = true;
+    const bool may_find_room = is_named || round_began_at_ < outcomes_gone_at_;
+    awaits_servers_ |= may_find_room;
+    return may_find_room;
+  }
+  if (!error.starts_with("UNCERTAIN")) return WasNotRun(error);
+  if (!is_named) return job.repeatable && (!job.wants_name || servers_lack_once_);
+  if (!job.in_doubt_since) job.in_doubt_since = round_began_at_;
+  return true;
+}
+
 absl::Status Courier::RunRound() {
   Batches batches = PickBatches();
   std::map<Endpoint, absl::Status> sent;
@@ -100,14 +142,14 @@ absl::Status Courier::RunRound() {
     }
     std::string commands;
     for (const Slot slot : slots) {
-      const Job& job = jobs_[slot].front();
+      Job& job = jobs_[slot].front();
       if (job.in_doubt_since && SystemClock().Now() - *job.in_doubt_since > kDoubtMax) {
         // So that what this round has sent to others cannot arrive after the tool has ended.
         for (const auto& [other, status] : sent) links_.at(other).WaitUntilSettled();
         return absl::UnavailableError(
             fmt::format("slot {}: UNCERTAIN it is too late to repeat a write safely", slot));
       }
-      commands += job.command;
+      AppendAttempt(job, commands);
     }
     sent[to] = writes ? (*link)->SendWrites(commands) : (*link)->Send(commands);
   }
@@ -133,13 +175,11 @@ absl::Status Courier::Collect(const Endpoint& from, const std::vector<Slot>& slo
       const std::string error =
           reply.ok() ? std::string((*reply)->text) : "UNCERTAIN " + std::string(sent.message());
       setback_ = absl::UnavailableError(fmt::format("slot {}: {}", slot, error));
-      awaits_fill_ |= error.find(kSlotIsFilling) != std::string::npos;
-      if (WasNotRun(error)) continue;
-      Job& job = queue.front();
-      if (!error.starts_with("UNCERTAIN") || !job.repeatable) return setback_;
-      if (job.named && !job.in_doubt_since) job.in_doubt_since = round_began_at_;
+      awaits_servers_ |= error.find(kSlotIsFilling) != std::string::npos;
+      if (!Outlasts(error, queue.front())) return setback_;
       continue;
     }
+    if (queue.front().sequence != 0) outcomes_gone_at_ = round_began_at_ + kOutcomeTakesRoomFor;
     if (absl::Status taken = on_reply_(slot, **reply); !taken.ok()) return taken;
     done_bytes_ += queue.front().command.size();
     for (const RespValue& part : (*reply)->elements) done_bytes_ += part.text.size();
@@ -198,11 +238,21 @@ absl::Status Courier::CheckCluster(const Endpoint& endpoint, Link& link) {
   return absl::UnavailableError(endpoint.ToString() + " belongs to another cluster");
 }
 
+// Servers of format 2 may lack the command. One that has it refuses it without arguments.
+absl::Status Courier::CheckForOnce(Link& link) {
+  const auto reply = link.Call({"ONCE"});
+  if (!reply.ok()) return reply.status();
+  servers_lack_once_ |= (*reply)->type != RespValue::Type::kError ||
+                        (*reply)->text.starts_with("ERR unknown command");
+  return absl::OkStatus();
+}
+
 absl::StatusOr<Link*> Courier::LinkTo(const Endpoint& endpoint) {
   if (const auto found = links_.find(endpoint); found != links_.end()) return &found->second;
   auto link = Link::Open(endpoint, options_.login);
   if (!link.ok()) return link.status();
   if (absl::Status ours = CheckCluster(endpoint, *link); !ours.ok()) return ours;
+  if (absl::Status asked = CheckForOnce(*link); !asked.ok()) return asked;
   return &links_.emplace(endpoint, *std::move(link)).first->second;
 }
 

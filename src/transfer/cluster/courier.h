@@ -27,18 +27,25 @@ struct CourierOptions {
 //
 // Writes carry a deadline. If they go unanswered, nothing more is done until it has passed, so that
 // they cannot undo anything later.
+//
+// A write that sets values goes under ONCE, since a repeat with no name would undo what clients
+// have written since the first attempt. The outcomes take memory. So from the first OOM on, writes
+// go with no name and are never repeated, and OOM is final only when the outcomes have expired.
 class Courier {
  public:
   struct Job {
     std::string command;
     // With what is expected back.
     size_t cost = 0;
-    // It does no harm to run it again, when the first outcome is not known.
+    // It may be run again with no name, when the first outcome is not known. If it wants a name,
+    // that holds only for servers that lack ONCE.
     bool repeatable = true;
     // The same for all the jobs of a courier.
     bool writes = true;
-    // It is under ONCE, so it may be run again only while the servers remember its outcome.
-    bool named = false;
+    bool wants_name = false;
+
+    // The rest is the courier's own. This is the number under which it was last sent, or 0.
+    uint64_t sequence = 0;
     // When it was first sent with an outcome that is not known.
     std::optional<Instant> in_doubt_since;
   };
@@ -56,10 +63,14 @@ class Courier {
 
   absl::Status RunRound();
   Batches PickBatches();
+  void AppendAttempt(Job& job, std::string& out);
+  // Whether the job may be sent again after this error.
+  bool Outlasts(std::string_view error, Job& job);
   absl::Status Collect(const Endpoint& from, const std::vector<Slot>& slots, absl::Status sent);
   absl::Status LearnOwners();
   void AddSeed(const Endpoint& endpoint);
   absl::Status CheckCluster(const Endpoint& endpoint, Link& link);
+  absl::Status CheckForOnce(Link& link);
   absl::StatusOr<Link*> LinkTo(const Endpoint& endpoint);
 
   CourierOptions options_;
@@ -71,6 +82,13 @@ class Courier {
   std::vector<size_t> owner_of_;
   std::vector<Endpoint> owners_;
 
+  // For ONCE.
+  const std::string client_;
+  uint64_t sequence_ = 0;
+  bool servers_lack_once_ = false;
+  bool met_oom_ = false;
+  Instant outcomes_gone_at_ = Instant::min();
+
   std::map<Slot, std::deque<Job>> jobs_;
   // By owner, the slots that have jobs and are not in this round.
   std::vector<std::deque<Slot>> waiting_;
@@ -78,8 +96,8 @@ class Courier {
   // Of this round: the bytes of what was done, and why something was not.
   size_t done_bytes_ = 0;
   absl::Status setback_;
-  // An owner has said that a slot is on its way to it. That takes as long as the move does.
-  bool awaits_fill_ = false;
+  // A slot is on its way to its owner, or outcomes have yet to expire. Either can take long.
+  bool awaits_servers_ = false;
   Instant round_began_at_;
 };
 

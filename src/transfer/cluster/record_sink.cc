@@ -1,7 +1,5 @@
 #include "transfer/cluster/record_sink.h"
 
-#include <random>
-
 #include "client/resp_writer.h"
 
 namespace gimbal::transfer {
@@ -15,16 +13,10 @@ std::string_view WordFor(Keep keep) {
   return keep == Keep::kExisting ? "NX" : "NEWER";
 }
 
-std::string NewClientName() {
-  std::random_device entropy;
-  return std::to_string(std::uniform_int_distribution<uint64_t>()(entropy));
-}
-
 }  // namespace
 
 RecordSink::RecordSink(const Options& options)
     : keep_(options.keep),
-      client_(NewClientName()),
       courier_(options.cluster, [](Slot, const RespValue&) { return absl::OkStatus(); }) {}
 
 absl::Status RecordSink::Add(const Record& record) {
@@ -39,13 +31,10 @@ absl::Status RecordSink::Add(const Record& record) {
 }
 
 void RecordSink::Queue(Slot slot, std::string& run) {
-  // A repeat with no name would undo what clients have written since the first attempt.
-  Courier::Job job{.named = true};
+  Courier::Job job{.repeatable = false, .wants_name = true};
   const std::string_view first = std::string_view(run).substr(0, kValueBytesMax);
   const std::string_view rest = std::string_view(run).substr(first.size());
-  AppendCommand({"ONCE", client_, std::to_string(++sequence_), "0", "SLOTLOAD", ShortKeyOf(slot),
-                 WordFor(keep_), first, rest},
-                job.command);
+  AppendCommand({"SLOTLOAD", ShortKeyOf(slot), WordFor(keep_), first, rest}, job.command);
   courier_.Add(slot, std::move(job));
   run.clear();
 }

@@ -26,9 +26,6 @@ class RecordSink {
   void Queue(Slot slot, std::string& run);
 
   const Keep keep_;
-  // For ONCE.
-  const std::string client_;
-  uint64_t sequence_ = 0;
   Courier courier_;
   std::map<Slot, std::string> runs_;
   size_t unflushed_bytes_ = 0;
