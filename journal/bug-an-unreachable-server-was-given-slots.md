@@ -17,4 +17,4 @@ does not count one that is unreachable, and names it if it gives up. A repair ca
 The tests are `Planning.InitWaitsForTheAddressesToBeChecked` and `Planning.ANewcomerLosesWhatARepairGaveItBeforeItsDialFailed`.
 
 What is left cannot be told from a firewall in front of the servers, which must not empty them. Nobody is blamed while fewer than three servers have been reached, so a wrong address among only three is not noticed.
-A server that has tablets when a coordinator first hears it keeps them. And the check cannot tell what clients can reach. `tests/known/scripts/wrong_address_keeps_its_first_tablets.py` shows the first of these.
+A server that has tablets when a coordinator first hears it keeps them, [even a newcomer after a takeover](bug-a-newcomer-keeps-its-copies-after-a-takeover.md). And the check cannot tell what clients can reach. `tests/known/scripts/wrong_address_keeps_its_first_tablets.py` shows the first of these.

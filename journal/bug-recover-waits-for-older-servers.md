@@ -15,4 +15,4 @@ So `gimbal recover` and `gimbal accept-loss` now also take a tablet whose accept
 
 The first `gimbal recover` still waited without saying why. The coordinator does not know its servers' formats, but it does see who still reports the map from before the rebuild.
 The status now says `lacks_rebuilt_map` of those. After 10 s the command names them, says what to do, and exits with an error. It did so beside three servers of 3e19b13.
-`story/a-server-without-the-rebuilt-map-is-named` tests the status. No test covers the command's message, since that needs a program of format 3.
+`story/a-server-without-the-rebuilt-map-is-named` tests the status. `tests/test_recover_command.py` tests the command's message and exit code, with a stand-in for the admin API. No test runs real servers of format 3 through this.

@@ -31,7 +31,7 @@ This holds however many errors B has given, and however long ago the move was. S
 
 - Another sweep has had the error, and this one opens its connection to B only after the move. `test_the_second_of_two_scans_on_new_connections_fails_too` is expected to fail.
 - The client answers the error by asking B alone again, or does not load the map again although A is new to it.
-- Ten minutes pass in which the coordinator sees no steady scanning, or a round of `FLUSHALL` takes that long. `ALossCountsUntilItIsUndoneOrOld` shows the forgetting; a process test would take that long.
+- Ten minutes pass in which the coordinator sees no steady scanning, or a round of `FLUSHALL` takes that long. `ALossCountsUntilItIsUndoneOrOld` shows the forgetting; a process test would take that long, so none is expected to fail for this case.
 - The client adds up `DBSIZE`. Each count is right for its moment. One error for each loss would not help here: monitors ask single nodes all the time, and would take it before the sum does.
   The sum can also be too high, if B is asked first. `test_the_sum_of_dbsize_misses_no_slot_that_moves_between_two_counts` is expected to fail.
 

@@ -42,3 +42,6 @@ The next commit, cabdf9f, restores 3e19b13. We then read that work for the bugs 
 | A full server of 256M or 512M takes 1.32 or 1.14 times its `--memory`. | Not fixed; [sizing.md](../docs/sizing.md) and `--help` say to allow for more under 2G. |
 
 Its other bugs were in code that only it has: collections, scripts, the second flow controller and the import that follows Redis.
+
+Two scripts in `tests/known/scripts/` show the trouble with the libraries: `lettuce_finds_no_replica_to_read.py` and `ruby_redis_is_redirected_on_an_idle_cluster.py`.
+They run neither library, but imitate how that work found each to choose a node. In the first, 100 of 100 reads found no replica. In the second, 277 of 500 writes got `MOVED`.

@@ -1,0 +1,41 @@
+"""What `gimbal recover` says about servers that do not take a rebuilt map.
+
+Only a server of format 3 refuses one, so a stand-in for the admin API shows the command a real status, changed to say so.
+The story `a-server-without-the-rebuilt-map-is-named` tests that the coordinator says it of the right servers.
+"""
+
+import http.server
+import json
+import threading
+
+from harness import run_gimbal
+
+
+def test_recover_names_the_servers_that_lack_the_rebuilt_map_and_fails(request, new_cluster):
+    status = new_cluster(servers=3).status()
+    assert [server["lacks_rebuilt_map"] for server in status["servers"]] == [False] * 3
+    status.update(healthy=False, replicated=False)
+    status["servers"].sort(key=lambda server: server["name"])
+    for server in status["servers"]:
+        server["lacks_rebuilt_map"] = server["name"] != "s2"
+
+    class AdminApi(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            pages = {"/v1/active": {}, "/v1/recover": {"slots": [[0, 16383]]}, "/v1/status": status}
+            body = json.dumps(pages[self.path]).encode()
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        do_POST = do_GET
+
+    api = http.server.ThreadingHTTPServer(("127.0.0.1", 0), AdminApi)
+    request.addfinalizer(api.server_close)
+    threading.Thread(target=api.serve_forever, daemon=True).start()
+    request.addfinalizer(api.shutdown)
+    done = run_gimbal("recover", "--at", f"127.0.0.1:{api.server_port}")
+    assert done.returncode == 1
+    assert "has not been taken by s1, s3." in done.stderr
+    assert "restart each of those, and run this again" in done.stderr
