@@ -14,3 +14,6 @@ Only the coordinator knows whether the cluster has the memory for all its copies
 
 The swarm's judge, `HasARightlyFullMember`, excused any full member once any server had been nearly full. It now excuses a full member with a waiting fill only if that server was nearly full before the fault, or if,
 besides the old condition, the cluster has the memory for all its copies. Without that last exception, seed 263 of `swarm-memory` blamed a repair that could end.
+
+An independent tester found a plainer way there. Five servers were 86% full, and one crashed. One pass of overwrites of the same size took the other four to 98.4%, and every write then got `OOM`.
+The likely cause is that a copy which waits for memory is a member, and stores every new write. `tests/known/scripts/overwrites_fill_a_waiting_filler.py` shows it. No fix has been tried.

@@ -9,7 +9,7 @@ All three donors of an ownership-first move died, and the loss was accepted. Of 
 and the other was gone. `sim.known.an-accepted-loss-keeps-a-transaction-whole` shows the same. The new members have the writes since they joined and the keys that they
 have pulled so far, and they keep those.
 
-[A recovery from the disks](bug-a-recovery-joined-copies-across-a-gap.md) avoids this by going back to the last whole state. Here there is none: the missing
+[A recovery from the disks](bug-a-recovery-joined-copies-across-a-gap.md) could go back to the last whole state. Here there is none: the missing
 key is on no server, and a record does not say which others were written with it, so the broken transactions cannot be picked out either.
 The only state that is surely whole is the empty slot. That would throw away every write that was acknowledged since the move began, which three live members
 hold, and `three-donors-are-given-up` requires that those are kept. So atomicity can be had here only by losing more data, and that was not done.

@@ -15,3 +15,6 @@ A lower limit for parting would bring that loss back, so we left the limit alone
 What lasted after the server's return is mended. `PlanRoomToServe` passes backups' copies from a server that is 97% full to the emptiest on its machine, with the balancer off too.
 That also helps after [a swap between full machines](bug-full-machines-never-swapped-their-copies.md), which left servers at 98.9% beside neighbours at 91%, where the balancer takes no step.
 `AServerThatWasFilledToKeepCopiesApartGetsRoomBackWithTheBalancerOff` fails without it. The script still fails, because of the writes that are refused while the server is away and in the first seconds after its return.
+
+A second tester showed that this does not always end after the server's return. A full server passes on only the copies that it has as a backup, and none of a tablet that an operator has just moved.
+If it owns all its tablets and the balancer is off, writes get `OOM` for good beside an empty neighbour. `tests/known/scripts/full_owner_passes_nothing_to_its_empty_neighbour.py` shows it.

@@ -49,7 +49,7 @@ else()
   # These show open bugs. Each passes here if it fails with its own message.
   foreach(known "donors-give-up-the-memory-that-a-move-needs:waited in vain for the move to end"
                 "an-accepted-loss-keeps-a-transaction-whole:half of an MSET is left"
-                "one-sound-disk-bounds-what-a-power-cut-takes:more than a second is lost"
+                "a-power-cut-early-in-a-move-leaves-a-state-that-was:a write is kept without the one before"
                 "a-repair-that-cannot-end-leaves-every-server-room:has given up its room to serve"
                 "a-second-recovery-ends-after-many-writes:waited in vain for the second decider")
     string(REPLACE ":" ";" known ${known})

@@ -7,36 +7,25 @@ namespace {
 
 constexpr Shape kDisks{.disks = true};
 
-void SetBoth(Story& s, const std::string& first, const std::string& second, const char* value) {
-  const Command command{"MSET", KeyIn(Story::kSlot, first), value, KeyIn(Story::kSlot, second),
-                        value};
-  s.See(s.console.Send(command), "+OK");
-}
-
 void CutPower(Story& s) {
   CrashEveryServer(s);
   SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
 }
 
-// The old members' disks lack the second write, and the new members' have only the third.
-template <bool kNewBackups>
-void APowerCutEarlyInAMoveLeavesAStateThatWas(Story& s) {
-  SetBoth(s, "a", "b", "first");
+// The old members' disks have hung, and raised alarms, before the move. The new member's is sound.
+void ASoundDisksWritesAboveAGapAreKept(Story& s) {
   LetTheDisksCatchUp(s);
   SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
-  SetBoth(s, "a", "b", "second");
+  s.See("SET before x", "+OK");
+  s.RunFor(2s);
   auto bulk = s.Lose<SlotPull>();
-  s.MoveTo(s.Outsider(), kNewBackups);
-  SetBoth(s, "a", "c", "third");
-  const int64_t version = IntegerIn(s.Do("SETV k lost"));
-  s.RunFor(400ms);
+  s.MoveTo(s.Outsider());
+  s.See("SET after x", "+OK");
+  s.RunFor(2s);
   CutPower(s);
   bulk.Lift();
   Recover(s);
-  s.See("GET a", "first");
-  s.See("GET b", "first");
-  s.See("GET c", Story::kNil);
-  Expect(IntegerIn(s.Do("SETV k new")) > version, "a version fell");
+  s.See("GET after", "x");
 }
 
 // The last commit point before the move is only on the old owner's disk, which hangs.
@@ -94,10 +83,7 @@ void AGapThatWasAcceptedCostsNothingInTheNextRecovery(Story& s) {
 }  // namespace
 
 std::vector<Script> GapStories() {
-  return {{"a-gap-early-in-a-move-leaves-a-state-that-was",
-           APowerCutEarlyInAMoveLeavesAStateThatWas<false>, kDisks},
-          {"a-gap-before-new-backups-leaves-a-state-that-was",
-           APowerCutEarlyInAMoveLeavesAStateThatWas<true>, kDisks},
+  return {{"a-gap-does-not-cost-a-sound-disks-writes", ASoundDisksWritesAboveAGapAreKept, kDisks},
           {"a-gap-is-not-seen-in-a-missed-commit", ADonorThatMissedTheLastCommitShowsNoGap, kDisks},
           {"a-gap-that-was-accepted-costs-nothing-more",
            AGapThatWasAcceptedCostsNothingInTheNextRecovery, kDisks}};

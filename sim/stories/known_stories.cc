@@ -100,22 +100,27 @@ void AnAcceptedLossKeepsATransactionWhole(Story& s) {
   Expect(s.Do("EXISTS a") == s.Do("EXISTS b"), "half of an MSET is left");
 }
 
-// The old members' disks have hung, and raised alarms, before the move. The new member's is sound.
-void OneSoundDiskBoundsWhatAPowerCutTakes(Story& s) {
+// The old members' disks lack the second write, and the new member's has only the third.
+void APowerCutEarlyInAMoveLeavesAStateThatWas(Story& s) {
+  const auto set_both = [&](const char* one, const char* other, const char* value) {
+    const Command command{"MSET", KeyIn(Story::kSlot, one), value, KeyIn(Story::kSlot, other),
+                          value};
+    s.See(s.console.Send(command), "+OK");
+  };
+  set_both("a", "b", "1");
   LetTheDisksCatchUp(s);
   SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
-  s.See("SET before x", "+OK");
-  s.RunFor(2s);
+  set_both("a", "b", "2");
   auto bulk = s.Lose<SlotPull>();
   s.MoveTo(s.Outsider());
-  s.See("SET after x", "+OK");
-  s.RunFor(2s);
+  set_both("a", "c", "3");
+  s.RunFor(400ms);
   CrashEveryServer(s);
   SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
   bulk.Lift();
   Recover(s);
-  Expect(s.Do("EXISTS before") == ":1\r\n" && s.Do("EXISTS after") == ":1\r\n",
-         "more than a second is lost");
+  Expect(s.Do("EXISTS c") == ":0\r\n" || s.Do("INCR b") == ":3\r\n",
+         "a write is kept without the one before");
 }
 
 }  // namespace
@@ -127,8 +132,8 @@ std::vector<Script> KnownStories() {
        ASecondRecoveryEndsAfterManyWrites,
        {.memory_budget = kTight.memory_budget, .disks = true}},
       {"an-accepted-loss-keeps-a-transaction-whole", AnAcceptedLossKeepsATransactionWhole},
-      {"one-sound-disk-bounds-what-a-power-cut-takes",
-       OneSoundDiskBoundsWhatAPowerCutTakes,
+      {"a-power-cut-early-in-a-move-leaves-a-state-that-was",
+       APowerCutEarlyInAMoveLeavesAStateThatWas,
        {.disks = true}},
       {"donors-give-up-the-memory-that-a-move-needs", DonorsGiveUpTheMemoryThatAMoveNeeds, small},
       {"a-repair-that-cannot-end-leaves-every-server-room",

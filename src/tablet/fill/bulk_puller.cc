@@ -7,8 +7,6 @@
 #include <vector>
 
 #include "base/marks.h"
-#include "tablet/fill/gaps.h"
-#include "tablet/fill/survey.h"
 #include "wire/timing.h"
 
 namespace gimbal {
@@ -44,6 +42,24 @@ Version NewerOrShorter(Version log_end, Version other) {
   return EpochOf(log_end) == EpochOf(other) && !Planted("rebuild.takes_the_longest_log")
              ? std::min(log_end, other)
              : std::max(log_end, other);
+}
+
+// A rebuilt map has no history whose logs a handover could choose from, and yet an acknowledged
+// write may be only a pending entry on the backups' disks. It is in the log of every member, so the
+// shortest has it; and no copy of that epoch can be taken to that point without having it.
+//
+// After a crash a log may lack its end, so of those the longest counts, as far as no whole log ends
+// before it. Entries of an earlier epoch than the newest were inherited by that, or abandoned.
+Version WhereToGoOnFrom(const Tablet& lineage, const SlotTask& task) {
+  const bool is_rebuilt = lineage.settled == Epoch{};
+  const bool has_a_tail = task.shortest_log != EndOf(EpochOf(task.shortest_log));
+  if (is_rebuilt && has_a_tail && !Planted("rebuild.drops_pending_entries"))
+    return std::max(task.best_offer, task.shortest_log);
+  if (EpochOf(task.longest_crashed_log) != EpochOf(task.shortest_log) &&
+      !Planted("loss.revives_abandoned_entries")) {
+    return task.best_offer;
+  }
+  return std::max(task.best_offer, std::min(task.longest_crashed_log, task.shortest_log));
 }
 
 }  // namespace
@@ -160,12 +176,8 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
   while (!fill.ready.empty() && pull.tasks.size() < slots_per_pull_) {
     SlotTask& task = fill.ready.front();
     if (task.donor.value_or(donor) != donor || Includes(task.refused, donor)) break;
-    if (const auto survey = Survey::In(task.cursor)) {
-      message.asks.push_back({task.slot, survey->reached, task.cursor});
-    } else {
-      message.asks.push_back({task.slot, slots_[task.slot].copy->since, task.cursor,
-                              fills_.KeptThrough(fill, task.slot)});
-    }
+    message.asks.push_back({task.slot, slots_[task.slot].copy->since, task.cursor,
+                            fills_.KeptThrough(fill, task.slot)});
     pull.tasks.push_back(std::move(task));
     fill.ready.pop_front();
   }
@@ -187,8 +199,16 @@ void BulkPuller::Spend(Fill& fill, const Pull& pull, int64_t bytes) {
 
 void BulkPuller::GiveUp(Fill& fill, const Tablet& lineage, SlotTask task) {
   // Only the decider may skip a gap. The others copy what it has, and so end up the same.
-  if (lineage.IsDecider(context_.self) && lineage.accept_loss) {
-    return Gaps(context_, slots_, fills_).OnGap(fill, lineage, task);
+  const bool decides = lineage.IsDecider(context_.self);
+  if (decides && lineage.accept_loss) {
+    Mark("fill.accepted_a_gap");
+    fills_.Extend(fill, task.slot, WhereToGoOnFrom(lineage, task));
+    // A slot serves, by priority pulls, as soon as its gap is skipped; so do that for all first.
+    if (!slots_[task.slot].copy->IsComplete()) {
+      fill.ready.push_back(std::move(fill.ready.front()));
+      fill.ready.pop_front();
+    }
+    return;
   }
   Mark("fill.found_no_donor");
   if (Planted("fill.guesses_when_lost")) return fills_.Extend(fill, task.slot, Version{});
@@ -305,7 +325,6 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
   Copy& copy = *slots_[task.slot].copy;
   if (part.status == SlotPart::Status::kRefused) {
     SlotTask again{.slot = task.slot, .refused = std::move(task.refused)};
-    if (Survey::In(task.cursor)) again.cursor = task.cursor;
     again.refused.push_back(pull.donor);
     again.best_offer = std::max(task.best_offer, part.version);
     again.shortest_log = NewerOrShorter(task.shortest_log, part.commit);
@@ -313,11 +332,6 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     fill.ready.push_back(std::move(again));
     pull.tasks.pop_front();
     return true;
-  }
-  if (const auto survey = Survey::In(task.cursor)) {
-    Gaps(context_, slots_, fills_).OnSurveyed(fill, part.slot, *survey, part.version);
-    pull.tasks.pop_front();
-    return part.status == SlotPart::Status::kEnd;
   }
   if (copy.older != nullptr && !MakeRoomBesideLoadedCopies(fill, pull, part)) return false;
   if (copy.older != nullptr && !AdmitBesideOldCopy(pull, part)) {
@@ -384,7 +398,7 @@ BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {
     const bool stays = answered || (context_.map.IsLive(pull.donor.server) &&
                                     patience_[pull.donor].IsWorthStaying(context_.clock.Now()));
     for (SlotTask& task : std::views::reverse(pull.tasks)) {
-      if (!stays && !Survey::In(task.cursor)) {
+      if (!stays) {
         task.donor.reset();
         task.cursor = {};
       }
@@ -436,7 +450,6 @@ void BulkPuller::Tick(Instant now) {
   stuck_retried_at_ = now;
   room_lacked_ = 0;
   for (auto& [ref, fill] : fills_.all()) {
-    Gaps(context_, slots_, fills_).TellDonorsWhereCopiesBegin(fill, now);
     for (SlotTask& task : std::exchange(fill.stuck, {})) {
       if (!fills_.TryToAbsorbOwnCopy(fill, task.slot)) fill.ready.push_back(std::move(task));
     }

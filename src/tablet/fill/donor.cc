@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "base/marks.h"
-#include "tablet/fill/survey.h"
 #include "tablet/log/replica.h"
 #include "tablet/slots/prefetcher.h"
 
@@ -126,10 +125,6 @@ SlotPart Donor::NextPart(SlotAsk& ask, Epoch first_epoch, size_t bytes, GatherLi
                      .from = from};
     DescribeLogs(ask.since, refusal);
     return refusal;
-  }
-  if (Survey::In(from)) {
-    return {
-        .status = SlotPart::Status::kEnd, .version = copy->since, .slot = ask.slot, .from = from};
   }
   const bool suffices = copy->horizon <= ask.kept && copy->horizon < ask.since;
   const Version after = suffices ? copy->horizon : Version{};
