@@ -12,7 +12,7 @@ Every write then got `OOM`, until the server was back and the balancer had moved
 It is the price of [parting copies beyond 90%](bug-copies-shared-a-machine-in-a-healthy-cluster.md). While the server is away, either its neighbour holds all the data, or the crash of the other two machines loses some.
 A lower limit for parting would bring that loss back, so we left the limit alone.
 
-What lasted after the server's return is mended. `PlanRoomToServe` passes backups' copies from a server that is 97% full to the emptiest on its machine, with the balancer off too.
+What lasted after the server's return is partly mended. `PlanRoomToServe` passes backups' copies from a server that is 97% full to the emptiest on its machine, with the balancer off too.
 That also helps after [a swap between full machines](bug-full-machines-never-swapped-their-copies.md), which left servers at 98.9% beside neighbours at 91%, where the balancer takes no step.
 `AServerThatWasFilledToKeepCopiesApartGetsRoomBackWithTheBalancerOff` fails without it. The script still fails, because of the writes that are refused while the server is away and in the first seconds after its return.
 

@@ -204,7 +204,8 @@ void BulkPuller::GiveUp(Fill& fill, const Tablet& lineage, SlotTask task) {
     Mark("fill.accepted_a_gap");
     fills_.Extend(fill, task.slot, WhereToGoOnFrom(lineage, task));
     // A slot serves, by priority pulls, as soon as its gap is skipped; so do that for all first.
-    if (!slots_[task.slot].copy->IsComplete()) {
+    // One that is being folded into an older copy is not in the queue.
+    if (!slots_[task.slot].copy->IsComplete() && !fill.ready.empty()) {
       fill.ready.push_back(std::move(fill.ready.front()));
       fill.ready.pop_front();
     }
