@@ -26,44 +26,41 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 
 | row | bug | state | what the fix cost |
 |---|---|---|---|
-| W4 | [One server's wrong wall clock made it forget `ONCE` outcomes](bug-a-wall-clock-ended-outcomes.md) | partly fixed | a new member of a tablet, or a server that has been restarted or paused, keeps outcomes for up to 75 s longer |
-| W18 | [FLUSHALL and SCAN missed a slot that moved between two primaries' turns](bug-sweeps-missed-slots-that-moved.md) | partly fixed | for ten minutes after some moves and faults, each node that lost slots fails one sweep, and one on each older connection; `Seal` has two more flags |
-| H2 | [Clients that fetched the map prolonged a failover](bug-map-reloads-prolonged-a-failover.md) | partly fixed | `GIMBAL MAP <known>` may be answered with `TRYAGAIN`. A client with a large map learns of a change later, and meanwhile some of its requests take one more round trip. That cost was not measured |
+| L1 | [Copies came to share a machine while the cluster said that it was healthy](bug-copies-shared-a-machine-in-a-healthy-cluster.md) | partly fixed | While copies share a machine no server is ready, so a rolling restart waits; parting copies data with the balancer off too, and may take a server's room to serve; a tablet with an unheard member or a full target may stay unsettled rather than share a machine; a new note in etcd, `forced-drains`. |
+| W18 | [FLUSHALL and SCAN missed a slot that moved between two primaries' turns](bug-sweeps-missed-slots-that-moved.md) | partly fixed | for ten minutes after some moves and faults, each node that lost slots fails one sweep, and one on each older connection; `Seal` has two more flags. While the cluster is scanned those ten minutes do not end, and the coordinator answers each report with a new message |
+| H2 | [Clients that fetched the map prolonged a failover](bug-map-reloads-prolonged-a-failover.md) | partly fixed | `GIMBAL MAP <known>` may be answered with `TRYAGAIN`. A client with a large map learns of a change later, and meanwhile some of its requests take one more round trip. While thousands of tablets are unsettled, the coordinator learns of their progress up to 0.7 s later, and repeats a lost update up to 0.6 s later. Reports have one more field, in format 4. None of these costs was measured |
 | H3, P2 | [Lost machines and zones passed for congestion](bug-lost-machines-passed-for-congestion.md) | partly fixed | a machine or a zone that is silent for over 0.7 s is now replaced, where ten servers used to get 3.1 s or more, so a long blip causes a repair, and [a blip of two machines changes the layout](bug-a-blip-of-two-machines-changes-the-layout.md); unmeasured on a congested network and with 1,000 servers |
-| H7 | [A full cluster stayed at two copies after all its servers were back](bug-full-cluster-stays-at-two-copies.md) | partly fixed | unmeasured; a repair may now take a server that only makes room beyond 90% |
 | H8 | [Donors hold the memory that their own fills wait for](bug-donors-hold-what-their-fills-need.md) | open | none |
 | H9 | [Cancelling a move of a large slot to three new servers is overtaken for lack of memory](bug-a-large-slot-does-not-come-back-from-new-backups.md) | open | none |
 | H9 | [Catching up a large slot filled the server for good](bug-catching-up-a-large-slot-fills-the-server.md) | partly fixed | with a disk, a slot that is caught up in place is on two disks until it has been saved again; while its records move, the server cannot be a donor of its older keys |
 | H16 | [A server refused to start on the files of its clean stop](bug-a-clean-stop-did-not-load-again.md) | partly fixed | a shard rewrites its files when the server's files might no longer load, and a stop waits for that, at up to 200 MB/s for each shard |
 | H17 | [Deletions take a filler that has no room past its memory](bug-tombstones-outgrow-a-waiting-filler.md) | open | none |
-| H20 | [A hot slot makes the files grow on a disk that is under twice as fast as its writes](bug-a-hot-slot-makes-files-grow-on-a-slow-disk.md) | open | none |
-| H25 | [A server that nobody could dial was given slots](bug-an-unreachable-server-was-given-slots.md) | partly fixed | coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets |
-| H25 | [Several new servers with wrong addresses passed for a firewall](bug-several-wrong-addresses-passed-for-a-firewall.md) | partly fixed | none |
+| H20 | [A hot slot made the files grow on a disk that was under twice as fast as its writes](bug-a-hot-slot-makes-files-grow-on-a-slow-disk.md) | partly fixed | none; the disk has less to write |
+| H25 | [A server that nobody could dial was given slots](bug-an-unreachable-server-was-given-slots.md) | partly fixed | coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets; `gimbal init` waits for the dials, which behind a firewall take 1.5 s for every 32 servers |
 | H26 | [An emptied etcd ended all failover, though the coordinator still had the map](bug-an-emptied-etcd-ended-failover.md) | partly fixed | format 4 adds one byte to a report; a coordinator keeps the notes of its last term in memory |
-| P1 | [p99 in a move can exceed 1.5 times its steady value](bug-p99-rises-in-a-move.md) | open | none |
+| P1 | [p99 in a move can exceed 1.5 times its steady value](bug-p99-rises-in-a-move.md) | partly fixed | under load a move of 546 MB to a server of two shards runs at 26 to 51 MB/s, where it ran at 134 to 487; drains and the balancer have the same ceiling, and were not measured |
 | P5 | [A server whose link is nearly silent answers after more than 2 s](bug-answers-are-late-on-a-slow-link.md) | open | none |
 | P6 | [A full cluster refuses a deletion under the caller's own `ONCE`](bug-a-deletion-under-the-callers-name-needs-room.md) | open | none |
 | P8 | [Hoarders of watched keys got an innocent client closed](bug-hoarders-got-an-innocent-client-closed.md) | partly fixed | none |
 | P9 | [Legal requests made a sound link look broken](bug-legal-requests-made-a-link-look-broken.md) | partly fixed | none |
-| P22 | [A copy bounced between full servers](bug-a-copy-bounces-between-full-servers.md) | partly fixed | a copy may now stay on a server that is a little fuller than another, by at most the 5% that repairs allow |
-| P26 | [An overloaded server refuses pipelined requests after more than 2 s](bug-an-overloaded-server-answers-late.md) | open | none |
+| P26 | [An overloaded server refuses pipelined requests after more than 2 s](bug-an-overloaded-server-answers-late.md) | partly fixed | while requests are timing out, a turn can take 200 µs longer; otherwise unmeasured |
 | P27 | [A server that no fault has hit is now and then declared down](bug-a-sound-server-is-declared-down.md) | open | none |
 |  | [A blip of two machines changes the layout](bug-a-blip-of-two-machines-changes-the-layout.md) | open | none |
 |  | [The proxy refused a busy connection's fresh writes as too old](bug-a-busy-connections-fresh-writes-were-too-old.md) | partly fixed | a connection that sends its own `ONCE` writes, and has been ahead of the proxy for a second, may take about 1 MiB more of the clients' memory; the effect on speed is unmeasured |
-|  | [A third machine that was over 90% full does not get all its copies back after a restart](bug-a-full-third-machine-never-gets-all-its-copies-back.md) | open | none |
 |  | [A move without faults shows some requests other errors than `MOVED`](bug-a-move-shows-sweeps-other-errors-than-moved.md) | open | none |
+|  | [A new server with a wrong address keeps its copies if the coordinator changes](bug-a-newcomer-keeps-its-copies-after-a-takeover.md) | open | none |
+|  | [A proxy whose seeds are all gone does not find a cluster whose map was rebuilt](bug-a-proxy-without-a-seed-misses-a-rebuilt-map.md) | open | none |
+|  | [A recovery joins copies across a gap](bug-a-recovery-joined-copies-across-a-gap.md) | open | none |
 |  | [A server may refuse writes for a repair that cannot end](bug-a-repair-takes-the-room-to-serve.md) | open | none |
+|  | [After a second power cut, the decider of a recovery needed a slot twice](bug-a-second-recovery-needed-a-slot-twice.md) | partly fixed | a decider that has no room for a slot twice folds up to 64 MiB in one step, and briefly holds a few times that beyond its `--memory`; unmeasured |
 |  | [A slot can run out of epochs](bug-a-slot-runs-out-of-epochs.md) | open | none |
+|  | [An accepted loss keeps half of a transaction](bug-an-accepted-loss-keeps-half-of-a-transaction.md) | open | none |
 |  | [HMGET indexed a whole hash, which the meter undercharged](bug-hmget-indexed-a-whole-hash.md) | partly fixed | none |
-|  | [Finding the disks that have a tablet took time in proportion to all the tablets](bug-holders-were-found-in-quadratic-time.md) | partly fixed | none |
-|  | [In a move, `INFO` counts only the keys that have arrived](bug-info-counts-only-keys-that-have-arrived.md) | open | none |
-|  | [Quick reads kept a coordinator from waiting for slow writes](bug-quick-reads-hid-slow-writes.md) | partly fixed | none |
-|  | [In the middle of an upgrade, the way back from an emptied etcd hung](bug-recover-waits-for-older-servers.md) | partly fixed | none |
-|  | [After a clean restart of the cluster, a stock client's sweeps failed once for each shard](bug-sweeps-failed-once-for-each-shard-after-a-restart.md) | partly fixed | a sweep of every primary that spans a move and then a whole shutdown and restart can again miss the slot that moved |
+|  | [ioredis in cluster mode leaves its watch behind when the slot moves](bug-ioredis-leaves-its-watch-behind-in-a-move.md) | open | none |
+|  | [Parting copies can fill a machine's last server, and so stop all writes](bug-parting-fills-a-machines-last-server.md) | partly fixed | On three machines or more, a server that is 97% full passes copies to a neighbour on its machine, even with the balancer off, and whatever filled it. |
+|  | [After a clean restart of the cluster, a stock client's sweeps failed once for each shard](bug-sweeps-failed-once-for-each-shard-after-a-restart.md) | partly fixed | a clean stop writes one more note into the files, which older programs pass over. After a start from their files, each node still fails one sweep |
 |  | [The proxy sends one key's writes singly](bug-the-proxy-sends-one-keys-writes-singly.md) | open | none |
 |  | [A tablet was out for 2.09 s when its three members were told to stop at once](bug-three-sigterms-at-once-cost-over-2-s.md) | open | none |
-|  | [Two members that reach neither the coordinator nor each other are not replaced](bug-two-unheard-members-that-are-apart-are-not-replaced.md) | open | none |
-| L1 | [Copies came to share a machine while the cluster said that it was healthy](bug-copies-shared-a-machine-in-a-healthy-cluster.md) | fixed | While copies share a machine no server is ready, so a rolling restart waits; parting copies data with the balancer off too; a new note in etcd, `forced-drains`. |
 | L2 | [A move with new backups put all three copies on one machine](bug-a-move-put-all-copies-on-one-machine.md) | fixed | Such a move is refused. |
 | L3 | [A move during a recovery gave a tablet two owners](bug-a-move-during-a-recovery-made-two-owners.md) | fixed | the map records each recovery (a field added in format 4); a tablet cannot be moved until its first owner after the loss has a complete copy |
 | L4 | [A repeat that was delayed for over 75 s ran as a new write](bug-a-delayed-repeat-ran-as-a-new-write.md) | fixed | one more command on a connection about twice a second while it writes; one more round trip for a write on a connection that has carried none for 25 s; a new command, `GIMBAL DEADLINE` |
@@ -79,6 +76,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | L14 | [A clean stop with many pending writes left a frame too long to load](bug-clean-stop-wrote-a-frame-too-long-to-load.md) | fixed | after a stop with over 256 MiB pending in one shard, a rollback to 3e19b13 takes the stop for a crash |
 | L15 | [A client followed another cluster's map](bug-a-client-followed-another-clusters-map.md) | fixed | a new command, `GIMBAL CLUSTER`, with which each connection begins, and a fourth element in `GIMBAL MAP`. A server of an older release cannot be told from one of another cluster |
 | L16 | [After a fork, parent and child gave different writes the same name](bug-a-forked-client-reused-names.md) | fixed | a child waits 50 ms before it reconnects to servers that its parent had connections to |
+| L17 | [A tool that stopped at an error left writes on their way](bug-a-tool-stopped-with-writes-on-their-way.md) | fixed | `import`, `restore` and `flush` take about 5 s longer to exit when a server's error stops them |
 | L17 | [Deletions that `gimbal flush` had given up on arrived after it had finished](bug-abandoned-deletions-arrived-after-flush.md) | fixed | when a connection fails with writes unanswered, `flush`, `restore` and `import` wait until about 5 s after they sent them |
 | L18 | [Two backups, or a backup and another user, shared one unfinished file](bug-backups-shared-one-partial-file.md) | fixed | a backup that is killed leaves a file which the next backup no longer overwrites |
 | L19 | [Servers that were started on each other's folders set the only copies aside](bug-mixed-up-folders-were-set-aside.md) | fixed | a server no longer starts on a folder that was written under another name |
@@ -86,6 +84,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | W1 | [After an accepted loss, backups kept keys that their owner lacked](bug-backups-kept-keys-that-an-accepted-loss-took.md) | fixed | after an accepted loss the backups copy the whole tablet from the owner, even slots that they had; `Install` has two more fields |
 | W2 | [A server that returned after an accepted loss made the copies differ](bug-a-server-that-returned-after-a-loss-split-the-copies.md) | fixed | if the first owner after a loss leaves the tablet before it has passed a slot on, the command must be run again; pulls have one more field |
 | W3 | [The proxy's retries carried a user's repeat past the life of its outcome](bug-the-proxy-carried-a-users-repeat-too-far.md) | fixed | a write with the caller's own `ONCE` is tried for at most 8 s, whatever the timeout; for a second after a proxy has been paused for over 8 s, such writes get `UNCERTAIN` |
+| W4 | [One server's wrong wall clock made it forget `ONCE` outcomes](bug-a-wall-clock-ended-outcomes.md) | fixed | a new member of a tablet, or a server that has been restarted or paused, keeps outcomes for up to 75 s longer. The files have a new note, which older programs pass over; its cost was not measured |
 | W5 | [The repeat of an applied write with a long reply got `OOM`](bug-the-repeat-of-a-long-reply-got-oom.md) | fixed | such a repeat may take 16 MiB for its reply at a full server, where other replies get 8 |
 | W6 | [FLUSHALL, SCAN and DBSIZE passed over slots that were down](bug-sweeps-passed-over-slots-that-were-down.md) | fixed | while a tablet has no live member, every node's own `SCAN`, `DBSIZE` and `FLUSHALL` fail |
 | W7 | [A scan passed over slots that its node had lost since it began](bug-a-scan-passed-over-slots-that-its-node-had-lost.md) | fixed | a scan fails with `ERR` if a slot ahead of it leaves its node; cursors grow from 46 to 53 bits |
@@ -117,6 +116,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | H4 | [Stopping half of the servers after a drain stopped failovers for good](bug-scaling-in-stopped-failovers.md) | fixed | none |
 | H5 | [Pulls that waited in a queue began their slots again, for ever](bug-pulls-that-wait-begin-again.md) | fixed | a slot that was begun at a donor which is cut off, but not down, waits about 1 s instead of 0.3 s before it goes to another; the effect on the speed of moves is unmeasured |
 | H6 | [A repair crawled on servers under a CPU quota](bug-repair-crawls-under-a-cpu-quota.md) | fixed | one more field in `Echo`, which format 3 does without; the effect on requests during such a repair is unmeasured |
+| H7 | [A full cluster stayed at two copies after all its servers were back](bug-full-cluster-stays-at-two-copies.md) | fixed | unmeasured; a repair may now take a server that only makes room beyond 90% |
 | H10 | [A drain moved a tablet that the same round had already moved](bug-a-drain-moved-a-tablet-twice.md) | fixed | none |
 | H11 | [A wide move deposed every coordinator](bug-a-wide-move-deposed-every-coordinator.md) | fixed | none |
 | H12 | [A wide move made a transaction that etcd refused](bug-a-wide-move-was-too-large-for-etcd.md) | fixed | such a move may write the map in parts, which takes a few more transactions; no format changes |
@@ -130,6 +130,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | H22 | [A proxy never found servers that came back with fewer threads](bug-a-proxy-never-found-servers-with-fewer-threads.md) | fixed | none |
 | H23 | [`gimbal recover` refused to go on after a server had failed in it](bug-recover-could-not-be-run-again.md) | fixed | none |
 | H24 | [A proxy stayed at a server's old address](bug-a-proxy-stayed-at-a-servers-old-address.md) | fixed | none |
+| H25 | [Several new servers with wrong addresses passed for a firewall](bug-several-wrong-addresses-passed-for-a-firewall.md) | fixed | if neither of two servers with one address has tablets, the one that is right gets none either until the other is mended |
 | H27 | [No server could connect to a distant coordinator](bug-a-distant-coordinator-was-never-reached.md) | fixed | after a long cut a server may take 0.6 s instead of 0.3 s to reach a coordinator again |
 | P3 | [The proxy held requests for 3 s](bug-the-proxy-held-requests-for-3-s.md) | fixed | a request that waits between 1.8 and 3 s now gets an error by default, where it got its result |
 | P4 | [The proxy's timeout began anew for what had waited to be parsed](bug-the-proxys-timeout-began-anew.md) | fixed | an `MGET` of many small values that takes longer than the timeout now has errors for its last keys, even without a fault |
@@ -148,18 +149,24 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P19 | [A reload adopted a chain whose issuer had expired](bug-a-reload-adopted-an-expired-issuer.md) | fixed | none |
 | P20 | [A legal token or address locked the operator out](bug-legal-credentials-locked-the-operator-out.md) | fixed | none |
 | P21 | [A returning server was recalled across a cut link](bug-recalled-across-a-cut-link.md) | fixed | members also ping a former member that has returned |
+| P22 | [A copy bounced between full servers](bug-a-copy-bounces-between-full-servers.md) | fixed | a copy may now stay on a server that is a little fuller than another, by at most the 5% that repairs allow, and for 7 s if it has stalled |
 | P23 | [Servers without the command `ONCE` refused the library's writes](bug-older-servers-refused-the-librarys-writes.md) | fixed | at such a server these writes take two round trips, and one whose reply is lost is `kUncertain` |
 | P24 | [A name that did not resolve stalled failovers and commands](bug-a-silent-name-stalled-http-calls.md) | fixed | a name that has moved costs one more failed call |
 | P25 | [Capped moves starved a drain](bug-capped-moves-starved-a-drain.md) | fixed | a shard may take part in two of the balancer's copies beside any number of capped moves; the effect on latency is unmeasured |
 |  | [One broken link left copies on two machines](bug-a-broken-link-left-copies-on-two-machines.md) | fixed | none |
+|  | [A burst of writes left long files, or got a shutdown refused](bug-a-burst-of-writes-left-long-files-or-refused-a-shutdown.md) | fixed | after such a burst a clean stop takes one round of sweeps longer, at up to 200 MB/s for each shard; `gimbal shutdown` takes 10 s to refuse a disk that hangs |
 |  | [A cancelled move put two copies on one machine](bug-a-cancelled-move-put-two-copies-on-one-machine.md) | fixed | none |
 |  | [A proxy wrote to a cluster that was made from copies of its own cluster's disks](bug-a-client-followed-a-copy-of-its-cluster.md) | fixed | after a rebuild of the map, clients come back through a seed, after at least 1 s, and a `gimbal backup` that spans it fails. A coordinator of format 3 forgets what the new tag is made of (docs/upgrades.md) |
 |  | [A client that was polled seldom never connected to a name](bug-a-client-that-polled-seldom-never-connected.md) | fixed | none |
+|  | [A coordinator that slowed down by degrees kept its place](bug-a-coordinator-that-slowed-by-degrees-kept-its-place.md) | fixed | an etcd that slows down by degrees costs two or three takeovers, as a sudden slowdown does; when etcd was slow for every coordinator, a tester saw 5 to 8 claims before the elections settled |
 |  | [While no new epoch could start, a dead owner's last acknowledged writes were on no disk](bug-a-dead-owners-last-writes-are-on-no-disk.md) | fixed | entries that are pending at a seal, an install, a sweep or a stall are written more than once, and those of a seal or an install are copied during the handover's pause; not measured. No format's number changed. |
 |  | [A crash or a SIGTERM in a copy-first move put two copies on one machine](bug-a-fault-in-a-move-put-two-copies-on-one-machine.md) | fixed | what the move had copied to the member that is passed over is copied again, to another machine; unmeasured |
 |  | [A fill that never heard its size took the room to serve](bug-a-fill-never-heard-its-size.md) | fixed | none |
 |  | [A firewall in front of one server hung a rolling restart](bug-a-firewall-hung-a-rolling-restart.md) | fixed | none |
+|  | [A third machine that was over 90% full did not get all its copies back after a restart](bug-a-full-third-machine-never-gets-all-its-copies-back.md) | fixed | availability: parting copies may fill the third machine's servers to 98.8%, and writes then soon get `OOM` |
+|  | [A donor whose disk came back could exit with a stream that did not end as closed](bug-a-late-pull-spoiled-a-closed-stream.md) | fixed | none |
 |  | [A leaver whose disk had failed kept the last copy to itself](bug-a-leaver-with-a-failed-disk-gave-nothing.md) | fixed | none |
+|  | [`accept-loss` dropped a slot's older keys while a live server was catching it up](bug-a-loss-skipped-a-slot-that-was-being-caught-up.md) | fixed | the decider of a loss asks again, without a pause, until that server has moved its records |
 |  | [One lost priority pull doubled the wait for the next donor too](bug-a-lost-pull-slowed-the-next-donor.md) | fixed | a slow link takes one more timeout before the wait grows |
 |  | [A move across a link that was known to be broken paused its slots](bug-a-move-across-a-known-cut-paused.md) | fixed | none |
 |  | [A move that was sent on to a second target kept restarted servers unready](bug-a-move-that-was-sent-on-kept-servers-unready.md) | fixed | while copies that share a machine are being parted, a move that would drop an unfinished copy from the third machine is refused |
@@ -167,23 +174,30 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A move could be confirmed before its record was in etcd](bug-a-move-was-confirmed-before-its-record-was-written.md) | fixed | A decision with more notes than one transaction takes is confirmed a transaction or more later. |
 |  | [A new copy could be loaded with a commit point and no epoch](bug-a-new-copy-was-saved-without-an-epoch.md) | fixed | none |
 |  | [A recovery left slots on one disk for seconds](bug-a-recovery-left-slots-on-one-disk.md) | fixed | `gimbal recover` returns only when all three copies are saved, and members that lack the room for two copies wait for each other's disks. Slots serve as early as before. It was not measured at scale |
+|  | [A recovery on slow disks left a slot on no disk at all](bug-a-recovery-on-slow-disks-left-a-slot-on-none.md) | fixed | while no member's disk has saved a tablet, `gimbal recover` waits, and members that lack the room for a second copy do not begin theirs. If the decider's disk hangs for good, that lasts until its server is stopped. Slots serve as early as before |
 |  | [A repeat behind a pipeline outlived the proxy's pause](bug-a-repeat-behind-a-pipeline-outlived-a-pause.md) | fixed | after a pause of over 8 s, a connection's own `ONCE` writes get `UNCERTAIN` until it has caught up, which takes at least a second or two |
 |  | [A repeat that waited behind its client's unread replies was applied twice](bug-a-repeat-waited-behind-unread-replies.md) | fixed | a connection that is [over 1 MiB ahead](bug-a-busy-connections-fresh-writes-were-too-old.md) of the proxy for 8 s on end gets `UNCERTAIN` for its own `ONCE` writes until the proxy has caught up |
+|  | [A restore or an import that repeated a write undid a later one](bug-a-repeated-load-undid-a-later-write.md) | fixed | each named write keeps a `ONCE` outcome in memory for 75 s, which added 5.8% to an import of 800,000 small keys from Redis, and adds more to one from a file, where each command has its own. Near the limit the outcomes can fill the cluster, so that other clients get `OOM` too until they expire: a file that nearly filled it took 81 s instead of 14 s. An import that does not fit says so up to two minutes later. A tool stops if it cannot learn an outcome within 50 s, or at any unknown outcome once it has met `OOM` |
 |  | [A replaced owner that was full answered `OOM` to the repeat of an applied write](bug-a-replaced-owner-refused-a-repeat.md) | fixed | a full owner that cannot reach a backup holds writes and says `TRYAGAIN`, where it said `OOM` at once |
+|  | [A new server with a wrong address kept its copies if it was restarted](bug-a-restarted-newcomer-kept-its-copies.md) | fixed | none |
 |  | [A full member that returned asked for the room to hold each slot twice](bug-a-returning-member-asked-for-twice-the-room.md) | fixed | none |
 |  | [A cluster was not healthy while only its peers heard a server](bug-a-server-that-only-its-peers-heard-was-unhealthy.md) | fixed | `gimbal status` takes about 1.5 s longer while such a cut lasts |
 |  | [A server without a map said OK to FLUSHALL, and gave an empty scan](bug-a-server-without-a-map-said-ok-to-flushall.md) | fixed | the three commands get `TRYAGAIN` before `gimbal init`, as requests for keys do |
 |  | [A shutdown went ahead while a move's donors were out of reach](bug-a-shutdown-missed-donors-out-of-reach.md) | fixed | an unforced shutdown is also refused while three holders of a tablet are down and no member is complete, even if a live donor has all of it |
 |  | [After 5 s without a write, `WATCH` through the proxy failed for good](bug-a-stamp-was-held-to-an-old-deadline.md) | fixed | a `WATCH` or `Stamp()` on a connection that has been quiet for 25 s takes one more round trip, as a write does |
 |  | [A client that streamed requests and read its replies steadily was closed](bug-a-steady-reader-of-a-long-stream-was-closed.md) | fixed | a pipeline of over 32 MiB that is sent whole can wait a second longer |
+|  | [A stopping proxy dropped the replies to writes that stood behind large reads](bug-a-stopping-proxy-dropped-replies-behind-large-reads.md) | fixed | requests that are unfinished one timeout after SIGTERM get an error, though their time was excused |
 |  | [The story of making room for a repair missed its mark on seed 22](bug-a-story-missed-its-mark.md) | fixed | none |
 |  | [A scan or `FLUSHALL` of every primary missed slots across a rolling restart](bug-a-sweep-missed-slots-across-a-restart.md) | fixed | a server that started without slots, a new one too, fails one sweep in its first ten minutes, and one on each older connection |
 |  | [A real loss answered `TRYAGAIN` after a server with nothing useful came back](bug-a-useless-holder-hid-a-loss.md) | fixed | one priority pull for each lost slot and live holder, whenever a holder returns |
+|  | [A watched EXEC was told to try again, and was then sent without its watches](bug-a-watched-exec-was-told-to-try-again.md) | fixed | such an `EXEC` gets nil and no reason, so the client learns of the trouble only from its next `WATCH` |
 |  | [A worn epoch was not renewed during a move](bug-a-worn-epoch-waited-for-a-move.md) | fixed | none |
 |  | [In a move, a read of very many absent keys never ended on a slow server](bug-absent-keys-aged-out-during-a-read.md) | fixed | absent keys stay in their cache until it is full, or 3 s after the last was added |
 |  | [The restore that `accept-loss` printed revived deleted keys in slots that had lost nothing](bug-accept-loss-named-slots-that-were-sound.md) | fixed | `gimbal accept-loss` takes 3 s longer for a tablet with a live member, and must then reach the servers, with their password if they have one |
 |  | [An heir that was stopped on a full disk, before it had a map, spoilt its clean stop](bug-an-heir-on-a-full-disk-spoilt-its-clean-stop.md) | fixed | such a server stays until its disk works or a second signal comes |
+|  | [A server that came back from a clean stop undid an accepted loss](bug-an-heir-undid-an-accepted-loss.md) | fixed | none |
 |  | [The incomplete target of an earlier move counted as a copy](bug-an-incomplete-donor-counted-as-a-copy.md) | fixed | If it is the incomplete donor that is lost, one copy too many is called missing until the move ends. |
+|  | [An interrupted `accept-loss` may log abandoned entries as committed](bug-an-interrupted-loss-commits-a-tail.md) | refuted | none |
 |  | [With `--allow-clusterdown`, `gimbal check` called keys durable that it could not read](bug-check-called-unread-keys-durable.md) | fixed | none |
 |  | [`gimbal check` passed an outage of 4.5 s of a narrow tablet](bug-check-missed-an-outage-of-held-requests.md) | fixed | none |
 |  | [The commits of many tablets were applied in one turn](bug-commits-were-applied-with-no-budget.md) | fixed | after 2 MiB of commits, a shard's other tablets wait for the next turn |
@@ -192,25 +206,40 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [`gimbal drain` said that a server held nothing while etcd had no map](bug-drain-said-that-a-loaded-server-held-nothing.md) | fixed | none |
 |  | [Servers that held mostly `ONCE` outcomes did not start after a clean stop](bug-erased-outcomes-were-loaded-from-images.md) | fixed | a load looks at each record of an image once more, which was not measured. A server whose wall clock is ahead both when it stops and when it starts now forgets outcomes early from images too, beyond a 32nd of its memory for each shard. |
 |  | [Fillers threw acknowledged writes away while two members were only paused](bug-fillers-threw-acknowledged-writes-away.md) | fixed | [the bug that the shedding had mended](bug-tombstones-outgrow-a-waiting-filler.md) is back |
+|  | [`FLUSHALL` at a server ignored `GIMBAL DEADLINE`](bug-flushall-ignored-its-deadline.md) | fixed | none |
+|  | [Full machines kept copies that shared a machine for good](bug-full-machines-never-swapped-their-copies.md) | fixed | Parting now takes servers' room to serve in more cases, so writes may get `OOM` during it. In a cluster filled to `OOM` it goes in small pieces, and can take about a minute at the simulator's sizes. It was not measured at larger ones. |
+|  | [Finding the disks that have a tablet took time in proportion to all the tablets](bug-holders-were-found-in-quadratic-time.md) | fixed | none |
 |  | [Idle backups never forgot their `ONCE` outcomes](bug-idle-backups-kept-outcomes-for-good.md) | fixed | none |
 |  | [A slow import made keys live longer than in Redis](bug-import-made-keys-live-longer.md) | fixed | none |
+|  | [In a move, `INFO` counted only the keys that had arrived](bug-info-counts-only-keys-that-have-arrived.md) | fixed | `SizeReply` has two more fields |
 |  | [`INFO` said that no key expires](bug-info-said-that-no-key-expires.md) | fixed | a few instructions for each write, which were not measured |
+|  | [`gimbal init` never ended behind a firewall, with more than 32 servers](bug-init-never-ended-behind-a-firewall.md) | fixed | none |
 |  | [Large reads waited at a server that was cut off](bug-large-reads-waited-at-a-server-that-was-cut-off.md) | fixed | none |
 |  | [A trickle of late answers hid a broken link](bug-late-answers-hid-a-broken-link.md) | fixed | a link whose round trip exceeds 400 ms stays silent once it has been called so |
 |  | [Late reports admitted a dead server under another name, and `gimbal recover` waited for it](bug-late-reports-admitted-a-dead-server.md) | fixed | a second process with one name is admitted or refused up to one report later |
 |  | [Servers that were full of loaded copies seemed to have no room, and repairs never ended](bug-loaded-copies-looked-like-no-room.md) | fixed | a server with loaded copies lists their sizes in its reports |
 |  | [The tests installed npm packages without a lock file](bug-npm-packages-were-not-locked.md) | fixed | none |
+|  | [One slow read of etcd made a standby refuse requests](bug-one-slow-read-made-a-standby-refuse.md) | fixed | a standby that has lost etcd names its last known holder for up to 2 s |
+|  | [One unheard server got three others declared down](bug-one-unheard-server-got-three-declared-down.md) | fixed | none |
 |  | [A connection's own large replies timed out the rest of its pipeline](bug-own-large-replies-timed-a-pipeline-out.md) | fixed | a request behind its own connection's replies of over 4 KiB may be answered later than `--timeout-ms` after it was read, as the documents already said |
+|  | [Quick reads kept a coordinator from waiting for slow writes](bug-quick-reads-hid-slow-writes.md) | fixed | after two takeovers within 8 s, and then while beats are over 333 ms apart, a standby waits longer for a coordinator that has crashed: up to 4 s, and 500 ms again after at most 24 prompt beats |
 |  | [A second `gimbal recover` passed over tablets whose loss had not shown yet](bug-recover-passed-over-interrupted-tablets.md) | fixed | a tablet whose interrupted recovery might have ended by itself begins it again |
 |  | [`gimbal recover` took a move's donors, though no disk had the epoch that had been serving](bug-recover-took-the-donors-of-an-old-move.md) | fixed | `recover` refuses in one more case, in which the operator must bring a disk or run `gimbal accept-loss` |
+|  | [In the middle of an upgrade, the way back from an emptied etcd hung](bug-recover-waits-for-older-servers.md) | fixed | the status has one more field; the older servers must still be restarted |
 |  | [A restore after a loss kept values that were older than the backup](bug-restore-kept-values-older-than-the-backup.md) | fixed | `SLOTLOAD` has a third mode, which servers of format 3 refuse with a syntax error |
 |  | [A restore kept an old value that an expired record had replaced](bug-restore-kept-what-an-expired-record-had-replaced.md) | fixed | none |
 |  | [Short timeouts kept a stale map](bug-short-timeouts-kept-a-stale-map.md) | fixed | a client whose writes time out asks for the map up to 50 times a second, as one whose writes are late already did |
 |  | [`gimbal shutdown` exited with 0 while the only copies were out of reach](bug-shutdown-said-ok-with-the-only-copies-out-of-reach.md) | fixed | a cluster with unavailable slots stops only with `--force` |
+|  | [Skipping a gap could read an empty queue](bug-skipping-a-gap-could-read-an-empty-queue.md) | fixed | none |
 |  | [`SLOTLOAD` stored a hash that had a field twice](bug-slotload-stored-a-hash-with-a-field-twice.md) | fixed | a restore or an import reads the fields of each hash once more, which was not measured |
+|  | [`SCAN`, `DBSIZE` and an `EXEC` that only reads ignored `--read-deadline-ms`](bug-some-reads-ignored-the-read-deadline.md) | fixed | with that flag, these commands get `TRYAGAIN` sooner |
 |  | [Strangers could take all of a coordinator's descriptors](bug-strangers-took-a-coordinators-descriptors.md) | fixed | none |
+|  | [`gimbal recover` never ended when a backup had the best disk and no room for a slot twice](bug-the-backup-with-the-best-disk-filled-up-in-a-recovery.md) | fixed | none |
 |  | [The balancer handed the same slots back and forth at a light load](bug-the-balancer-swung-at-a-light-load.md) | fixed | at a light load, slots may stay uneven where evening them would give a shard 150 requests a second |
 |  | [The client's clock stopped while its machine was suspended](bug-the-clients-clock-stopped-in-a-suspension.md) | fixed | none |
 |  | [The proxy held some reads to the deadline of writes](bug-the-proxy-held-reads-to-the-deadline-of-writes.md) | fixed | none |
 |  | [The simulator's scanner excused a failed scan whether or not a slot had left](bug-the-scanner-excused-every-failed-scan.md) | fixed | none |
 |  | [Three tests had races of their own](bug-three-tests-had-races.md) | fixed | none |
+|  | [TSan saw a race in a process's first two HTTP requests](bug-tsan-saw-a-race-in-the-first-http-requests.md) | fixed | none |
+|  | [Two members that reached neither the coordinator nor each other were not replaced](bug-two-unheard-members-that-are-apart-are-not-replaced.md) | fixed | pings and reports each have one more list, in format 4, which is empty unless somebody is silent. One of the two servers is declared down, and so loses its other tablets too |
+|  | [WAIT had the proxy's read deadline](bug-wait-had-the-read-deadline.md) | fixed | none |
