@@ -140,3 +140,22 @@ At `125bba2` **one of the 100,000 failed** again. In seed 40436 a server that on
 promises instead of asking it for a seal. `36a0932` waits for that seal, and there **all 100,000 pass** (306,116 moves, 410,514 faults). Their outages have a median of
 420 ms and a p99 of 1,150; four reached the 1,700 ms at which that measurement ends, so the margin is thin.
 With the shorter grace, at `4b058d8`, seeds 3,001 to 11,000 pass with a p99 of 790 ms and a longest of 1,270. The 100,000 were not repeated.
+
+**At `f372464`, [the check from outside](../docs/testing.md#the-check-from-outside) found no wrong answer and no lost write, but six of its 75 promises were broken, all on time.** It was run once, with seed 633703, by someone who wrote none of the code.
+Its 61 runs had 12,892,884 operations, 166 moves and 329 faults. Of the other promises 39 were kept, 19 were kept in part, and 11 are not checked by it. "In part" is because one run never healed, so that its keys could not be read back.
+The rows and scenarios that were added to it later were not part of this run.
+
+| rows | run | what was seen |
+|---|---|---|
+| 21, 29 | 5,960 tablets on links of 100 Mbit/s | [Two crashes cost 60 s](bug-map-reloads-prolonged-a-failover.md), until the run gave up. A sound server was declared down, and 22 answers took over 2 s. |
+| 28, 32 | 5,960 tablets on fast links | Two losses of power cost 2.4 s, and the proxy gave six requests up. |
+| 21, 37 | an overloaded server | [3,858 answers took over 2 s](bug-an-overloaded-server-answers-late.md). Its cores were 96% busy. |
+| 32 | a cluster that fills up | The proxy gave two requests up. The one that we looked at was [late in a pipeline](bug-the-proxy-sends-one-keys-writes-singly.md). |
+| 53 | SIGTERM without disks | [One range was out for 2.09 s](bug-three-sigterms-at-once-cost-over-2-s.md) when its three members were told to stop at once. Its cores were 98% busy. |
+
+Earlier that day, at `d6fe3d6` with seed 780769, 14 promises were broken, also all on time, and six runs were cut off. At `3e19b13`, on a faster machine, eight were broken, one of them by a wrong answer.
+
+Of the 130 scripts of the outside review of `3e19b13`, 122 passed at `f372464`. Six showed [known issues](../README.md#known-issues), and two can no longer finish their set-up.
+
+A second run at `f372464`, with seed 420429, had 11,474,837 operations and no wrong answer or lost write. It broke 26 promises, by late answers, sound servers declared down, and commands that gave up.
+The host took 38% of that machine's CPU time away meanwhile, and seven runs could not read all their keys back.
