@@ -45,3 +45,5 @@ A fifth run, at a load average of about 100, had an outage of 16 s and was not h
 
 `tests/known/scripts/stock_clients_fill_a_link_with_maps.py` shows the stock clients' part alone, with 900 of them in another process, 3,660 tablets and links of 100 Mbit/s. After two crashes, writes were back after 13.4 s in one run, and not within 30 s in another.
 They were back within 0.6 s when the crowd sent `PING`, with links of 10 Gbit/s, and with 100 tablets. With 450 clients and 1,980 tablets it took 1.5 s. With that map and no crash, 900 clients filled a link, but no write took over 1.2 s.
+
+On a quiet machine at 2372a99, one run of `many-tablets-slow` had an outage of 1.57 s and three copies after 7.8 s, by its logs. The check gave no verdict on it, since its final read ran out of time.
