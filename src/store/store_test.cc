@@ -172,9 +172,10 @@ TEST(StoreTest, FreedPagesAreKeptUntilAnotherShardNeedsTheBudget) {
   NumberedRecords giver(pool, 1);
   giver.Load(200'000);
   const size_t held = pool.Used();
-  // The pager has seen the peak once it has enlarged the reserve above it.
-  ASSERT_TRUE(
-      Eventually([&] { return giver.store.Warm(8 * kMiB) && ResidentBytes() > before + held; }));
+  // The pager has seen the peak once it has enlarged the reserve above it. Only the resident size
+  // shows that, since Warm() also says yes when the pager has been kept from running.
+  ASSERT_TRUE(Eventually(
+      [&] { return giver.store.Warm(8 * kMiB) && ResidentBytes() > before + held + 10 * kMiB; }));
   giver.store.Discard(std::move(giver.slots[0]));
   Settle(giver.store);
   for (int look = 0; look < 100; ++look) {
