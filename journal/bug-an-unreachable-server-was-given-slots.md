@@ -3,7 +3,7 @@
 - Row: H25
 - State: partly fixed
 - Found by: the outside review of 3e19b13
-- Cost: coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets; `gimbal init` waits for the dials, which behind a firewall take 1.5 s for every 32 servers
+- Cost: coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets and own none; `gimbal init` waits for the dials, which behind a firewall take 1.5 s for every 32 servers
 
 A server whose `--host` did not resolve joined, since it dials everyone itself. The balancer gave it slots that no client could reach.
 
@@ -16,5 +16,11 @@ At first a server that got tablets in its first 1.5 s kept them: after `gimbal i
 does not count one that is unreachable, and names it if it gives up. A repair cannot wait. So a server whose host is new to the cluster, and which turns out to be unreachable, is taken out of its tablets as a limping one is.
 The tests are `Planning.InitWaitsForTheAddressesToBeChecked` and `Planning.ANewcomerLosesWhatARepairGaveItBeforeItsDialFailed`.
 
-What is left cannot be told from a firewall in front of the servers, which must not empty them. Nobody is blamed while fewer than three servers have been reached, so a wrong address among only three is not noticed.
-A server that has tablets when a coordinator first hears it keeps them, [even a newcomer after a takeover](bug-a-newcomer-keeps-its-copies-after-a-takeover.md). And the check cannot tell what clients can reach. `tests/known/scripts/wrong_address_keeps_its_first_tablets.py` shows the first of these.
+A newcomer [stays one after a takeover](bug-a-newcomer-keeps-its-copies-after-a-takeover.md). Any other server that is unreachable may only be behind a firewall, and keeps its copies.
+But clients need only the owner, so it now passes the ownership of its tablets to their backups, which copies nothing, and gets it back if it is reached. That takes two dials in a row that fail while it is heard, since one may have begun during a cut.
+That also mends a wrong address among only three servers, which was not noticed at all. `gimbal init` counts that server, since there is no other. It is then shown as unreachable, and is only a backup.
+The tests are `Planning.AServerThatWasOnceReachedKeepsItsCopiesAfterATakeoverButOwnsNone` and `Planning.TheThirdOfThreeServersOwnsNothingIfItCannotBeDialled`.
+
+**What is left.** If a third or more of the servers cannot be dialled, that cannot be told from a firewall, and nobody is blamed. The check cannot tell what clients can reach.
+And a dial only connects, so a `--host` that is another name for a second server's host passes. The dial would have to ask who answers, which needs the peers' handshake and TLS, and was not built.
+`tests/known/scripts/wrong_address_leads_to_another_server.py` shows that case.

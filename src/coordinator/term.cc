@@ -36,6 +36,7 @@ Term::Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, Meta
       moves_(context_, recorded.notes),
       repair_(context_, moves_, absentees_),
       balancer_(context_, roster_, moves_) {
+  senses.detector.SetNewcomers(Roster::NewcomersIn(recorded.notes));
   ReviewAmnesia();
   if (!amnesia_.empty()) return;
   for (const auto& [id, server] : senses.reports.servers()) {

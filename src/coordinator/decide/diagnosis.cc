@@ -1,6 +1,7 @@
 #include "coordinator/decide/diagnosis.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/marks.h"
 #include "coordinator/decide/holders.h"
@@ -61,8 +62,14 @@ bool IsOverdue(const Context& context, const Tablet& tablet) {
     return membership.slots.Contains(tablet.slots.first);
   });
   const size_t doublings = std::clamp<size_t>(earlier, 1, kDoublingsMax) - 1;
+  // One that cannot be dialled counts, since a repair takes it if it has no other choice.
+  const auto can_be_seated = [&](const auto& entry) {
+    return entry.second.state == ServerState::kUp && context.reports.Hears(entry.first);
+  };
   return context.draft.Age(tablet) > kStallTimeout * (1 << doublings) &&
-         !context.IsStranded(tablet) && context.Willing().size() >= kCopies;
+         !context.IsStranded(tablet) &&
+         std::cmp_greater_equal(std::ranges::count_if(context.map().servers(), can_be_seated),
+                                kCopies);
 }
 
 }  // namespace gimbal::coordination

@@ -224,24 +224,34 @@ void Repair::ReplaceLimpers() {
   const auto limps = [&](NodeId node) {
     return context_.detector.IsLimping(node.server) || addresses.IsUnreachableNewcomer(node.server);
   };
+  // Any other that is unreachable may only be behind a firewall, and keeps its copies. But clients
+  // need no more than the owner, and passing that on copies nothing.
+  const auto must_not_own = [&](NodeId node) {
+    return limps(node) || addresses.StaysUnreachable(node.server);
+  };
   std::vector<Tablet> cases;
   for (const Tablet& tablet : context_.map().tablets()) {
-    if (std::ranges::any_of(tablet.members, limps) && HasEpochsLeft(tablet) &&
-        context_.IsSound(tablet) && !context_.IsUnavailable(tablet) && !tablet.NeedsItsDecider()) {
+    const bool is_affected = std::ranges::any_of(tablet.members, limps) ||
+                             (must_not_own(tablet.Owner()) && tablet.IsSettled());
+    if (is_affected && HasEpochsLeft(tablet) && context_.IsSound(tablet) &&
+        !context_.IsUnavailable(tablet) && !tablet.NeedsItsDecider()) {
       cases.push_back(tablet);
     }
   }
   if (cases.empty()) return;
   Placement placement(context_);
   for (const Tablet& tablet : cases) {
-    const NodeId limper = *std::ranges::find_if(tablet.members, limps);
+    const auto found = std::ranges::find_if(tablet.members, limps);
+    const NodeId limper = found == tablet.members.end() ? tablet.Owner() : *found;
     const Nodes kept = KeptWithout(context_, placement.census(), tablet, limper);
     std::optional<Nodes> members =
         placement.Complete(tablet, tablet.slots, kept, Placement::Need::kOptional, tablet.members);
-    if (!members || std::ranges::any_of(NotIn(kept, *members), limps) ||
+    if (!limps(limper) || !members || std::ranges::any_of(NotIn(kept, *members), limps) ||
         IsOnFewerMachines(context_, *members, tablet.members)) {
       const NodeId heir = kept.front();
-      if (limper != tablet.Owner() || limps(heir) || Includes(tablet.filling, heir)) continue;
+      if (limper != tablet.Owner() || must_not_own(heir) || Includes(tablet.filling, heir)) {
+        continue;
+      }
       absentees_.RememberLayout(tablet);
       members = OwnedBy(heir, tablet.members);
     }

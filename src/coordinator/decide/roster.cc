@@ -11,6 +11,7 @@ namespace {
 
 const std::string kDrainingNote = "draining";
 const std::string kForcedNote = "forced-drains";
+const std::string kNewcomersNote = "newcomers";
 
 // After a cut, servers come back one by one.
 constexpr Duration kRegroupTime = 500ms;
@@ -53,10 +54,13 @@ bool MayEndALoss(const Context& context, const Reports::Server& server) {
 Roster::Roster(const Context& context, const Notes& notes)
     : context_(context),
       draining_(IdsIn(notes, kDrainingNote)),
-      forced_(IdsIn(notes, kForcedNote)) {
+      forced_(IdsIn(notes, kForcedNote)),
+      recorded_newcomers_(NewcomersIn(notes)) {
   // A coordinator of format 3 may have cancelled some of them.
   std::erase_if(forced_, [&](ServerId id) { return !draining_.contains(id); });
 }
+
+std::set<ServerId> Roster::NewcomersIn(const Notes& notes) { return IdsIn(notes, kNewcomersNote); }
 
 void Roster::Review() {
   AwaitTheStopped();
@@ -64,6 +68,14 @@ void Roster::Review() {
   AdmitTheHeard();
   DrainTheLeaving();
   RemoveTheForgotten();
+  RecordTheNewcomers();
+}
+
+void Roster::RecordTheNewcomers() {
+  const std::set<ServerId>& newcomers = context_.detector.addresses().newcomers();
+  if (newcomers == recorded_newcomers_) return;
+  recorded_newcomers_ = newcomers;
+  context_.draft.PutNote(kNewcomersNote, newcomers.empty() ? "" : ToStored(newcomers));
 }
 
 void Roster::SetDraining(ServerId id, bool draining) {

@@ -14,6 +14,9 @@ class Roster {
  public:
   Roster(const Context& context, const Notes& notes);
 
+  // See Addresses::newcomers().
+  static std::set<ServerId> NewcomersIn(const Notes& notes);
+
   void Review();
 
   // A drain lasts through a pause or a cut, but not through a restart.
@@ -38,10 +41,12 @@ class Roster {
   void AdmitToGiveUpItsCopies(ServerInfo server);
   void DrainTheLeaving();
   void RemoveTheForgotten();
+  void RecordTheNewcomers();
 
   const Context& context_;
   std::set<ServerId> draining_;
   std::set<ServerId> forced_;
+  std::set<ServerId> recorded_newcomers_;
   // Servers whose refusal is already logged.
   std::set<ServerId> refused_;
   Instant regrouping_until_;

@@ -70,6 +70,7 @@ NodeId ChooseOwner(const Context& context, const Census& census, const Tablet& t
     // An owner that serves stays, even if it is filling: clients need not be redirected.
     const bool serving = tablet.started && node == tablet.Owner();
     return std::tuple(IsCutOffFromThePast(context, tablet, node), doubtful,
+                      context.detector.IsUnreachable(node.server),
                       context.detector.IsLimping(node.server), !serving,
                       Includes(tablet.filling, node), node != tablet.Owner(),
                       std::round(share.requests), share.slots_owned);

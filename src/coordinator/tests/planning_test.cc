@@ -161,6 +161,70 @@ TEST_F(Planning, ANewcomerLosesWhatARepairGaveItBeforeItsDialFailed) {
   EXPECT_TRUE(RunUntil([&] { return StatusOf("wrong").copies == 0 && Healthy(); }));
 }
 
+TEST_F(Planning, ANewcomerIsStillOneAfterATakeover) {
+  Form(3);
+  Kill("s1");
+  Run(1s);
+  AddServer("wrong");
+  ASSERT_TRUE(Heals());
+  Active()->running = false;
+  AddCoordinator();
+  ASSERT_TRUE(Heals());
+  AddServer("s4");
+  Run(1s);
+  ASSERT_GT(StatusOf("wrong").copies, 0);
+  Dial({"wrong"});
+  EXPECT_TRUE(RunUntil([&] { return StatusOf("wrong").copies == 0 && Healthy(); }));
+}
+
+TEST_F(Planning, AServerThatWasOnceReachedKeepsItsCopiesAfterATakeoverButOwnsNone) {
+  Form(4);
+  SwitchOn();
+  AddServer("s5");
+  Run(1s);
+  Dial({});
+  Run(30s);
+  ASSERT_GT(StatusOf("s5").slots_owned, 0);
+  ASSERT_EQ(Call([&](auto done) { admin().SetBalancer(false, done); }), absl::OkStatus());
+  Active()->running = false;
+  AddCoordinator();
+  ASSERT_TRUE(Heals());
+  slots_copied_ = 0;
+  const size_t owned = StatusOf("s5").slots_owned;
+  Dial({"s5"});
+  Run(1s);
+  EXPECT_EQ(StatusOf("s5").slots_owned, owned) << "one dial proves too little";
+  Dial({"s5"});
+  Run(10s);
+  EXPECT_EQ(StatusOf("s5").slots_owned, 0);
+  EXPECT_EQ(slots_copied_, 0);
+  Dial({});
+  EXPECT_TRUE(RunUntil([&] { return StatusOf("s5").slots_owned > 0; }));
+}
+
+TEST_F(Planning, TheThirdOfThreeServersOwnsNothingIfItCannotBeDialled) {
+  Form(3);
+  SwitchOn();
+  Dial({"s3"});
+  Dial({"s3"});
+  Run(5s);
+  const MapVersion settled = map().version();
+  Run(30s);
+  EXPECT_EQ(map().version(), settled);
+  EXPECT_TRUE(StatusOf("s3").unreachable);
+  EXPECT_EQ(StatusOf("s3").slots_owned, 0);
+  EXPECT_TRUE(Healthy());
+
+  for (const char* name : {"s1", "s3"}) {
+    Kill(name);
+    AddServer(name);
+    Run(1s);
+    Dial({"s3"});
+    Dial({"s3"});
+    EXPECT_TRUE(RunUntil([&] { return Healthy() && StatusOf("s3").slots_owned == 0; })) << name;
+  }
+}
+
 TEST_F(Planning, ANewcomerThatRestartsWithItsWrongAddressIsStillOne) {
   Form(3);
   Kill("s1");

@@ -35,13 +35,31 @@ auto AddressOf(const ServerInfo& server) { return std::tie(server.port, server.h
 
 }  // namespace
 
+void Addresses::TakeDial(ServerId id, bool reached) {
+  dialled_[id] = reached;
+  if (reached || !reports_.Hears(id)) {
+    failures_.erase(id);
+  } else {
+    ++failures_[id];
+  }
+}
+
+bool Addresses::KeepsFailing(ServerId id) const {
+  const auto found = failures_.find(id);
+  return found != failures_.end() && found->second > 1;
+}
+
 void Addresses::Review(const ClusterMap& map) {
   // A dial that got through is not repeated, and it may have come before the first report.
   const auto is_forgotten = [&](ServerId id) {
     return reports_.Find(id) == nullptr && !map.IsLive(id);
   };
   std::erase_if(dialled_, [&](const auto& entry) { return is_forgotten(entry.first); });
-  for (auto* ids : {&judged_, &newcomers_, &impostors_}) std::erase_if(*ids, is_forgotten);
+  std::erase_if(failures_, [&](const auto& entry) { return !reports_.Hears(entry.first); });
+  for (auto* ids : {&judged_, &impostors_}) std::erase_if(*ids, is_forgotten);
+  // While it is listed, even as down, its host must not pass for a known one.
+  std::erase_if(newcomers_,
+                [&](ServerId id) { return is_forgotten(id) && map.FindServer(id) == nullptr; });
   NoteNewcomers(map);
 
   const std::set<ServerId> clashing = FindClashing(map);
@@ -78,6 +96,7 @@ void Addresses::NoteNewcomers(const ClusterMap& map) {
 std::set<ServerId> Addresses::FindUndialled(const ClusterMap& map) const {
   std::set<ServerId> failed;
   size_t reached = 0;
+  const auto is_live = [&](const auto& entry) { return map.IsLive(entry.first); };
   for (const auto& [id, got_through] : dialled_) {
     if (!map.IsLive(id)) continue;
     if (got_through && map.FindServer(id)->state == ServerState::kUp) ++reached;
@@ -85,7 +104,11 @@ std::set<ServerId> Addresses::FindUndialled(const ClusterMap& map) const {
   }
   // A leaver needs three others. And if many of the servers that serve cannot be dialled, then a
   // firewall is in the way.
-  if (reached < kCopies || reached <= 2 * CountWithTablets(map, failed)) failed.clear();
+  const size_t serving = CountWithTablets(map, failed);
+  // The third of only three has its copies whatever is said of it, but need not own them.
+  const bool is_third = reached == kCopies - 1 && serving == 1 && KeepsFailing(*failed.begin()) &&
+                        std::cmp_equal(std::ranges::count_if(map.servers(), is_live), kCopies);
+  if (!is_third && (reached < kCopies || reached <= 2 * serving)) failed.clear();
   std::erase_if(failed, [&](ServerId id) { return SharesAHostThatServes(map, id); });
   return failed;
 }

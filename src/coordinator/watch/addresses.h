@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <utility>
 
 #include "coordinator/event_log.h"
 #include "coordinator/watch/reports.h"
@@ -15,7 +16,7 @@ class Addresses {
  public:
   Addresses(const Reports& reports, EventLog& events) : reports_(reports), events_(events) {}
 
-  void TakeDial(ServerId id, bool reached) { dialled_[id] = reached; }
+  void TakeDial(ServerId id, bool reached);
   void Review(const ClusterMap& map);
 
   bool WasDialled(ServerId id) const { return judged_.contains(id); }
@@ -26,9 +27,17 @@ class Addresses {
   bool IsUnreachableNewcomer(ServerId id) const {
     return IsUnreachable(id) && newcomers_.contains(id);
   }
+  // One dial may have failed only because it began while the server was cut off.
+  bool StaysUnreachable(ServerId id) const { return IsUnreachable(id) && KeepsFailing(id); }
   bool IsAnyUnreachable() const { return !unreachable_.empty(); }
 
+  // Only the coordinator that admits a server sees that it is new, so the roster records these, and
+  // each term begins with what was recorded.
+  const std::set<ServerId>& newcomers() const { return newcomers_; }
+  void SetNewcomers(std::set<ServerId> recorded) { newcomers_ = std::move(recorded); }
+
  private:
+  bool KeepsFailing(ServerId id) const;
   void NoteNewcomers(const ClusterMap& map);
   std::set<ServerId> FindUndialled(const ClusterMap& map) const;
   std::set<ServerId> FindClashing(const ClusterMap& map);
@@ -37,6 +46,8 @@ class Addresses {
   EventLog& events_;
   // Whether the latest dial of each server's address got through.
   std::map<ServerId, bool> dialled_;
+  // How many dials in a row have failed while the server was heard.
+  std::map<ServerId, size_t> failures_;
   std::set<ServerId> judged_;
   // Those that joined with a new host, and have not been reached there.
   std::set<ServerId> newcomers_;

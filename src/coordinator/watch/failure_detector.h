@@ -30,6 +30,7 @@ class FailureDetector {
   void Take(NodeId from, const Report& report);
   void Take(NodeId from, const LinkReport& report) { link_quality_.Take(from.server, report); }
   void TakeDial(ServerId id, bool reached) { addresses_.TakeDial(id, reached); }
+  void SetNewcomers(std::set<ServerId> recorded) { addresses_.SetNewcomers(std::move(recorded)); }
   void Review(const ClusterMap& map);
 
   NetworkState network() const { return network_.state; }
