@@ -26,4 +26,7 @@ We thought two cures through, and built neither, since each trades an outage for
   It would become a second active coordinator, with a store of its own, and the two could propose one epoch with different members. The servers do not know whether a coordinator is active, so this needs an operator's word.
 - *Going on without a server that is not heard.* It may be the owner of a later proposal, which has sealed only itself and installed new members. The remembered map would use that epoch's number again.
 
+By reading, the write-back does not prove that the old store is gone. If it still runs beside a restored one, each can have an active coordinator, as it could before with a snapshot that is up to date.
+The map that is written back has a version which the other does not know, so that one changes nothing from the next report on. We did not try this.
+
 `tests/known/scripts/forgetful_etcd_ends_failover.py` shows the first case, with an emptied etcd and with a rolled-back one.

@@ -48,6 +48,7 @@ else()
   sim_test(sigterm_more --cases swarm-sigterm-with-disks,swarm-sigterm-memory --seeds ${seeds})
   # These show open bugs. Each passes here if it fails with its own message.
   foreach(known "donors-give-up-the-memory-that-a-move-needs:waited in vain for the move to end"
+                "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced"
                 "an-accepted-loss-keeps-a-transaction-whole:half of an MSET is left"
                 "a-power-cut-early-in-a-move-leaves-a-state-that-was:a write is kept without the one before"
                 "a-repair-that-cannot-end-leaves-every-server-room:has given up its room to serve"

@@ -25,6 +25,14 @@ void LeaversStayUntilTheirCopiesAreMade(Story& s) {
   s.See("GET k", "precious");
 }
 
+void ThreeLeaversAtOnceCostTheirTabletLittle(Story& s) {
+  s.OrderMove({.slots = Story::kSlots, .to = NameOf(s.Outsider()), .way = Way::kCopyFirst});
+  for (const NodeId leaver : Nodes(s.tablet().members)) s.faults.Terminate(s.ServerOf(leaver));
+  const Duration outage = s.WatchFor(3s);
+  Expect(outage < 1s, "writes stopped for {} ms", outage / 1ms);
+  s.Await("them to exit", [&] { return !s.faults.AnyLeaving(); });
+}
+
 // It has been declared down, and yet nobody else has the tablet.
 void ALeaverThatIsDownKeepsTheLastCopy(Story& s) {
   s.losses = Losses::kBeyondPromise;
@@ -228,31 +236,33 @@ void RollingByTheProbeLosesNothing(Story& s) {
 }  // namespace
 
 std::vector<Script> DepartureStories() {
-  return {{"leavers-stay-until-their-copies-are-made", LeaversStayUntilTheirCopiesAreMade},
-          {"a-leaver-that-is-down-keeps-the-last-copy", ALeaverThatIsDownKeepsTheLastCopy},
-          {"without-disks-no-server-leaves-a-stopping-cluster",
-           WithoutDisksNoServerLeavesAStoppingCluster},
-          {"with-disks-a-whole-cluster-stops-on-sigterm",
-           WithDisksAWholeClusterStopsOnSigterm,
-           {.disks = true}},
-          {"a-leaver-that-cannot-save-hands-on-the-last-copy",
-           ALeaverThatCannotSaveHandsOnTheLastCopy,
-           {.disks = true}},
-          {"a-leaver-stays-until-its-disk-has-the-last-copy",
-           ALeaverStaysUntilItsDiskHasTheLastCopy,
-           {.disks = true}},
-          {"a-leaver-that-cannot-save-exits-once-it-is-replaced",
-           ALeaverThatCannotSaveExitsOnceItIsReplaced,
-           {.disks = true}},
-          {"a-server-that-cannot-save-in-a-shutdown-stays-until-it-is-replaced",
-           AServerThatCannotSaveInAShutdownStaysUntilItIsReplaced,
-           {.disks = true}},
-          {"heirs-without-a-map-stay-until-they-have-saved",
-           HeirsWithoutAMapStayUntilTheyHaveSaved,
-           {.disks = true}},
-          {"a-capped-move-does-not-hold-a-leaver", ACappedMoveDoesNotHoldALeaver},
-          {"a-leaver-is-not-recruited", ALeaverIsNotRecruited},
-          {"rolling-by-the-probe-loses-nothing", RollingByTheProbeLosesNothing}};
+  return {
+      {"leavers-stay-until-their-copies-are-made", LeaversStayUntilTheirCopiesAreMade},
+      {"a-leaver-that-is-down-keeps-the-last-copy", ALeaverThatIsDownKeepsTheLastCopy},
+      {"without-disks-no-server-leaves-a-stopping-cluster",
+       WithoutDisksNoServerLeavesAStoppingCluster},
+      {"with-disks-a-whole-cluster-stops-on-sigterm",
+       WithDisksAWholeClusterStopsOnSigterm,
+       {.disks = true}},
+      {"a-leaver-that-cannot-save-hands-on-the-last-copy",
+       ALeaverThatCannotSaveHandsOnTheLastCopy,
+       {.disks = true}},
+      {"a-leaver-stays-until-its-disk-has-the-last-copy",
+       ALeaverStaysUntilItsDiskHasTheLastCopy,
+       {.disks = true}},
+      {"a-leaver-that-cannot-save-exits-once-it-is-replaced",
+       ALeaverThatCannotSaveExitsOnceItIsReplaced,
+       {.disks = true}},
+      {"a-server-that-cannot-save-in-a-shutdown-stays-until-it-is-replaced",
+       AServerThatCannotSaveInAShutdownStaysUntilItIsReplaced,
+       {.disks = true}},
+      {"heirs-without-a-map-stay-until-they-have-saved",
+       HeirsWithoutAMapStayUntilTheyHaveSaved,
+       {.disks = true}},
+      {"a-capped-move-does-not-hold-a-leaver", ACappedMoveDoesNotHoldALeaver},
+      {"three-leavers-at-once-cost-their-tablet-little", ThreeLeaversAtOnceCostTheirTabletLittle},
+      {"a-leaver-is-not-recruited", ALeaverIsNotRecruited},
+      {"rolling-by-the-probe-loses-nothing", RollingByTheProbeLosesNothing}};
 }
 
 }  // namespace gimbal::sim

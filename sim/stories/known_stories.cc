@@ -123,6 +123,22 @@ void APowerCutEarlyInAMoveLeavesAStateThatWas(Story& s) {
          "a write is kept without the one before");
 }
 
+// The owner is cut off, and so is a server that has no part in its tablet. Clients reach both.
+void AServerThatIsCutOffNamesNoReplacedOwner(Story& s) {
+  const Tablet before = s.tablet();
+  const ServerNumber outsider = s.Outsider();
+  const NodeId deaf = std::ranges::find(s.cluster.map().tablets(), outsider, [](const Tablet& one) {
+                        return NumberOf(one.Owner());
+                      })->Owner();
+  s.faults.Isolate(NumberOf(before.Owner()));
+  s.faults.Isolate(outsider);
+  s.AwaitEpochAfter(before.epoch);
+  const ServerInfo& old = *s.cluster.map().FindServer(before.Owner().server);
+  const std::string stale = fmt::format("{}:{}", old.host, old.ClientPort(before.Owner().shard));
+  Expect(s.Await(s.BeginAt(deaf, "SET k v")).find(stale) == std::string::npos,
+         "a client is sent to the owner that was replaced");
+}
+
 }  // namespace
 
 std::vector<Script> KnownStories() {
@@ -135,6 +151,7 @@ std::vector<Script> KnownStories() {
       {"a-power-cut-early-in-a-move-leaves-a-state-that-was",
        APowerCutEarlyInAMoveLeavesAStateThatWas,
        {.disks = true}},
+      {"a-server-that-is-cut-off-names-no-replaced-owner", AServerThatIsCutOffNamesNoReplacedOwner},
       {"donors-give-up-the-memory-that-a-move-needs", DonorsGiveUpTheMemoryThatAMoveNeeds, small},
       {"a-repair-that-cannot-end-leaves-every-server-room",
        ARepairThatCannotEndLeavesEveryServerRoom, small}};

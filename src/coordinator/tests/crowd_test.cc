@@ -1,6 +1,7 @@
-// Many servers that fall silent at once.
+// Many servers that fall silent at once, and machines that are crowded.
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -107,6 +108,35 @@ TEST_P(ScaleIn, ByHalfLeavesFailoversAndDrainsAsTheyWere) {
   EXPECT_EQ(StatusOf("s20").info.state, ServerState::kDown);
   drain({"s3"});
   ExpectReplacedWithin({"s2"}, 400ms);
+}
+
+TEST_F(Crowd, AShardThatHasLostItsCoreIsWaitedForWhileAnotherReports) {
+  shards_ = 2;
+  Form(5);
+  const MapVersion before = map().version();
+  server("s1").stalled_shard = 0;
+  Run(550ms);
+  server("s1").stalled_shard.reset();
+  Run(2s);
+  EXPECT_EQ(map().version(), before);
+}
+
+TEST_F(Crowd, AShardThatIsStuckGetsItsServerReplacedInTime) {
+  shards_ = 2;
+  Form(5);
+  server("s1").stalled_shard = 1;
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); }, 800ms));
+}
+
+// A known issue: see journal/bug-a-sound-server-is-declared-down.md.
+TEST_F(Crowd, AServerThatLosesAllItsCoresForAMomentIsExpectedToFailToStayUp) {
+  Form(5);
+  const MapVersion before = map().version();
+  server("s1").running = false;
+  Run(450ms);
+  server("s1").running = true;
+  Run(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(map().version(), before), "");
 }
 
 }  // namespace

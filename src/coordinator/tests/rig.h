@@ -26,6 +26,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     bool running = true;
     // Whether any coordinator hears it.
     bool heard = true;
+    // This shard alone neither reports nor answers pings.
+    std::optional<uint16_t> stalled_shard;
     bool fills = true;
     // While it does not: how far it has got in each tablet.
     size_t slots_filled = 0;

@@ -123,7 +123,7 @@ void Rig::Step() {
   now_ += kStep;
   for (auto& [id, server] : servers_) {
     if (!server.running) continue;
-    server.last_ran = now_;
+    if (!server.stalled_shard) server.last_ran = now_;
     if (now_ >= server.next_report) SendReports(server);
     if (now_ >= server.next_latency && clients_.reads_per_slot > 0) SendLatency(server);
   }
@@ -188,7 +188,7 @@ void Rig::SendReports(Server& server) {
   }
   for (uint16_t shard = 0; shard < server.info.shards; ++shard) {
     reports[shard].memory_used = memory;
-    Deliver(server, shard, reports[shard]);
+    if (server.stalled_shard != shard) Deliver(server, shard, reports[shard]);
   }
   if (pings_) SendLinks(server);
 }

@@ -27,6 +27,12 @@ bool IsFilling(const Reports::Server& server) {
   });
 }
 
+bool AnyShardIsPrompt(const Reports::Server* server, Instant now) {
+  return server != nullptr && std::ranges::any_of(server->shards, [&](const Reports::Shard& shard) {
+           return shard.any && now - shard.heard_at < kLate;
+         });
+}
+
 std::set<ServerId> AwaitedByRepairs(const ClusterMap& map) {
   std::set<ServerId> awaited;
   for (const Tablet& tablet : map.tablets()) {
@@ -142,7 +148,8 @@ FailureDetector::SilentServers FailureDetector::FindSilentServers(const ClusterM
                   .accused = IsAccused(id),
                   .has_witness = false,
                   .holds_nothing = !map.tablets().empty(),
-                  .hung_up = reports_.HasHungUp(id)};
+                  .hung_up = reports_.HasHungUp(id),
+                  .partly_heard = AnyShardIsPrompt(reports_.Find(id), clock_.Now())};
   }
   if (silent.empty()) return silent;
   const auto is_heard = [&](NodeId node) { return reports_.Hears(node.server); };

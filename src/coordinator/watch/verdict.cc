@@ -106,7 +106,8 @@ NetworkState JudgeNetwork(const NetworkEvidence& evidence) {
 }
 
 ServerVerdict JudgeServer(const ServerEvidence& evidence, const Network& network) {
-  const Duration grace = std::max(network.grace_min, ServerGrace(evidence.in_disruption, network));
+  const Duration grace = std::max({network.grace_min, ServerGrace(evidence.in_disruption, network),
+                                   evidence.partly_heard ? kUnsteadyGrace : Duration{}});
   if (evidence.unheard < kUnheard + (evidence.hung_up ? 0ms : grace)) return ServerVerdict::kUp;
   if (evidence.accused && network.hears_most_for) return ServerVerdict::kDown;
   if (evidence.unheard < kUnwitnessedTimeout) return ServerVerdict::kUp;

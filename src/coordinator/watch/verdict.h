@@ -82,6 +82,8 @@ struct ServerEvidence {
   // At some time in this silence the network was disrupted or congested, and the silence was not
   // confined.
   bool in_disruption = false;
+  // Another of its shards still reports, so the silent one has most likely only lost its core.
+  bool partly_heard = false;
 };
 
 enum class ServerVerdict : uint8_t {
