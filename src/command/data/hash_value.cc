@@ -13,6 +13,13 @@ constexpr size_t kComparisonsMax = 4096;
 constexpr size_t kLookupsPerIndexBuild = 8;
 constexpr size_t kAbsent = SIZE_MAX;
 
+// To list a field, and to look it up once or reply with it.
+constexpr Duration kWorkPerField = 50ns;
+// To compare it with a further name. A look in the index is worth kLookupsPerIndexBuild of these.
+constexpr Duration kWorkPerComparison = 7ns;
+// To pass over fields, if they are short.
+constexpr Duration kWorkPerSearchedByte = 1ns;
+
 // Seven bits of the length a byte, lowest first; the top bit says that more follow.
 void AppendSized(std::string_view bytes, std::string& out) {
   size_t size = bytes.size();
@@ -36,12 +43,23 @@ std::string_view TakeSized(std::string_view& encoded) {
 
 }  // namespace
 
-HashValue::HashValue(std::string_view encoded) {
+HashValue::HashValue(std::string_view encoded, WorkMeter& meter) {
+  // They are counted first, since a list that grew to megabytes would take longer than is charged.
+  size_t count = 0;
+  for (std::string_view rest = encoded; !rest.empty(); ++count) {
+    meter.Charge(kWorkPerField);
+    TakeSized(rest);
+    TakeSized(rest);
+  }
+  fields_.reserve(count + 1);
   while (!encoded.empty()) fields_.push_back({TakeSized(encoded), TakeSized(encoded)});
 }
 
-void HashValue::ExpectLookups(std::span<const std::string_view> words, size_t stride) {
+void HashValue::ExpectLookups(std::span<const std::string_view> words, size_t stride,
+                              WorkMeter& meter) {
   const size_t lookups = words.size() / stride;
+  const size_t passes = lookups > 1 ? std::min(lookups, kLookupsPerIndexBuild) : 0;
+  meter.Charge(static_cast<int64_t>(passes * fields_.size()) * kWorkPerComparison);
   if (lookups < kLookupsPerIndexBuild || lookups * (fields_.size() + lookups) <= kComparisonsMax) {
     return;
   }
@@ -90,10 +108,14 @@ bool HashValue::NamesAFieldTwice() const {
                               [&](const Field& field) { return names.insert(field.name).second; });
 }
 
-std::optional<std::string_view> HashValue::FindIn(std::string_view encoded, std::string_view name) {
+std::optional<std::string_view> HashValue::FindIn(std::string_view encoded, std::string_view name,
+                                                  WorkMeter& meter) {
   while (!encoded.empty()) {
+    const char* begin = encoded.data();
     const Field field{TakeSized(encoded), TakeSized(encoded)};
-    if (field.name == name) return field.value;
+    const bool found = field.name == name;
+    meter.Charge(((found ? field.value : encoded).data() - begin) * kWorkPerSearchedByte);
+    if (found) return field.value;
   }
   return std::nullopt;
 }

@@ -11,29 +11,28 @@
 
 #include "base/keyed_hash.h"
 #include "base/time.h"
+#include "tablet/work_meter.h"
 
 namespace gimbal {
 
 // A hash is one record, so it has one version and moves as one. Its value is its fields in the
 // order they were added, each name and value preceded by its length. This is a view of those
 // bytes and of the arguments given to Set(), which must outlive it.
+//
+// It charges the meter as it goes, so a run that has too small a budget is stopped early.
 class HashValue {
  public:
-  // To list a field, and to look it up or reply with it.
-  static constexpr Duration kWorkPerField = 50ns;
-
   struct Field {
     std::string_view name;
     std::string_view value;
   };
   using Fields = absl::InlinedVector<Field, 32>;
 
-  explicit HashValue(std::string_view encoded);
+  HashValue(std::string_view encoded, WorkMeter& meter);
 
   // If the caller will name many fields, this finds them all in one pass. They are every `stride`th
-  // of the `words`. The index has only those, since one of a large hash's fields would take several
-  // times what the meter charges.
-  void ExpectLookups(std::span<const std::string_view> words, size_t stride);
+  // of the `words`. The index has only those, since one of all a large hash's fields is far slower.
+  void ExpectLookups(std::span<const std::string_view> words, size_t stride, WorkMeter& meter);
   size_t IndexSize() const { return index_ ? index_->size() : 0; }
 
   const Fields& fields() const { return fields_; }
@@ -44,7 +43,8 @@ class HashValue {
   std::string Encode() const;
   bool NamesAFieldTwice() const;
   // For one who wants a single field: it stops there, and allocates nothing.
-  static std::optional<std::string_view> FindIn(std::string_view encoded, std::string_view name);
+  static std::optional<std::string_view> FindIn(std::string_view encoded, std::string_view name,
+                                                WorkMeter& meter);
   static void AppendField(const Field& field, std::string& out);
 
  private:

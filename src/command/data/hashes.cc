@@ -15,9 +15,6 @@
 namespace gimbal::handlers {
 namespace {
 
-// To pass over fields, if they are short.
-constexpr Duration kWorkPerSearchedByte = 1ns;
-
 // The hash that a command names: empty if the key is absent.
 class OpenHash {
  public:
@@ -26,9 +23,7 @@ class OpenHash {
         transaction_(transaction),
         reply_(reply),
         found_(Find(args[1], ValueType::kHash, transaction, reply)),
-        value_(found_.refused ? "" : found_.ValueOr("")) {
-    transaction.meter().Charge(std::ssize(value_.fields()) * HashValue::kWorkPerField);
-  }
+        value_(found_.refused ? "" : found_.ValueOr(""), transaction.meter()) {}
 
   // The key holds another type, and the error has been written.
   bool refused() const { return found_.refused; }
@@ -67,7 +62,7 @@ std::optional<int64_t> SetFields(std::string_view command, Args args, Transactio
   }
   OpenHash hash(args, transaction, reply);
   if (hash.refused()) return std::nullopt;
-  hash->ExpectLookups(args.subspan(2), 2);
+  hash->ExpectLookups(args.subspan(2), 2, transaction.meter());
   int64_t added = 0;
   for (size_t i = 2; i < args.size(); i += 2) added += hash->Set(args[i], args[i + 1]) ? 1 : 0;
   return hash.Save() ? std::optional(added) : std::nullopt;
@@ -82,11 +77,7 @@ template <typename Answer>
 void WithField(Args args, Transaction& transaction, Reply& reply, Answer answer) {
   const Found found = Peek(args[1], ValueType::kHash, transaction, reply);
   if (found.refused) return;
-  const std::string_view hash = found.ValueOr("");
-  const std::optional<std::string_view> value = HashValue::FindIn(hash, args[2]);
-  transaction.meter().Charge((value ? value->data() - hash.data() : std::ssize(hash)) *
-                             kWorkPerSearchedByte);
-  answer(value);
+  answer(HashValue::FindIn(found.ValueOr(""), args[2], transaction.meter()));
 }
 
 void ReplyPairs(const HashValue::Fields& fields, Reply& reply) {
@@ -175,7 +166,7 @@ void HGet(Args args, Transaction& transaction, Reply& reply) {
 void HMGet(Args args, Transaction& transaction, Reply& reply) {
   OpenHash hash(args, transaction, reply);
   if (hash.refused()) return;
-  hash->ExpectLookups(args.subspan(2), 1);
+  hash->ExpectLookups(args.subspan(2), 1, transaction.meter());
   reply.Array(args.size() - 2);
   for (const std::string_view name : args.subspan(2)) ReplyField(hash->Find(name), reply);
 }

@@ -30,8 +30,7 @@ std::optional<uint32_t> ParseCursor(std::string_view text) {
 
 // No command makes a hash that is empty or has a field twice, and none could handle one.
 bool IsSoundHash(std::string_view encoded, WorkMeter& meter) {
-  const HashValue hash(encoded);
-  meter.Charge(std::ssize(hash.fields()) * HashValue::kWorkPerField);
+  const HashValue hash(encoded, meter);
   return !encoded.empty() && !hash.NamesAFieldTwice() && hash.Encode() == encoded;
 }
 
