@@ -3,7 +3,7 @@
 - Row: P8
 - State: partly fixed
 - Found by: the outside review of 3e19b13
-- Cost: none
+- Cost: one system call for each stalled connection, when connections have to be closed
 
 When connections hold too much memory, the server closes those that hold much and have made no progress for longest. A crowd that sent costly requests kept an ordinary large request waiting in the run queue,
 that wait counted as its stall, and its connection was closed. `test_a_full_server_stays_within_its_memory_and_serves_the_innocent` failed now and then for the same reason.
@@ -16,5 +16,8 @@ We first favoured connections that were more than a second old. The review's cli
 The tests are `TheTimeThatTheServerKeepsAClientWaitingIsNotItsStall` and `ACrowdOfNewcomersGoesBeforeALargerRequestThatHasWaitedAsLong` in `src/shard/client_memory_test.cc`.
 A client that connects in the middle of such an attack, and at once holds as much as an attacker, cannot be told from one.
 
-**The review's script still fails.** A tester ran it four times on a crowded machine, and the innocent client was closed 4 to 12 times in 15 s, against 6 at 3e19b13. Once closed, it comes back as the newest, and so goes first again.
-`tests/known/scripts/watchers_get_an_innocent_client_closed.py` shows that.
+After that the review's script still closed the innocent client 4 to 12 times in 15 s. A trace of the ranking showed why. The crowd also kept the thread from its sockets, and a wait of 200 ms there counted as the client's stall.
+So did a turn in which its input was left unread for lack of memory. Neither counts now. `TheTimeThatInputWaitsInItsSocketIsNoStallButATrickleStillIs` tests the first; only the script tests the second. The proxy's connections do not make that allowance.
+
+**The script still fails now and then.** On a machine with a load average of about 140 on 32 cores, the innocent client was never closed in four runs, and once in a fifth. We did not trace that one. A client that itself pauses in the middle of a large request
+cannot be told from a hoarder. It was also served only 3 to 5 times in 15 s. `tests/known/scripts/watchers_get_an_innocent_client_closed.py` shows it.

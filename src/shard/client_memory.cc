@@ -54,6 +54,12 @@ ClientMemory::Account::~Account() {
   if (place_ != memory_.accounts_.end()) memory_.accounts_.erase(place_);
 }
 
+// A crowd of costly requests keeps the thread from its sockets for longer than any client pauses.
+Duration ClientMemory::Account::Stall(Instant now) const {
+  const Duration stall = std::min(now, kept_waiting_since_) - stalled_since_;
+  return stall > kStallMin && holder_.AwaitsItsTurn() ? turn_at_ - stalled_since_ : stall;
+}
+
 ClientMemory::ClientMemory(MemoryPool& pool, size_t shards)
     : pool_(pool),
       shards_(std::max<size_t>(shards, 1)),
@@ -116,8 +122,7 @@ void ClientMemory::EvictHoarders(size_t total_max, Instant now) {
   Ranked ranked;
   size_t older_busy = 0;
   for (Account* one : accounts_) {
-    const Duration stall =
-        is_busy(one) ? std::min(now, one->kept_waiting_since_) - one->stalled_since_ : Duration{};
+    const Duration stall = is_busy(one) ? one->Stall(now) : Duration{};
     const double weight = Seconds(std::clamp(stall, kStallMin, kStallMax));
     const double newness = static_cast<double>(older_busy) / static_cast<double>(busy + 1);
     const double rank = static_cast<double>(one->buffered_bytes_) * weight * weight *

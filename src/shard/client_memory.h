@@ -23,7 +23,7 @@ class ClientMemory {
  public:
   class Account;
 
-  // A connection, as the budget sees it. Neither call may destroy an account.
+  // A connection, as the budget sees it. No call may destroy an account.
   class Holder {
    public:
     virtual ~Holder() = default;
@@ -31,6 +31,8 @@ class ClientMemory {
     virtual void ReleaseSpareMemory() = 0;
     // It must close before any more requests run.
     virtual void Evict() = 0;
+    // Its socket has input or room that it wants, and the thread has yet to get round to it.
+    virtual bool AwaitsItsTurn() { return false; }
   };
 
   class Account {
@@ -61,6 +63,7 @@ class ClientMemory {
         stalled_since_ += now - kept_waiting_since_;
       }
       kept_waiting_since_ = Instant::max();
+      turn_at_ = now;
       const bool progressed = bytes_moved - bytes_moved_ >= kProgressBytesMin;
       if (progressed) bytes_moved_ = bytes_moved;
       stalled_since_ = !busy ? Instant::max() : progressed ? now : std::min(stalled_since_, now);
@@ -75,6 +78,8 @@ class ClientMemory {
     // A client that trickles less than this does not count as getting on.
     static constexpr uint64_t kProgressBytesMin = 16 * 1024;
 
+    Duration Stall(Instant now) const;
+
     ClientMemory& memory_;
     Holder& holder_;
     std::list<Account*>::iterator place_;
@@ -85,6 +90,7 @@ class ClientMemory {
     // Instant::max() unless it is busy.
     Instant stalled_since_ = Instant::max();
     Instant kept_waiting_since_ = Instant::max();
+    Instant turn_at_;
   };
 
   struct Usage {

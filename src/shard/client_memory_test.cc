@@ -24,10 +24,12 @@ struct Client final : ClientMemory::Holder {
     account.SetBuffered(account.buffered_bytes() - std::exchange(spare_bytes, 0));
   }
   void Evict() override { evicted = true; }
+  bool AwaitsItsTurn() override { return has_input; }
 
   ClientMemory::Account account;
   size_t spare_bytes = 0;
   bool evicted = false;
+  bool has_input = false;
 };
 
 class ClientMemoryTest : public testing::Test {
@@ -68,6 +70,17 @@ TEST_F(ClientMemoryTest, TheTimeThatTheServerKeepsAClientWaitingIsNotItsStall) {
   EXPECT_GT(memory_.Reclaim(kStart + 500ms), 0);
   EXPECT_FALSE(queued.evicted);
   EXPECT_FALSE(just_served.evicted);
+}
+
+TEST_F(ClientMemoryTest, TheTimeThatInputWaitsInItsSocketIsNoStallButATrickleStillIs) {
+  Client unread(memory_, kMiB, kStart);
+  Client trickler(memory_, kMiB, kStart);
+  trickler.account.NoteTurn(true, 100, kStart + 500ms);
+  unread.has_input = trickler.has_input = true;
+  CrowdUntilExceeded(memory_, kMiB, kStart + 500ms);
+  EXPECT_GT(memory_.Reclaim(kStart + 500ms), 0);
+  EXPECT_FALSE(unread.evicted);
+  EXPECT_TRUE(trickler.evicted);
 }
 
 TEST_F(ClientMemoryTest, ACrowdOfNewcomersGoesBeforeALargerRequestThatHasWaitedAsLong) {

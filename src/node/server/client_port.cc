@@ -1,5 +1,6 @@
 #include "node/server/client_port.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <tuple>
@@ -158,7 +159,8 @@ class ClientPort::Connection final : private Watcher,
     broken_ |= ready.failed;
     writable_ |= ready.write;
     // The poller will tell of this input again, after Flush() has made room for it.
-    ready.read &= !IsOutOfMemory();
+    shut_out_ = ready.read && IsOutOfMemory();
+    ready.read &= !shut_out_;
     if (ready.read && !input_.stalled) {
       Read([this](std::string_view input) { return ReceiveOrGather(input); });
     } else if (ready.read && ShouldReadAhead()) {
@@ -240,6 +242,8 @@ class ClientPort::Connection final : private Watcher,
     Recount();
     const bool answered = stream_.Unsent() == 0 && session_->Idle() && !input_.stalled;
     if (answered && account_.buffered_bytes() > kIdleBytesMax) ReleaseSpareMemory();
+    // Its input still waits for the server, so it has not had its turn.
+    if (std::exchange(shut_out_, false)) return;
     const bool busy = !answered || !stream_.Unconsumed().empty() ||
                       session_->HasOpenTransaction() || !account_.admitted();
     account_.NoteTurn(busy, stream_.BytesMoved(), now);
@@ -250,6 +254,13 @@ class ClientPort::Connection final : private Watcher,
     stream_.ReleaseSpareMemory();
     session_->ReleaseSpareMemory();
     Recount();
+  }
+
+  bool AwaitsItsTurn() override {
+    // One whose replies are unread is stalled, however much more it sends.
+    pollfd wanted{.fd = stream_.socket().fd(), .events = POLLIN};
+    if (stream_.Blocked()) wanted.events = POLLOUT;
+    return poll(&wanted, 1, 0) > 0 && wanted.revents == wanted.events;
   }
 
   void Evict() override {
@@ -272,6 +283,8 @@ class ClientPort::Connection final : private Watcher,
   bool woken_ = false;
   // The poller has said so since the last flush.
   bool writable_ = false;
+  // Since the last flush, its input was left unread for lack of memory.
+  bool shut_out_ = false;
   bool broken_ = false;
   Strangers<Connection>::Place stranger_;
   std::unique_ptr<Session> session_;
