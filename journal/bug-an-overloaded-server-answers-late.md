@@ -3,7 +3,7 @@
 - Row: P26
 - State: partly fixed
 - Found by: the outside review of 3e19b13
-- Cost: while requests are timing out, a turn can take 200 µs longer; otherwise unmeasured
+- Cost: while requests are timing out, a turn can take 200 µs longer; a request that has waited in its socket, as in a pause of the server, is held that much less, down to 100 ms; otherwise unmeasured
 
 Three hundred connections each kept four costly requests on one large hash in flight. At 3e19b13 one answer took 2.1 s. At d6fe3d6, on slower cores that were 97% busy, 4,873 took over 2 s
 and the slowest 4.3 s; a few of those were to ordinary clients. Most were refusals that say that earlier requests on the connection have timed out.
@@ -23,5 +23,11 @@ with a whole turn's budget, between costly requests, so the wait could be over a
 The script does not count what its own delays can explain. In three more runs it counted none, but was itself kept waiting for up to 1.4 s. The server then timed its refusals from the request's arrival at its kernel:
 most of those that had waited came at 1.6 to 1.7 s, and the latest just under 2 s.
 
-So little margin is left, and a server that lacks CPU time can still be late. The hold counts from when input is read, and it waited up to 200 ms in the socket in those runs. Counting from the kernel's stamp was not tried,
-because a server that had been paused would then refuse all that it found waiting. The script stays among the expected failures.
+Two more causes have been removed since.
+
+- The hold counted from when input was read. It now counts from the kernel's stamp. That only shortens the hold, so a server that has been paused still runs all that it finds waiting. `TheWaitInTheSocketCountsAgainstTheHold` tests it.
+- A new request is first tried with a budget of 200 µs, but a command on a hash made its whole pass before it charged the meter. So each of a crowd's first tries cost nearly as much as the request, while other input waited. They now charge as they go.
+  `ARunIsStoppedAsSoonAsItsBudgetIsSpent` tests it.
+
+In the outside check's overload, on cores that were 95 to 97% busy with other work too, the answers over 2 s went from 2,798 to 526 in one run each. The slowest of the flood took 2.5 s, and most of the late ones came within the same 0.3 s.
+So a server that lacks CPU time can still be late. Input that waits for its first slice has no deadline until it is parsed, and we have not ruled that out as a cause. The script stays among the expected failures.

@@ -55,6 +55,8 @@ class Executor {
   // An estimate for the last of either.
   Duration work() const { return work_; }
 
+  Duration CutOffFor(Instant now) const { return tablets_.peers().CutOffFor(now); }
+
   const SlotTable& slots() const { return tablets_.slots(); }
 
   static Result ReplyOverloaded(Reply& reply);

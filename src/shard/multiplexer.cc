@@ -106,7 +106,7 @@ void Multiplexer::Forward(uint16_t shard, uint64_t number, const Call& call, Arg
   request->call = call;
   request->args.Assign(args);
   request->arrived = services_.meters.input_arrived.value_or(now);
-  request->deadline = deadlines_.ForNewRequest(now);
+  request->deadline = deadlines_.ForNewRequest(now, services_.executor.CutOffFor(now));
   request->is_alone = IsIdle();
   request->bytes = kForwardedBytes + request->args.MemoryBytes();
   ++unanswered_;

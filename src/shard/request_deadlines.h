@@ -14,8 +14,18 @@ namespace gimbal {
 // read just afterwards may have been waiting for as long, unseen, and that lag counts against it.
 // Without this, each batch of a deep pipeline would be held afresh, and the last answered many
 // seconds late. Short blocks add no lag, or a pipeline that is making progress would be refused.
+//
+// Input also waits in its socket while the shard is busy with others. That shortens its hold too,
+// but refuses nothing by itself: a server that has been paused runs all that it finds waiting.
 class RequestDeadlines {
  public:
+  // For input that is offered for the first time, and reached this machine at `arrived`. While the
+  // connection's earlier input was being read, it was waiting for that and not for the shard.
+  void NoteInput(Instant arrived, Instant now) {
+    unread_for_ = now - std::clamp(arrived, std::min(offered_at_, now), now);
+  }
+  void NoteOffered(Instant now) { offered_at_ = now; }
+
   // This reads the clock only when the state changes.
   void SetBlocked(bool blocked, const Clock& clock) {
     if (std::exchange(blocked_, blocked) == blocked) return;
@@ -24,7 +34,7 @@ class RequestDeadlines {
       lag_ = LagAt(now);
       blocked_at_ = now;
     } else if (std::exchange(timed_out_, false) || now - blocked_at_ >= kOrdinaryWaitMax) {
-      lag_ += now - blocked_at_;
+      lag_ += now - blocked_at_ + std::exchange(unread_for_, {});
       lag_ends_at_ = now + kBacklogTime;
     } else {
       lag_ends_at_ += now - blocked_at_;
@@ -35,8 +45,11 @@ class RequestDeadlines {
   void NoteTimeOut() { timed_out_ = blocked_; }
 
   // For a request that is read now. It is always left the time for an ordinary wait.
-  Instant ForNewRequest(Instant now) const {
-    return now + std::max(kHoldMax - LagAt(now), kOrdinaryWaitMax);
+  // The time for which its shard has been cut off counts too, since the request may have spent that
+  // on the same bad link, being lost and sent again.
+  Instant ForNewRequest(Instant now, Duration cut_off_for) const {
+    const Duration waited = std::max(LagAt(now) + unread_for_, cut_off_for);
+    return now + std::max(kHoldMax - waited, kOrdinaryWaitMax);
   }
 
   // That extra time has been used up too, so new requests must be refused at once. Every request
@@ -55,6 +68,8 @@ class RequestDeadlines {
   Duration LagAt(Instant now) const { return now < lag_ends_at_ ? lag_ : Duration{}; }
 
   Duration lag_{};
+  Duration unread_for_{};
+  Instant offered_at_;
   Instant lag_ends_at_;
   Instant blocked_at_;
   bool blocked_ = false;

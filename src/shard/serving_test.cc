@@ -121,6 +121,58 @@ TEST_F(ServingTest, ACrowdOfCostlyPipelinesIsAnsweredInTime) {
             0);
 }
 
+TEST_F(ServingTest, TheWaitInTheSocketCountsAgainstTheHold) {
+  backups_acknowledge_ = false;
+  Client& client = Connect("");
+  SendAfter(1s, client, Repeat("SET k v\r\n", 5000));
+  for (int turn = 0; turn < 750; ++turn) {
+    Turns(1, 1ms);
+    client.Send("");
+  }
+  EXPECT_EQ(Count("\n", client.output), 5000);
+}
+
+TEST_F(ServingTest, AServerThatWasPausedRunsWhatItFindsWaiting) {
+  Client& client = Connect("");
+  SendAfter(5s, client, Repeat("SET k v\r\n", 2000));
+  for (int turn = 0; turn < 80; ++turn) {
+    Turns(1, 1ms);
+    client.Send("");
+  }
+  EXPECT_EQ(Count("+OK", client.output), 2000);
+}
+
+TEST_F(ServingTest, InputThatWaitedBehindItsOwnPipelineIsHeldInFull) {
+  Client& client = Connect("");
+  SendAfter(0s, client, "PING\r\n");
+  backups_acknowledge_ = false;
+  SendAfter(1400ms, client, "SET k v\r\n");
+  Turns(100, 10ms);
+  backups_acknowledge_ = true;
+  Turns(2);
+  EXPECT_EQ(client.output, "+PONG\r\n+OK\r\n");
+}
+
+TEST_F(ServingTest, TheTimeThatAShardHasBeenCutOffCountsAgainstTheHold) {
+  is_cut_off_ = true;
+  Turns(100, 10ms);
+  const Client& reader = Connect("GET k\r\n");
+  Turns(40, 10ms);
+  EXPECT_EQ(reader.output, "");
+  Turns(20, 10ms);
+  EXPECT_THAT(reader.output, StartsWith("-TRYAGAIN"));
+
+  is_cut_off_ = false;
+  Turns(20, 10ms);
+  is_cut_off_ = true;
+  Turns(50, 10ms);
+  const Client& later = Connect("GET k\r\n");
+  Turns(50, 10ms);
+  is_cut_off_ = false;
+  Turns(20, 10ms);
+  EXPECT_EQ(later.output, "$-1\r\n");
+}
+
 TEST_F(ServingTest, AClientThatWaitsForEachReplyIsNeverTakenForLate) {
   Client& client = Connect("");
   for (int request = 0; request < 4; ++request) {

@@ -87,6 +87,13 @@ class ServingTest : public testing::Test, Clock, Outbox {
     return clients_.back();
   }
 
+  // As a transport offers input that has waited in its socket.
+  void SendAfter(Duration unread_for, Client& client, std::string_view requests) {
+    shard_.meters().BeginInput(now_ - unread_for);
+    client.Send(requests);
+    shard_.meters().EndInput();
+  }
+
   Client& Multiplex(std::string_view requests) {
     Client& client = clients_.emplace_back(neighbour_);
     client.Send("GIMBAL MULTIPLEX\r\n");
@@ -147,6 +154,7 @@ class ServingTest : public testing::Test, Clock, Outbox {
   MemoryPool& pool() { return pool_; }
 
   bool backups_acknowledge_ = true;
+  bool is_cut_off_ = false;
   WallMs wall_ = 1;
 
  private:
@@ -155,6 +163,7 @@ class ServingTest : public testing::Test, Clock, Outbox {
 
   void Send(NodeId to, const Message& message) override {
     constexpr Room kRoomy{1024 * kMiB, 64 * kMiB};
+    if (is_cut_off_) return;
     if (const auto* ping = std::get_if<Ping>(&message)) {
       answers_.emplace_back(
           to, Pong{.ping_sent_at = ping->sent_at, .room = kRoomy, .promised = ping->tablets});

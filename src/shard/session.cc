@@ -92,6 +92,11 @@ size_t Session::Receive(std::string_view input) {
   multiplexer_ ? multiplexer_->BeginInput() : lock.lock();
   const size_t offered = input.size();
   size_t unforeseen = offered;
+  if (const std::optional<Instant> arrived = services_.meters.input_arrived) {
+    const Instant now = services_.clock.Now();
+    if (!input_waits_) deadlines_.NoteInput(*arrived, now);
+    deadlines_.NoteOffered(now);
+  }
   if (Ready() && !services_.run_queue.BeginSlice()) Yield(Lane::kReady);
   while (!input.empty() && Ready()) {
     if (services_.run_queue.SliceIsSpent()) {
@@ -161,7 +166,7 @@ void Session::Dispatch(Args args) {
     reply.NilArray();
   }
   if (!client_.procedure) return NoteAnsweredAtOnce();
-  procedure_deadline_ = deadlines_.ForNewRequest(services_.clock.Now());
+  procedure_deadline_ = DeadlineAt(services_.clock.Now());
   AdvanceProcedure();
 }
 
@@ -217,9 +222,13 @@ void Session::Queue(const Call& call, Args args, const Executor::Result& result,
   ++held_;
   const Instant now = services_.clock.Now();
   request.arrived = services_.meters.input_arrived.value_or(now);
-  const Instant deadline = is_step ? procedure_deadline_ : deadlines_.ForNewRequest(now);
+  const Instant deadline = is_step ? procedure_deadline_ : DeadlineAt(now);
   services_.waitlist.Enter(request, forwarded_ != nullptr ? forwarded_->deadline : deadline);
   Advance(request, result);
+}
+
+Instant Session::DeadlineAt(Instant now) const {
+  return deadlines_.ForNewRequest(now, services_.executor.CutOffFor(now));
 }
 
 WorkBudget Session::Budget() const {

@@ -140,6 +140,7 @@ class Session final : private Waiter, private RunQueue::Task, private Multiplexe
   }
   Executor::Result RunOnSlot(const Call& call, Args args, bool may_wait, std::string& out);
   Executor::Result RunOnNode(const Call& call, Args args, bool may_wait, std::string& out);
+  Instant DeadlineAt(Instant now) const;
   WorkBudget Budget() const;
   bool MayWait(Args args) const;
   bool MustFollowHeld(const Call& call, Args args, const Request* self) const;

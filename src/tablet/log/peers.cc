@@ -183,6 +183,12 @@ void Peers::Tick(Instant now) {
     peer.pinged_at = now;
     SendPing(node, peer, now);
   }
+  const size_t silent = std::ranges::count_if(peers_, [](auto& at) { return at.second.silent; });
+  if (2 * silent <= peers_.size()) {
+    cut_off_at_.reset();
+  } else if (!cut_off_at_) {
+    cut_off_at_ = now - kSuspicion;
+  }
   for (auto& [node, pinged_at] : probed_at_) {
     if (now - (kPingInterval - kPingSlack) < pinged_at || peers_.contains(node)) continue;
     pinged_at = now;

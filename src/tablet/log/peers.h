@@ -37,6 +37,8 @@ class Peers {
   bool HasAnswered(NodeId node, Instant asked_since) const;
   bool IsSilent(NodeId node) const;
   std::vector<ServerId> SilentServers() const;
+  // For how long most of its peers have been silent, which is likeliest to be its own link's fault.
+  Duration CutOffFor(Instant now) const { return cut_off_at_ ? now - *cut_off_at_ : Duration{}; }
   // The peers that reach this shard, and say that they do not reach each other.
   std::vector<ServersApart> PeersApart() const;
   // Adds the pings that have been answered since the last call.
@@ -78,6 +80,7 @@ class Peers {
   std::map<NodeId, Instant> probed_at_;
   LinkCountsByServer link_counts_;
   LatencyCounts round_trips_;
+  std::optional<Instant> cut_off_at_;
   bool any_ping_soon_ = false;
 };
 
