@@ -132,10 +132,33 @@ class KnowsOnce(socketserver.BaseRequestHandler):
                 reply = f"*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$9\r\n127.0.0.1\r\n:{self.server.server_address[1]}"
             elif words[0] == "GIMBAL" or words == ["ONCE"]:
                 reply = "-ERR wrong number of arguments"
+            elif words[0] == "INFO":
+                reply = f"${len(self.server.info)}\r\n{self.server.info}"
             elif "SET" in words:
                 self.server.names.append(words[2] if words[0] == "ONCE" else None)
                 reply = next(self.server.replies, "+OK")
             self.request.sendall(reply.encode() + b"\r\n")
+
+
+def import_with_replies(tmp_path, commands, replies, info=""):
+    """Returns the names that the writes had, and the tool's result."""
+    (tmp_path / "commands").write_text(commands)
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), KnowsOnce) as server:
+        server.names, server.replies, server.info = [], iter(replies), info
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            result = run_gimbal("import", "--file", tmp_path / "commands",
+                                "--servers", f"127.0.0.1:{server.server_address[1]}")
+        finally:
+            server.shutdown()
+    return server.names, result
+
+
+def test_an_imports_outcomes_take_only_a_share_of_the_free_memory(tmp_path):
+    old_value, info = "$10000\r\n" + "v" * 10_000, "# Memory\r\nused_memory:900000\r\nmaxmemory:1000000\r\n"
+    names, result = import_with_replies(tmp_path, "SET k v GET\n" * 6, [old_value] * 4 + ["-UNCERTAIN"], info)
+    assert names == ["1", "2", "3", None, None]
+    assert result.returncode == 1 and "UNCERTAIN" in result.stderr
 
 
 @pytest.mark.parametrize("replies, names, error", [
@@ -147,14 +170,6 @@ class KnowsOnce(socketserver.BaseRequestHandler):
     (["-UNCERTAIN", "-OOM"], ["1", "1", "1", None], None),
 ])
 def test_an_import_that_is_short_of_memory_drops_its_names_and_then_repeats_nothing(tmp_path, replies, names, error):
-    (tmp_path / "commands").write_text("SET k 1\nSET k 2\n")
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), KnowsOnce) as server:
-        server.names, server.replies = [], iter(replies)
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            result = run_gimbal("import", "--file", tmp_path / "commands",
-                                "--servers", f"127.0.0.1:{server.server_address[1]}")
-        finally:
-            server.shutdown()
-    assert server.names == names
+    used, result = import_with_replies(tmp_path, "SET k 1\nSET k 2\n", replies)
+    assert used == names
     assert result.returncode == (1 if error else 0) and (error or "") in result.stderr

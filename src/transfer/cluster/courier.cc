@@ -27,8 +27,6 @@ constexpr Duration kPatience = 15s;
 constexpr int kFruitlessRoundsMax = 8;
 // Servers remember an outcome for 60 s and a margin, and a repeat has some seconds to arrive.
 constexpr Duration kDoubtMax = 50s;
-// An outcome expires after 75 s, and then has to be erased and its memory reclaimed.
-constexpr Duration kOutcomeTakesRoomFor = 120s;
 
 std::string NewClientName() {
   std::random_device entropy;
@@ -37,6 +35,15 @@ std::string NewClientName() {
 
 bool WasNotRun(std::string_view error) {
   return error.starts_with("MOVED") || error.starts_with("TRYAGAIN");
+}
+
+// 0 if INFO lacks it.
+uint64_t FigureOf(std::string_view info, std::string_view label) {
+  uint64_t figure = 0;
+  if (const size_t at = info.find(label); at != std::string_view::npos) {
+    std::from_chars(info.begin() + at + label.size(), info.end(), figure);
+  }
+  return figure;
 }
 
 }  // namespace
@@ -94,7 +101,8 @@ Courier::Batches Courier::PickBatches() {
 void Courier::AppendAttempt(Job& job, std::string& out) {
   // One that may have been applied keeps its name, whatever has happened since.
   if (!job.in_doubt_since) {
-    const bool is_named = job.wants_name && !met_oom_ && !(servers_lack_once_ && job.repeatable);
+    const bool is_named = job.wants_name && !met_oom_ && !outcomes_.IsSpent(round_began_at_) &&
+                          !(servers_lack_once_ && job.repeatable);
     job.sequence = is_named ? ++sequence_ : 0;
   }
   std::string_view rest = job.command;
@@ -130,7 +138,7 @@ absl::Status Courier::RunRound() {
   for (const auto& [to, slots] : batches) {
     const bool writes = jobs_[slots.front()].front().writes;
     absl::StatusOr<Link*> link = LinkTo(to);
-    if (absl::Status read = link.ok() && writes ? (*link)->ReadClock() : absl::OkStatus();
+    if (absl::Status read = link.ok() && writes ? PrepareForWrites(to, **link) : absl::OkStatus();
         !read.ok()) {
       links_.erase(to);
       link = read;
@@ -179,7 +187,10 @@ absl::Status Courier::Collect(const Endpoint& from, const std::vector<Slot>& slo
       if (!Outlasts(error, queue.front())) return setback_;
       continue;
     }
-    if (queue.front().sequence != 0) outcomes_gone_at_ = round_began_at_ + kOutcomeTakesRoomFor;
+    if (queue.front().sequence != 0) {
+      outcomes_gone_at_ = round_began_at_ + OutcomeBudget::kTakesRoomFor;
+      outcomes_.NoteOutcome((*reply)->text.size(), round_began_at_);
+    }
     if (absl::Status taken = on_reply_(slot, **reply); !taken.ok()) return taken;
     done_bytes_ += queue.front().command.size();
     for (const RespValue& part : (*reply)->elements) done_bytes_ += part.text.size();
@@ -245,6 +256,17 @@ absl::Status Courier::CheckForOnce(Link& link) {
   servers_lack_once_ |= (*reply)->type != RespValue::Type::kError ||
                         (*reply)->text.starts_with("ERR unknown command");
   return absl::OkStatus();
+}
+
+absl::Status Courier::PrepareForWrites(const Endpoint& endpoint, Link& link) {
+  if (outcomes_.WantsMemoryOf(endpoint, round_began_at_)) {
+    const auto reply = link.Call({"INFO", "memory"});
+    if (!reply.ok()) return reply.status();
+    const std::string_view info = (*reply)->text;
+    outcomes_.NoteMemory(endpoint, FigureOf(info, "\nused_memory:"), FigureOf(info, "\nmaxmemory:"),
+                         round_began_at_);
+  }
+  return link.ReadClock();
 }
 
 absl::StatusOr<Link*> Courier::LinkTo(const Endpoint& endpoint) {

@@ -11,6 +11,7 @@
 
 #include "base/time.h"
 #include "transfer/cluster/link.h"
+#include "transfer/cluster/outcome_budget.h"
 
 namespace gimbal::transfer {
 
@@ -29,8 +30,9 @@ struct CourierOptions {
 // they cannot undo anything later.
 //
 // A write that sets values goes under ONCE, since a repeat with no name would undo what clients
-// have written since the first attempt. The outcomes take memory. So from the first OOM on, writes
-// go with no name and are never repeated, and OOM is final only when the outcomes have expired.
+// have written since the first attempt. The outcomes take memory. So while their budget is spent,
+// and from the first OOM on, writes go with no name and are never repeated. OOM is final only when
+// the outcomes have expired.
 class Courier {
  public:
   struct Job {
@@ -71,6 +73,7 @@ class Courier {
   void AddSeed(const Endpoint& endpoint);
   absl::Status CheckCluster(const Endpoint& endpoint, Link& link);
   absl::Status CheckForOnce(Link& link);
+  absl::Status PrepareForWrites(const Endpoint& endpoint, Link& link);
   absl::StatusOr<Link*> LinkTo(const Endpoint& endpoint);
 
   CourierOptions options_;
@@ -87,6 +90,7 @@ class Courier {
   uint64_t sequence_ = 0;
   bool servers_lack_once_ = false;
   bool met_oom_ = false;
+  OutcomeBudget outcomes_;
   Instant outcomes_gone_at_ = Instant::min();
 
   std::map<Slot, std::deque<Job>> jobs_;
