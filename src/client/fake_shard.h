@@ -4,6 +4,7 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <linux/filter.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -47,6 +48,16 @@ class FakeShard {
 
   void DropConnections() {
     for (const Connection& connection : std::exchange(connections_, {})) close(connection.socket);
+  }
+
+  // Their packets are lost from now on, but new connections work.
+  void SilenceConnections() {
+    sock_filter drop_all{.code = BPF_RET | BPF_K};
+    const sock_fprog filter{1, &drop_all};
+    for (const Connection& connection : connections_) {
+      CHECK(setsockopt(connection.socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) ==
+            0);
+    }
   }
 
   void Kill() {

@@ -43,6 +43,16 @@ TEST_F(ClientTest, EveryAttemptAtAWriteHasADeadlineOnItsServersClock) {
   EXPECT_THAT(shards_[1].deadlines, ElementsAre(in_time));
 }
 
+// The kernel would give the connection up after 10 s.
+TEST_F(ClientTest, AWriteOnAConnectionThatLosesEverythingIsRepeatedOnANewOne) {
+  SetMembers({0});
+  shards_[0].usual = ":5\r\n";
+  Connect({.timeout = 9s});
+  EXPECT_EQ(Set().version, 5);
+  shards_[0].SilenceConnections();
+  EXPECT_EQ(Set().version, 5);
+}
+
 TEST_F(ClientTest, AStampIsNotHeldToTheDeadlineOfAnEarlierWrite) {
   SetMembers({0});
   shards_[0].usual = ":5\r\n";

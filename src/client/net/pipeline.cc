@@ -10,6 +10,7 @@
 #include <cstring>
 #include <utility>
 
+#include "client/net/dead_path.h"
 #include "client/net/remote.h"
 #include "client/resp_writer.h"
 
@@ -29,6 +30,8 @@ constexpr std::string_view kLargeApart =
 
 // A server may send faster than the client reads, and must not keep it from its other connections.
 constexpr size_t kReadBytesPerPollMax = size_t{1} << 20;
+
+constexpr Duration kPathCheckInterval = 200ms;
 
 constexpr size_t kCloggedBytes = size_t{4} << 20;
 
@@ -67,7 +70,8 @@ Pipeline::Pipeline(Reactor& reactor, Remote& remote, size_t index, Takes takes)
       index_(index),
       takes_(takes),
       window_opens_(reactor, [this] { FlushSoon(); }),
-      input_left_(reactor, [this] { OnReady(EPOLLIN); }) {}
+      input_left_(reactor, [this] { OnReady(EPOLLIN); }),
+      path_check_(reactor, [this] { CheckPath(); }) {}
 
 Pipeline::~Pipeline() {
   if (socket_ >= 0) close(socket_);
@@ -183,8 +187,20 @@ void Pipeline::Flush() {
     if (socket_ < 0 || !reactor_.Watch(socket_, *this)) return Fail();
   }
   if (gathered_count_ > 0) Release();
-  if (!Write()) Fail();
+  Write() ? WatchPath() : Fail();
   for (std::string* buffer : {&gathered_, &output_, &encrypted_}) ReleaseIfLarge(*buffer);
+}
+
+// Only Gimbal's policy can repeat the writes of a connection that it has given up.
+void Pipeline::WatchPath() {
+  if (!remote_.sets_deadlines() || std::exchange(watches_path_, true)) return;
+  path_check_.Set(Reactor::Now() + kPathCheckInterval);
+}
+
+void Pipeline::CheckPath() {
+  watches_path_ = false;
+  if (socket_ < 0 || unanswered_ == 0) return;
+  GiveUpIfPathIsDead(socket_) ? Fail() : WatchPath();
 }
 
 void Pipeline::Release() {

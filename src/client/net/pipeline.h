@@ -83,6 +83,8 @@ class Pipeline final : Reactor::Socket {
   void OnClock(Instant asked, Instant now);
   void QueueWrite(Request& request, Instant now);
   void Release();
+  void WatchPath();
+  void CheckPath();
   bool Write();
   bool Read(bool until_closed);
   bool Take(std::string_view input, Duration age);
@@ -114,6 +116,8 @@ class Pipeline final : Reactor::Socket {
   std::optional<int64_t> deadline_ms_;
   std::deque<HeldWrite> held_;
   Reactor::Alarm input_left_;
+  Reactor::Alarm path_check_;
+  bool watches_path_ = false;
   // The last `gathered_count_` of `awaited_`, which are not yet in `output_`.
   std::string gathered_;
   size_t gathered_count_ = 0;
