@@ -253,6 +253,19 @@ def test_sighup_does_not_adopt_an_expired_certificate(secure):
     assert credentials_in_force(secure, [], []) == before
 
 
+def test_a_server_takes_no_certificate_that_its_clients_would_refuse(secure, foreign):
+    files, server = secure.secrets, secure["s1"]
+    before = credentials_in_force(secure, [], [])
+    for name in ("node.pem", "node.key"):
+        shutil.copy(foreign[name], files[name])
+    assert "would refuse --tls-cert" in reload(server)
+    files.renew_certificate("IP:10.9.9.9")
+    assert "IP address mismatch" in reload(server)
+    assert credentials_in_force(secure, [], []) == before
+    started = run_gimbal("server", "--name", "new", "--coordinators", "127.0.0.1:1", *files.tls_flags())
+    assert started.returncode == 2 and "IP address mismatch" in started.stderr
+
+
 def test_sighup_refuses_an_expired_intermediate_but_not_an_old_copy_of_the_root(secure, tmp_path):
     def openssl(*words, given=None):
         return subprocess.run(["openssl", *map(str, words)], input=given, check=True, capture_output=True).stdout

@@ -24,9 +24,9 @@ class Secrets:
         self._certify("ca")
         self.renew_certificate()
 
-    def renew_certificate(self):
+    def renew_certificate(self, name="IP:127.0.0.1"):
         self._certify("node", "-CA", self["ca.pem"], "-CAkey", self["ca.key"],
-                      "-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:FALSE")
+                      "-addext", f"subjectAltName={name}", "-addext", "basicConstraints=CA:FALSE")
 
     def __getitem__(self, name):
         return self.folder / name

@@ -94,11 +94,35 @@ absl::StatusOr<ShardThread::Setup> PrepareShard(const ServerOptions& options,
       .coordinators = coordinators};
 }
 
+// Shakes hands with itself, as a client would that trusts the same authority and dials `host`.
+absl::Status CheckAsAClient(const TlsContext& tls, const std::string& host) {
+  if (!tls.enabled()) return absl::OkStatus();
+  const std::unique_ptr<TlsSession> client = tls.Dial(host);
+  const std::unique_ptr<TlsSession> server = tls.Accept();
+  const auto pass = [](TlsSession& from, TlsSession& to) {
+    std::string nothing;
+    std::string wire;
+    return from.Encrypt(nothing, wire) && !wire.empty() &&
+           to.Decrypt(wire, [](std::string_view) {});
+  };
+  while (!client->Established() && pass(*client, *server) && pass(*server, *client)) continue;
+  if (client->Established()) return absl::OkStatus();
+  return absl::InvalidArgumentError("clients of " + host +
+                                    " would refuse --tls-cert: " + client->error());
+}
+
+// With the wrong authority a new server cannot join, and says so. But peers do not check names.
+absl::Status CheckNameInCertificate(const Identity& identity) {
+  const TlsContext& tls = identity.credentials.tls;
+  return CheckAsAClient(tls, "").ok() ? CheckAsAClient(tls, identity.host) : absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& options) {
   absl::Status valid = options.identity.Check(ServerPortCount(options.threads));
   valid.Update(CheckCpus(options));
+  valid.Update(CheckNameInCertificate(options.identity));
   if (!valid.ok()) return valid;
   KeyedHash::SetSecret({DrawIncarnation(), DrawIncarnation()});
   AwaitPredecessor(options);
@@ -146,6 +170,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
     return opened;
   }
   server->credentials_ = options.identity.credentials;
+  server->host_ = info.host;
   server->http_ = *std::move(http);
   AddMonitorRoutes(*server->http_, std::bind_front(&Server::CheckUp, server.get(), info.name));
   server->http_->Start();
@@ -220,6 +245,9 @@ absl::StatusOr<Checkup> Server::CheckUp(const std::string& name) const {
 }
 
 absl::Status Server::ReloadCredentials() {
+  if (const TlsContext trial(credentials_.files.tls); trial.error().empty()) {
+    if (absl::Status usable = CheckAsAClient(trial, host_); !usable.ok()) return usable;
+  }
   if (absl::Status reloaded = credentials_.Reload(); !reloaded.ok()) return reloaded;
   for (const auto& shard : shards_) shard->SetUsers(credentials_.users.value_or(Users()));
   // A shard runs what is posted to it in order, so an answer shows that it has the users.

@@ -65,6 +65,7 @@ class Server {
   absl::StatusOr<Checkup> CheckUp(const std::string& name) const;
 
   Credentials credentials_;
+  std::string host_;
   DataDir data_dir_;
   MemoryPool pool_;
   Resolver resolver_{[](const std::string& why) { spdlog::warn("{}", why); }};
