@@ -1,0 +1,26 @@
+"""redis-py through the proxy. A WATCH gets TRYAGAIN in a slow failover, so redis-py watches nothing and sends no UNWATCH.
+Later, on the healthy cluster, a plain MULTI/EXEC on another key takes that pooled connection, and gets nil."""
+import redis
+from rig_proxy import *
+
+private_network()
+with Cluster() as c, Proxy() as proxy:
+    client = redis.Redis(port=proxy.port)
+    client.set("budget", 100)
+    paused = [] if CONTROL else [c.pid(c.tablet("budget")["owner"]), c.pid("c1")]
+    for pid in paused:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        with client.pipeline() as pipe:
+            first = pipe.watch("budget")
+    except redis.ResponseError as error:
+        first = str(error)[:11]
+    for pid in paused:
+        os.kill(pid, signal.SIGCONT)
+    time.sleep(2)
+    wait_for("health", lambda: c.api("status")["healthy"])
+    try:
+        later = client.pipeline().incr("visits").execute()
+    except redis.WatchError as error:
+        later = repr(error)
+verdict(later != [1], f"WATCH got {first}; a later MULTI, INCR visits, EXEC with no WATCH got {later}")
