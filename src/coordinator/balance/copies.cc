@@ -244,18 +244,23 @@ std::optional<Nodes> MembersApart(const Plan& plan, const Tablet& tablet, const 
   return kept;
 }
 
-// The largest step that takes a backup's copy off the giver. `find_part` says how much of a stock
-// fits where, as a Parting.
-Shedding ChooseBackupToPassOn(Plan& plan, ServerId giver, const auto& find_part) {
+// The largest step that takes a copy of one of these stocks off the giver. `find_part` says how
+// much of a stock fits where, as a Parting.
+Shedding ChooseLargestToPassOn(Plan& plan, ServerId giver, const std::vector<Plan::Stock*>& stocks,
+                               const auto& find_part) {
   const Context& context = plan.context();
   const MemoryAccount& memory = plan.census().memory();
   Shedding best;
-  for (Plan::Stock* stock : plan.StocksOn(giver)) {
+  for (Plan::Stock* stock : stocks) {
     const Tablet& tablet = *stock->tablet;
-    if (tablet.Owner().server == giver) continue;
     const std::optional<Parting> part = find_part(*stock);
     if (!part || memory.SizeOf(part->slots) <= best.bytes_freed) continue;
-    const Nodes members = Substitute(plan, tablet, tablet.members, giver, part->taker);
+    Nodes members = tablet.members;
+    // As when an owner makes room for a repair, a backup takes over.
+    if (tablet.Owner().server == giver) {
+      members = OwnedBy(KeptWithout(context, plan.census(), tablet, tablet.Owner())[0], members);
+    }
+    members = Substitute(plan, tablet, members, giver, part->taker);
     if (!memory.WouldAccept(part->taker, part->slots, kCopies) ||
         context.detector.IsAccused(part->taker) || context.detector.IsLimping(part->taker) ||
         context.detector.AnyBroken(members) ||
@@ -265,6 +270,21 @@ Shedding ChooseBackupToPassOn(Plan& plan, ServerId giver, const auto& find_part)
     best = {true, memory.SizeOf(part->slots), stock, part->slots, members};
   }
   return best;
+}
+
+// A backup's copy goes first, since a new owner means redirecting clients. Of each kind, those that
+// an operator has just placed go last.
+Shedding ChooseCopyToPassOn(Plan& plan, ServerId giver, const auto& find_part) {
+  std::map<std::pair<bool, bool>, std::vector<Plan::Stock*>> by_cost;
+  for (Plan::Stock& stock : plan.stocks()) {
+    if (stock.used_up || !NodeOn(stock.tablet->members, giver)) continue;
+    by_cost[{stock.tablet->Owner().server == giver, stock.pinned}].push_back(&stock);
+  }
+  for (const auto& [cost, stocks] : by_cost) {
+    Shedding step = ChooseLargestToPassOn(plan, giver, stocks, find_part);
+    if (step.stock != nullptr) return step;
+  }
+  return {};
 }
 
 // The machines that lack the tablet are full, so they pass other copies to those that have it.
@@ -279,7 +299,7 @@ void ClearTheWayToPart(Plan& plan, const Tablet& tablet, const Nodes& servers, d
   }
   for (const NodeId giver : givers) {
     if (plan.census().memory().Room(giver.server) >= 0 || !plan.MaySplit()) return;
-    const Shedding step = ChooseBackupToPassOn(plan, giver.server, [&](const Plan::Stock& stock) {
+    const Shedding step = ChooseCopyToPassOn(plan, giver.server, [&](const Plan::Stock& stock) {
       return WhatFitsApart(plan, stock, takers, level);
     });
     if (step.stock == nullptr) continue;
@@ -338,7 +358,7 @@ void PlanRoomToServe(Plan& plan) {
   if (!plan.steps().empty() || HasAStepUnderWay(context.map())) return;
   for (const Neighbours& pair : FindUnevenNeighbours(context)) {
     if (!plan.MaySplit()) return;
-    const Shedding step = ChooseBackupToPassOn(plan, pair.giver, [&](const Plan::Stock& stock) {
+    const Shedding step = ChooseCopyToPassOn(plan, pair.giver, [&](const Plan::Stock& stock) {
       return NodeOn(stock.tablet->members, pair.taker)
                  ? std::nullopt
                  : WhatFitsOn(plan, stock, pair.taker, pair.level);

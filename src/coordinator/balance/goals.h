@@ -22,7 +22,7 @@ bool HasCopiesToPart(const Context& context);
 void PlanParting(Plan& plan);
 
 // Keeping copies apart can fill a server to where it refuses writes. These find such a server whose
-// neighbour on its machine has room, and pass some of its backups' copies to that neighbour.
+// neighbour on its machine has room, and pass some of its copies to that neighbour.
 bool HasRoomToGiveBack(const Context& context);
 void PlanRoomToServe(Plan& plan);
 

@@ -129,26 +129,57 @@ TEST_F(Machines, WhatDoesNotFitApartIsToldAndIsPartedWhenThereIsRoom) {
   EXPECT_EQ(SlotsSharing(), 0);
 }
 
-TEST_F(Machines, AServerThatWasFilledToKeepCopiesApartGetsRoomBackWithTheBalancerOff) {
-  FillTo(0.49);
-  FormOn("aabbcc");
-  const auto fullness = [&] {
+class FilledNeighbour : public Machines {
+ protected:
+  void SetUp() override {
+    FillTo(0.49);
+    FormOn("aabbcc");
+    Run(2s);
+    Kill("s6");
+    ASSERT_TRUE(RunUntil([&] { return Fullness() > 0.97 && SlotsSharing() == 0; }, 30s));
+  }
+
+  double Fullness() {
     size_t slots = 0;
     for (const Tablet& tablet : map().tablets()) {
       slots += tablet.slots.Size() *
                std::ranges::count(tablet.members, server("s5").info.id, &NodeId::server);
     }
     return static_cast<double>(slots * bytes_per_slot_) / static_cast<double>(memory_budget_);
-  };
-  Run(2s);
-  Kill("s6");
-  ASSERT_TRUE(RunUntil([&] { return fullness() > 0.97 && SlotsSharing() == 0; }, 30s));
-  AddServer("s6");
-  EXPECT_FALSE(EverSharesWithin(6s));
-  EXPECT_LT(fullness(), 0.97);
-  const MapVersion version = map().version();
-  Run(3s);
-  EXPECT_EQ(map().version(), version);
+  }
+
+  void HandEveryTabletTo(const std::function<std::string(const TabletStatus&)>& choose) {
+    ASSERT_TRUE(Heals());
+    for (const Tablet& tablet : std::vector(map().tablets())) {
+      const TabletStatus old = TabletAt(tablet.slots.first);
+      if (choose(old) == old.owner) continue;
+      ASSERT_EQ(EndOf(*StartMove({.slots = tablet.slots, .to = choose(old)})).state,
+                MoveState::kDone);
+    }
+  }
+
+  void ExpectRoomOnceTheOtherIsBack() {
+    AddServer("s6");
+    EXPECT_FALSE(EverSharesWithin(6s));
+    EXPECT_LT(Fullness(), 0.97);
+    const MapVersion version = map().version();
+    Run(3s);
+    EXPECT_EQ(map().version(), version);
+  }
+};
+
+TEST_F(FilledNeighbour, AServerThatWasFilledToKeepCopiesApartGetsRoomBackWithTheBalancerOff) {
+  ExpectRoomOnceTheOtherIsBack();
+}
+
+TEST_F(FilledNeighbour, AServerThatOwnsAllItsTabletsGetsRoomBack) {
+  HandEveryTabletTo([](const TabletStatus&) { return "s5"; });
+  ExpectRoomOnceTheOtherIsBack();
+}
+
+TEST_F(FilledNeighbour, AServerWhoseTabletsHaveAllJustBeenMovedGetsRoomBack) {
+  HandEveryTabletTo([](const TabletStatus& old) { return old.backups[old.backups[0] == "s5"]; });
+  ExpectRoomOnceTheOtherIsBack();
 }
 
 TEST_F(Machines, ATabletThatFitsNowhereIsPartedInPieces) {
