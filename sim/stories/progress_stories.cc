@@ -182,6 +182,50 @@ void ASlotThatCannotFitBesideItsOldCopyIsNotBegun(Story& s) {
   AwaitSettledWithRoom(s, away);
 }
 
+// The members that stayed give up their horizons, but its replacement has just what it missed.
+void AMemberThatMissedManyDeletionsGetsThemFromItsReplacement(Story& s) {
+  WriteRecords(s, 0, kLargeRecords, kLargeBytes);
+  const NodeId away = s.tablet().members[1];
+  const Epoch epoch = s.tablet().epoch;
+  const auto stalled = s.Lose<SlotPull>([&](const Envelope& pull) { return pull.from != away; });
+  s.Pause(away);
+  s.AwaitEpochAfter(epoch);
+  for (int i = 0; i < 2400; ++i) {
+    const std::string key = KeyIn(Story::kSlot, fmt::format("{:k<1000}", i));
+    s.See(s.console.Send({"SET", key, "1"}), "+OK");
+    s.See(s.console.Send({"DEL", key}), ":1");
+  }
+  s.Saw("copy.gave_up_its_horizon");
+  s.See("DEL record-0", ":1");
+  s.faults.EndAll();
+  AwaitSettledWithRoom(s, away);
+  s.See(s.BeginAt(away, "STRLEN record-0"), ":0");
+  s.See(s.BeginAt(away, "STRLEN record-90"), ":100000");
+}
+
+// Only the new members have the changes, and they also have a part of the rest.
+void ALargeSlotComesBackFromNewBackups(Story& s) {
+  WriteRecords(s, 0, kLargeRecords, kLargeBytes);
+  s.RunFor(1500ms);
+  const Tablet before = s.tablet();
+  s.Move({.slots = {Story::kSlot, Story::kSlot},
+          .to = NameOf(s.Outsider()),
+          .new_backups = true,
+          .rate_max = 2'000'000});
+  s.AwaitEpochAfter(before.epoch);
+  WriteRecords(s, 1, 30, kLargeBytes - 1, 'y');
+  s.See("DEL record-0", ":1");
+  s.RunFor(1s);
+  // One of them is complete before the others ask.
+  auto late = s.Hold<SlotPull>(100ms, From(before.members[2]));
+  s.Order([id = s.tablet().move](Admin& admin) { admin.CancelMove(id, [](auto) {}); });
+  AwaitSettledWithRoom(s, before.members[2]);
+  Expect(s.tablet().members == before.members, "the slot has gone elsewhere");
+  s.See("STRLEN record-0", ":0");
+  s.See("STRLEN record-1", ":99999");
+  s.See("STRLEN record-90", ":100000");
+}
+
 Ballast BallastEverywhere(Story& s) {
   std::vector<Slot> slots;
   for (size_t slot = Story::kSlots.last + 1; slot < kSlotCount; slot += 40) slots.push_back(slot);
@@ -316,6 +360,11 @@ std::vector<Script> ProgressStories() {
       {"a-nearly-full-machine-gets-all-its-copies-back", ANearlyFullMachineGetsAllItsCopiesBack,
        three_machines},
       {"a-member-with-a-disk-catches-up-a-large-slot-in-place", AMemberCatchesUpALargeSlotInPlace,
+       small_with_disks},
+      {"a-member-that-missed-many-deletions-gets-them-from-its-replacement",
+       AMemberThatMissedManyDeletionsGetsThemFromItsReplacement, small},
+      {"a-large-slot-comes-back-from-new-backups", ALargeSlotComesBackFromNewBackups, small},
+      {"a-large-slot-with-disks-comes-back-from-new-backups", ALargeSlotComesBackFromNewBackups,
        small_with_disks},
       {"a-loss-skips-nothing-that-is-being-caught-up", ALossSkipsNothingThatIsBeingCaughtUp, small},
       {"a-slot-that-cannot-fit-beside-its-old-copy-is-not-begun",

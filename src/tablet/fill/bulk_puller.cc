@@ -24,7 +24,8 @@ constexpr size_t kSlotsPerPullMax = 128;
 // for at most this many pulls.
 constexpr size_t kFillsChosenMax = 32;
 // A sweep of only the changes counts as small until it has brought one part in this many of the
-// memory that a whole new copy would still need.
+// memory that a whole new copy would still need, and for as long as it could double and leave that
+// part of the budget free.
 constexpr size_t kFewChangesShare = 8;
 constexpr Duration kStuckRetryInterval = 250ms;
 // A donor that is incomplete, or of an older format, never tells the size of a slot.
@@ -77,7 +78,8 @@ void BulkPuller::Advance() {
     if (fill == nullptr) return;
     const Tablet& lineage = *fills_.Lineage(*fill);
     const SlotTask& first = fill->ready.front();
-    const auto donor = first.donor ? first.donor : donors_.Pick(lineage, first.refused);
+    const auto donor =
+        first.donor ? first.donor : donors_.Pick(lineage, first.refused, first.passed_over);
     if (!donor) {
       SlotTask task = std::move(fill->ready.front());
       fill->ready.pop_front();
@@ -176,6 +178,7 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
   while (!fill.ready.empty() && pull.tasks.size() < slots_per_pull_) {
     SlotTask& task = fill.ready.front();
     if (task.donor.value_or(donor) != donor || Includes(task.refused, donor)) break;
+    if (!pull.tasks.empty() && Includes(task.passed_over, donor)) break;
     message.asks.push_back({task.slot, slots_[task.slot].copy->since, task.cursor,
                             fills_.KeptThrough(fill, task.slot)});
     pull.tasks.push_back(std::move(task));
@@ -290,19 +293,25 @@ bool BulkPuller::AdmitBesideOldCopy(const Pull& pull, const SlotPart& part) {
   const auto remaining = [&](Slot slot) { return BytesUntilReplaced(slot); };
   std::erase_if(replacing_,
                 [&](Slot slot) { return slots_[slot].replica == nullptr || remaining(slot) == 0; });
+  const size_t room = context_.pool.RoomForCopies();
+  // What was admitted as a sweep of only the changes may begin again as one of the whole slot.
+  const bool begins = part.from.copy != part.next.copy || part.from.after != part.next.after;
+  if (begins && part.next.after == Version{} && remaining(part.slot) > room) {
+    replacing_.erase(part.slot);
+  }
   if (remaining(part.slot) == 0 || replacing_.contains(part.slot)) return true;
   // A sweep of only the changes needs far less than the old copy, until it shows otherwise.
   const size_t brought = slots_[part.slot].copy->records->NeededBytes() + part.records.size();
-  if (part.next.after != Version{} && brought <= remaining(part.slot) / kFewChangesShare) {
-    return true;
-  }
+  const bool is_small = brought <= remaining(part.slot) / kFewChangesShare ||
+                        brought + context_.pool.Budget() / kFewChangesShare <= room;
+  if (part.next.after != Version{} && is_small) return true;
   const bool ends = part.status == SlotPart::Status::kEnd;
   size_t needed = ends ? part.records.size() : remaining(part.slot);
   if (!ends) {
     for (const Slot slot : replacing_) needed += remaining(slot);
   }
   const Instant now = context_.clock.Now();
-  if (needed > context_.pool.RoomForCopies()) {
+  if (needed > room) {
     const SlotSize& size = sizes_.try_emplace(part.slot, SlotSize{now}).first->second;
     context_.outbox.Send(pull.donor, SizeQuery{{{part.slot, part.slot}, pull.tablet.epoch}});
     // When nothing else gets on, one slot is tried anyway, unless it is known not to fit.
@@ -317,6 +326,25 @@ bool BulkPuller::AdmitBesideOldCopy(const Pull& pull, const SlotPart& part) {
   return true;
 }
 
+// A member that is complete may have no horizon, while a copy that began when this shard left has
+// just what it missed. So every donor is asked before the slot is said to lack room.
+void BulkPuller::PutOff(Fill& fill, Pull& pull, const SlotPart& part) {
+  Mark("fill.put_off_a_slot_that_would_not_fit");
+  SlotTask task = std::move(pull.tasks.front());
+  pull.tasks.pop_front();
+  if (part.next.after == Version{} && fills_.KeptThrough(fill, task.slot) != Version{}) {
+    if (!Includes(task.passed_over, pull.donor)) {
+      task.passed_over.push_back(pull.donor);
+      task.donor.reset();
+      task.cursor = {};
+      return fill.ready.push_back(std::move(task));
+    }
+    task = {task.slot};
+  }
+  fills_.NoteLackOfRoom(context_.clock.Now());
+  fill.stuck.push_back(std::move(task));
+}
+
 bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
   SlotTask& task = pull.tasks.front();
   if ((part.slot != task.slot || part.from != task.cursor) && !Planted("fill.mixes_two_sweeps")) {
@@ -325,7 +353,9 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
   }
   Copy& copy = *slots_[task.slot].copy;
   if (part.status == SlotPart::Status::kRefused) {
-    SlotTask again{.slot = task.slot, .refused = std::move(task.refused)};
+    SlotTask again{.slot = task.slot,
+                   .refused = std::move(task.refused),
+                   .passed_over = std::move(task.passed_over)};
     again.refused.push_back(pull.donor);
     again.best_offer = std::max(task.best_offer, part.version);
     again.shortest_log = NewerOrShorter(task.shortest_log, part.commit);
@@ -336,10 +366,7 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
   }
   if (copy.older != nullptr && !MakeRoomBesideLoadedCopies(fill, pull, part)) return false;
   if (copy.older != nullptr && !AdmitBesideOldCopy(pull, part)) {
-    Mark("fill.put_off_a_slot_that_would_not_fit");
-    fills_.NoteLackOfRoom(context_.clock.Now());
-    fill.stuck.push_back(std::move(task));
-    pull.tasks.pop_front();
+    PutOff(fill, pull, part);
     return false;
   }
   if (part.records.size() > context_.pool.RoomForCopies()) {

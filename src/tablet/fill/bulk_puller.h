@@ -59,6 +59,7 @@ class BulkPuller {
   bool MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPart& part);
   size_t BytesUntilReplaced(Slot slot) const;
   bool AdmitBesideOldCopy(const Pull& pull, const SlotPart& part);
+  void PutOff(Fill& fill, Pull& pull, const SlotPart& part);
   bool Merge(Fill& fill, Pull& pull, const SlotPart& part);
   bool HasCaughtUp(Slot slot, Version donors_commit);
   // Puts back the tasks that it did not finish.

@@ -126,8 +126,10 @@ SlotPart Donor::NextPart(SlotAsk& ask, Epoch first_epoch, size_t bytes, GatherLi
     DescribeLogs(ask.since, refusal);
     return refusal;
   }
-  const bool suffices = copy->horizon <= ask.kept && copy->horizon < ask.since;
-  const Version after = suffices ? copy->horizon : Version{};
+  // An incomplete copy keeps every tombstone, so it too knows all that has changed.
+  const Version horizon = copy->IsComplete() ? copy->horizon : copy->since;
+  const bool suffices = horizon <= ask.kept && horizon < ask.since;
+  const Version after = suffices ? horizon : Version{};
   if (after != Version{}) Mark("donor.sent_only_changes");
   if (ask.cursor.copy != copy->id ||
       (ask.cursor.after != after && !Planted("donor.sweep_outlives_its_horizon"))) {

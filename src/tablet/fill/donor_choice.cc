@@ -34,13 +34,14 @@ bool DonorChoice::IsGood(const Tablet& tablet, NodeId node) const {
           (Includes(tablet.members, node) && node != context_.self));
 }
 
-std::optional<NodeId> DonorChoice::Pick(const Tablet& tablet, const Nodes& refused) const {
+std::optional<NodeId> DonorChoice::Pick(const Tablet& tablet, const Nodes& refused,
+                                        const Nodes& passed_over) const {
   const Instant now = context_.clock.Now();
   const auto cost = [&](NodeId node) {
     const auto found = experience_.find(node);
     const Experience known = found == experience_.end() ? Experience{} : found->second;
-    return std::tuple(std::max(known.shunned_until, now), !IsGood(tablet, node), known.in_flight,
-                      known.last_asked);
+    return std::tuple(std::max(known.shunned_until, now), Includes(passed_over, node),
+                      !IsGood(tablet, node), known.in_flight, known.last_asked);
   };
   std::optional<NodeId> best;
   const auto consider = [&](NodeId node) {

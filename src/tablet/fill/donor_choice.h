@@ -14,8 +14,9 @@ class DonorChoice {
  public:
   explicit DonorChoice(Context& context) : context_(context) {}
 
-  // Nothing if every live candidate has refused.
-  std::optional<NodeId> Pick(const Tablet& tablet, const Nodes& refused) const;
+  // Nothing if every live candidate has refused. Those that were `passed_over` come last.
+  std::optional<NodeId> Pick(const Tablet& tablet, const Nodes& refused,
+                             const Nodes& passed_over = {}) const;
   // Whether `node` is a live candidate, and likely to have all the data.
   bool IsGood(const Tablet& tablet, NodeId node) const;
 

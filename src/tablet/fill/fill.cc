@@ -125,10 +125,23 @@ Version Fills::KeptThrough(const Fill& fill, Slot slot) const {
   return in_lineage ? older->Reach() : Version{};
 }
 
+bool Fills::FitsTwice(const Copy& copy) const {
+  const MemoryPool& pool = context_.pool;
+  const size_t with_both = pool.Committed() + pool.Incoming() + copy.NeededBytes();
+  return static_cast<double>(with_both) <= kFullnessForAnyCopy * static_cast<double>(pool.Budget());
+}
+
+// The disk has no complete copy of the slot from then until the new one has been saved.
+bool Fills::MayAbsorb(const Fill& fill) const {
+  return !slots_.HasADisk() || context_.map.CountCompleteCopies(*Lineage(fill)) >= 2;
+}
+
 bool Fills::CompleteFromOwnCopy(const Fill& fill, Slot slot) {
   const Copy& copy = *slots_[slot].copy;
-  if (copy.since <= KeptThrough(fill, slot))
-    return slots_.FoldIntoOlder(slot, /*after_loss=*/false);
+  if (copy.since <= KeptThrough(fill, slot)) {
+    const bool is_the_only_way = !FitsTwice(*copy.older) && !MayAbsorb(fill);
+    return slots_.FoldIntoOlder(slot, /*after_loss=*/false, is_the_only_way);
+  }
   // After a loss an older copy will do only for the decider, and only where pulling from this shard
   // would give the same records. That would need the memory twice.
   const Tablet* lineage = Lineage(fill);
@@ -139,14 +152,7 @@ bool Fills::CompleteFromOwnCopy(const Fill& fill, Slot slot) {
 bool Fills::TryToAbsorbOwnCopy(Fill& fill, Slot slot) {
   const Copy& copy = *slots_[slot].copy;
   if (copy.since > KeptThrough(fill, slot)) return false;
-  const MemoryPool& pool = context_.pool;
-  const size_t with_both = pool.Committed() + pool.Incoming() + copy.older->NeededBytes();
-  if (static_cast<double>(with_both) <= kFullnessForAnyCopy * static_cast<double>(pool.Budget())) {
-    return false;
-  }
-  // The disk has no complete copy of the slot from now until the new one has been saved.
-  if (slots_.HasADisk() && context_.map.CountCompleteCopies(*Lineage(fill)) < 2) return false;
-  if (!slots_.BeginToAbsorbOlder(slot)) return false;
+  if (FitsTwice(*copy.older) || !MayAbsorb(fill) || !slots_.BeginToAbsorbOlder(slot)) return false;
   SetLost(fill, slot, false);
   context_.events.OnChanged({slot, slot});
   return true;

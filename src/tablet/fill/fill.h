@@ -24,6 +24,8 @@ struct SlotTask {
   std::optional<NodeId> donor;
   PullCursor cursor;
   Nodes refused;
+  // These would send more than fits beside the old copy. Another may have just the changes.
+  Nodes passed_over;
   // The furthest that those who refused could reach.
   Version best_offer{};
   // Of their sealed logs, the end of the shortest among those of the newest epoch.
@@ -139,6 +141,8 @@ class Fills {
   void SetLost(Fill& fill, Slot slot, bool lost);
 
  private:
+  bool FitsTwice(const Copy& copy) const;
+  bool MayAbsorb(const Fill& fill) const;
   bool CompleteFromOwnCopy(const Fill& fill, Slot slot);
   Nodes LiveHolders(const Fill& fill) const;
 

@@ -17,7 +17,7 @@ constexpr size_t kSlotsFreedPerSlice = 64;
 // About a millisecond of merging. It is what one slot gathers in a short absence, so usually far
 // less.
 constexpr size_t kFoldedBytesMax = 2 * 1024 * 1024;
-constexpr size_t kFoldedAfterLossBytesMax = 8 * kFoldedBytesMax;
+constexpr size_t kFoldedInNeedBytesMax = 8 * kFoldedBytesMax;
 // Where the slot does not fit twice, a pause of the shard is better than a recovery that never
 // ends.
 constexpr size_t kFoldedWithoutRoomBytesMax = 32 * kFoldedBytesMax;
@@ -88,7 +88,7 @@ void SlotTable::NoteAdopted(Copy& copy) {
   copy.NoteAdvance();
 }
 
-bool SlotTable::FoldIntoOlder(Slot slot, bool after_loss) {
+bool SlotTable::FoldIntoOlder(Slot slot, bool after_loss, bool is_the_only_way) {
   Copy& newer = *slots_[slot].copy;
   // A recovery that a loss of power interrupted leaves unfinished copies above the complete one,
   // or a complete one that overlaps the unfinished ones of others. Pulling is simpler, if it fits.
@@ -102,7 +102,7 @@ bool SlotTable::FoldIntoOlder(Slot slot, bool after_loss) {
   Copy& older = **link;
   // A map that a coordinator of format 3 has rebuilt has another order of keys.
   if (!older.records->HashesLike(*newer.records)) return false;
-  const size_t bytes_max = after_loss ? kFoldedAfterLossBytesMax : kFoldedBytesMax;
+  const size_t bytes_max = after_loss || is_the_only_way ? kFoldedInNeedBytesMax : kFoldedBytesMax;
   if (newer.records->MemoryBytes() > (is_tight ? kFoldedWithoutRoomBytesMax : bytes_max))
     return false;
   // A member's `through` stands still from its install. A donor leaves out the records that are

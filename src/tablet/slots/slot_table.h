@@ -57,8 +57,9 @@ class SlotTable {
 
   // Completes a member's copy without copying the old records: what it has goes into its complete
   // `older`, which takes its place. False if that does not reach its `since`, or would take long;
-  // after a loss it may take longer, since the memory for a second copy may be lacking.
-  bool FoldIntoOlder(Slot slot, bool after_loss);
+  // it may take longer after a loss, or if it `is_the_only_way`, since the memory for a second copy
+  // may be lacking.
+  bool FoldIntoOlder(Slot slot, bool after_loss, bool is_the_only_way = false);
 
   // The other way round, for changes of any size: the older copy leaves the table, and its records
   // move into the member's copy in slices, each freeing what it takes. False if the older copy does
