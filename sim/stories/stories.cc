@@ -20,8 +20,8 @@ std::vector<Case> Stories() {
   for (const auto& scripts :
        {FillingStories(), HandoverStories(), CoordinatorStories(), LossStories(), DiskStories(),
         RebuildStories(), RewriteStories(), RecoveryStories(), MemoryStories(), ProgressStories(),
-        ReturnStories(), CompoundStories(), CostStories(), WayStories(), LimpStories(),
-        DepartureStories(), RepeatStories(), GapStories()}) {
+        RoomStories(), ReturnStories(), CompoundStories(), CostStories(), WayStories(),
+        LimpStories(), DepartureStories(), RepeatStories(), GapStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
   for (const Script& script : KnownStories()) cases.push_back(CaseOf("known", script));

@@ -27,6 +27,7 @@ std::vector<Script> RebuildStories();
 std::vector<Script> RewriteStories();
 std::vector<Script> MemoryStories();
 std::vector<Script> ProgressStories();
+std::vector<Script> RoomStories();
 std::vector<Script> RepeatStories();
 std::vector<Script> ReturnStories();
 std::vector<Script> WayStories();

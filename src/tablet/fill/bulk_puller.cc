@@ -73,7 +73,10 @@ void BulkPuller::Advance() {
   if (!fills_.AnyIncomplete()) return;
   if (!pulls_.empty()) MaybeProbe(pulls_.begin()->second.donor, now);
   while (pulls_.size() < kPullsInFlightMax) {
-    if (context_.pool.RoomForCopies() <= room_lacked_) return fills_.NoteLackOfRoom(now);
+    // A full server finishes one slot at a time, since only a complete slot gives memory back.
+    const bool is_full = context_.pool.RoomForCopies() <= room_lacked_;
+    if (is_full) fills_.NoteLackOfRoom(now);
+    if (is_full && !pulls_.empty()) return;
     Fill* fill = NextFill(now);
     if (fill == nullptr) return;
     const Tablet& lineage = *fills_.Lineage(*fill);
@@ -92,8 +95,8 @@ void BulkPuller::Advance() {
       wake_at_ = std::min(wake_at_, now + kColdPoolWait);
       return;
     }
-    StartPull(*fill, *donor, std::min(bytes, context_.pool.RoomForCopies()), now);
-    next_fills_.pop_front();
+    StartPull(*fill, *donor, std::min(bytes, fills_.RoomFor(*fill)), now);
+    if (!is_full) next_fills_.pop_front();
   }
 }
 
@@ -134,7 +137,7 @@ Fill* BulkPuller::NextFill(Instant now) {
 bool BulkPuller::MayPull(Fill& fill, Instant now) {
   const Tablet* tablet =
       fill.ready.empty() || fill.waits_for_memory ? nullptr : fills_.Lineage(fill);
-  if (tablet == nullptr) return false;
+  if (tablet == nullptr || fills_.RoomFor(fill) <= room_lacked_) return false;
   const auto rate_max = static_cast<double>(context_.map.RateMaxOf(*tablet));
   Instant allowed = rate_max == 0 ? now : fill.rate_cap.ReadyAt(rate_max, now);
   if (tablet->AwaitsAnAbsentee()) allowed = fill.began_at + kAbsenteeWait;
@@ -369,7 +372,7 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     PutOff(fill, pull, part);
     return false;
   }
-  if (part.records.size() > context_.pool.RoomForCopies()) {
+  if (!fills_.TakeRoom(fill, part.records.size())) {
     room_lacked_ = part.records.size();
     return false;
   }

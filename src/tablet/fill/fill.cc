@@ -13,6 +13,8 @@ namespace {
 
 // About as many as are pulled between two ticks; sorting them all would stall the shard.
 constexpr ptrdiff_t kHotSlots = 16;
+// Of the shard's share of the memory. It must cover the rest of one slot.
+constexpr size_t kOverdraftShare = 32;
 
 }  // namespace
 
@@ -99,6 +101,26 @@ size_t Fills::BytesToCome() const {
   return bytes;
 }
 
+int64_t Fills::OverdraftMax() const {
+  const ServerInfo* server = context_.map.FindServer(context_.self.server);
+  const size_t shards = server == nullptr ? 1 : server->shards;
+  return static_cast<int64_t>(context_.pool.Budget() / shards / kOverdraftShare);
+}
+
+size_t Fills::RoomFor(const Fill& fill) const {
+  const size_t room = context_.pool.RoomForCopies();
+  if (!fill.ends_smaller) return room;
+  // It may always ask, since a slot may have nothing left to bring.
+  return std::max<size_t>(room, std::max<int64_t>(OverdraftMax() - overdraft_, 1));
+}
+
+bool Fills::TakeRoom(const Fill& fill, size_t bytes) {
+  if (bytes <= context_.pool.RoomForCopies()) return true;
+  if (bytes > RoomFor(fill)) return false;
+  overdraft_ += static_cast<int64_t>(bytes);
+  return true;
+}
+
 FillCounts Fills::Totals() const {
   FillCounts totals = ended_;
   for (const auto& [tablet, fill] : fills_) totals.Add(fill.counts);
@@ -168,6 +190,10 @@ void Fills::AbsorbSome() {
 
 void Fills::Extend(Fill& fill, Slot slot, Version since) {
   Copy& copy = *slots_[slot].copy;
+  if (fill.ends_smaller && since == Version{}) {
+    const auto freed = static_cast<int64_t>(copy.records->TombstoneBytes());
+    overdraft_ = std::max(overdraft_ - freed, -OverdraftMax());
+  }
   copy.Extend(since);
   SetLost(fill, slot, false);
   context_.events.OnChanged({slot, slot});

@@ -65,6 +65,8 @@ struct Fill {
   // These are kept by FillReservations. The reservation is for what the copy still lacks.
   std::optional<CopyReservation> reservation;
   bool waits_for_memory = false;
+  // Its tombstones take more than it still lacks, so that finishing it frees memory.
+  bool ends_smaller = false;
   // The size of a complete copy, once a holder has told it.
   std::optional<uint64_t> bytes_whole;
   // Its keys, and those of them that expire, as told with that.
@@ -112,6 +114,13 @@ class Fills {
   // Of every fill that the shard has had.
   FillCounts Totals() const;
 
+  // How much may be pulled for this fill now. One that `ends_smaller` may overdraw a little, and
+  // pays that back with the tombstones of each slot that it completes.
+  size_t RoomFor(const Fill& fill) const;
+  // Before pulled records are stored. False if there is no room for them.
+  bool TakeRoom(const Fill& fill, size_t bytes);
+  void ForgiveOverdraft() { overdraft_ = 0; }
+
   // When pulling last had to stop at the pool's limit, reservations or not.
   Instant lacked_room_at() const { return lacked_room_at_; }
   void NoteLackOfRoom(Instant now) { lacked_room_at_ = now; }
@@ -141,6 +150,7 @@ class Fills {
   void SetLost(Fill& fill, Slot slot, bool lost);
 
  private:
+  int64_t OverdraftMax() const;
   bool FitsTwice(const Copy& copy) const;
   bool MayAbsorb(const Fill& fill) const;
   bool CompleteFromOwnCopy(const Fill& fill, Slot slot);
@@ -152,6 +162,8 @@ class Fills {
   std::map<TabletRef, Fill> fills_;
   size_t incomplete_fills_ = 0;
   FillCounts ended_;
+  // Negative if completed slots have freed more than was overdrawn.
+  int64_t overdraft_ = 0;
   Instant lacked_room_at_ = Instant::min();
 };
 

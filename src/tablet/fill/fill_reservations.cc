@@ -51,9 +51,18 @@ void FillReservations::OnReply(const SizeReply& reply) {
   fill->keys_whole = reply.keys;
   fill->expiring_keys_whole = reply.expiring_keys;
   fill->size_heard_at = context_.clock.Now();
-  const uint64_t held = std::min(*fill->bytes_whole, BytesHeld(reply.tablet.slots));
+  const auto beyond = [&](uint64_t bytes) {
+    return *fill->bytes_whole - std::min(*fill->bytes_whole, bytes);
+  };
+  const uint64_t held = BytesHeld(reply.tablet.slots);
+  const uint64_t tombstones = std::min(held, TombstoneBytes(reply.tablet.slots));
+  fill->ends_smaller = tombstones > 0 && beyond(held) == 0;
+  // Tombstones make way for records only when their slot is complete. So a reservation that has
+  // been granted keeps the room for all the records that are still to come, or for their
+  // tombstones.
+  const uint64_t granted = fill->reservation->granted() ? fill->reservation->bytes() : 0;
   const bool had_plenty = HasPlentyOfRoom(context_.pool);
-  fill->reservation->Resize(*fill->bytes_whole - held);
+  fill->reservation->Resize(std::clamp(granted, beyond(held), beyond(held - tombstones)));
   Review(*fill, fill->size_heard_at);
   if (!had_plenty || HasPlentyOfRoom(context_.pool)) return;
   // Fills that began without a size must stop now, or they would take what has been reserved.
@@ -72,6 +81,18 @@ uint64_t FillReservations::BytesHeld(SlotRange slots) const {
       if (copy->IsComplete()) break;
     }
     bytes += largest;
+  }
+  return bytes;
+}
+
+// The part of BytesHeld() that is in the tombstones of incomplete copies.
+uint64_t FillReservations::TombstoneBytes(SlotRange slots) const {
+  uint64_t bytes = 0;
+  for (const Slot slot : slots.Each()) {
+    const Copy& copy = *slots_[slot].copy;
+    const bool outgrew_the_old =
+        copy.older == nullptr || copy.older->NeededBytes() < copy.NeededBytes();
+    if (copy.MayLackKeys() && outgrew_the_old) bytes += copy.records->TombstoneBytes();
   }
   return bytes;
 }
@@ -97,6 +118,7 @@ void FillReservations::Begin(const TabletRef& tablet) {
 
 void FillReservations::Tick(Instant now) {
   context_.store.PublishGarbage();
+  if (context_.pool.Room() > 0) fills_.ForgiveOverdraft();
   if (slots_.loaded_count() > 0 && context_.pool.Awaited() > 0 && now >= next_freeing_at_) {
     next_freeing_at_ = now + kQueryIntervalOnceGranted;
     slots_.ScheduleFreeing(kAllSlots);

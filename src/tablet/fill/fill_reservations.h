@@ -40,6 +40,7 @@ class FillReservations {
   void Ask(Fill& fill, Instant now);
   size_t CountCompleteCopies(const Fill& fill) const;
   uint64_t BytesHeld(SlotRange slots) const;
+  uint64_t TombstoneBytes(SlotRange slots) const;
 
   Context& context_;
   SlotTable& slots_;
