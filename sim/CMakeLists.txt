@@ -51,7 +51,6 @@ else()
                 "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced"
                 "an-accepted-loss-keeps-a-transaction-whole:half of an MSET is left"
                 "a-power-cut-early-in-a-move-leaves-a-state-that-was:a write is kept without the one before"
-                "a-repair-that-cannot-end-leaves-every-server-room:has given up its room to serve"
                 "a-second-recovery-ends-after-many-writes:waited in vain for the second decider")
     string(REPLACE ":" ";" known ${known})
     list(GET known 0 story)

@@ -42,39 +42,6 @@ void DonorsGiveUpTheMemoryThatAMoveNeeds(Story& s) {
       "the move to end", [&] { return s.cluster.IsSettled(); }, 60s);
 }
 
-// Eight servers cannot hold what ten did. Keys are then deleted from what one of them waits for,
-// until it can just finish its own part of the repair.
-void ARepairThatCannotEndLeavesEveryServerRoom(Story& s) {
-  Ballast ballast = BallastIn(s, kAllSlots);
-  ballast.FillTo(0.89);
-  s.RunFor(2s);
-  const Tablet before = s.tablet();
-  s.Crash(before.members[1]);
-  s.Crash(before.members[2]);
-  s.RunFor(7s);
-  Nodes fillers;
-  for (const Tablet& tablet : s.cluster.map().tablets()) {
-    fillers.insert(fillers.end(), tablet.filling.begin(), tablet.filling.end());
-  }
-  const NodeId filler =
-      std::ranges::min(fillers, {}, [&](NodeId node) { return s.ServerOf(node).pool().Awaited(); });
-  const MemoryPool& pool = s.ServerOf(filler).pool();
-  for (const Tablet& tablet : s.cluster.SharedMap()->tablets()) {
-    while (Includes(tablet.filling, filler) && pool.Awaited() > 0) {
-      const std::vector<std::string> keys = ballast.KeysIn(tablet.slots, 4);
-      if (keys.empty()) break;
-      for (const std::string& key : keys) {
-        ballast.Forget(key);
-        s.See(s.console.Send({"DEL", key}), ":1");
-      }
-      s.RunFor(300ms);
-    }
-  }
-  s.RunFor(2s);
-  Expect(ballast.Fullness() > 1, "the repair could end");
-  Expect(pool.Room() > kBudget / 100, "a server has given up its room to serve");
-}
-
 // The new members have only the later write when the three donors are lost.
 void AnAcceptedLossKeepsATransactionWhole(Story& s) {
   s.losses = Losses::kBeyondPromise;
@@ -152,9 +119,7 @@ std::vector<Script> KnownStories() {
        APowerCutEarlyInAMoveLeavesAStateThatWas,
        {.disks = true}},
       {"a-server-that-is-cut-off-names-no-replaced-owner", AServerThatIsCutOffNamesNoReplacedOwner},
-      {"donors-give-up-the-memory-that-a-move-needs", DonorsGiveUpTheMemoryThatAMoveNeeds, small},
-      {"a-repair-that-cannot-end-leaves-every-server-room",
-       ARepairThatCannotEndLeavesEveryServerRoom, small}};
+      {"donors-give-up-the-memory-that-a-move-needs", DonorsGiveUpTheMemoryThatAMoveNeeds, small}};
 }
 
 }  // namespace gimbal::sim

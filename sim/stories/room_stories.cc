@@ -73,11 +73,54 @@ void AFullFillerGetsRidOfItsTombstones(Story& s) {
   undecided.Lift();
 }
 
+Ballast BallastIn(Story& s, SlotRange range) {
+  std::vector<Slot> slots;
+  for (size_t slot = range.first; slot <= range.last; slot += 40) slots.push_back(slot);
+  return {s, slots, kBudget / 512};
+}
+
+// Eight servers cannot hold what ten did. Keys are then deleted from what one of them waits for,
+// until it can just finish its own part of the repair.
+void ARepairThatCannotEndLeavesEveryServerRoom(Story& s) {
+  Ballast ballast = BallastIn(s, kAllSlots);
+  ballast.FillTo(0.89);
+  s.RunFor(2s);
+  const Tablet before = s.tablet();
+  s.Crash(before.members[1]);
+  s.Crash(before.members[2]);
+  s.RunFor(7s);
+  Nodes fillers;
+  for (const Tablet& tablet : s.cluster.map().tablets()) {
+    fillers.insert(fillers.end(), tablet.filling.begin(), tablet.filling.end());
+  }
+  const NodeId filler =
+      std::ranges::min(fillers, {}, [&](NodeId node) { return s.ServerOf(node).pool().Awaited(); });
+  const MemoryPool& pool = s.ServerOf(filler).pool();
+  for (const Tablet& tablet : s.cluster.SharedMap()->tablets()) {
+    while (Includes(tablet.filling, filler) && pool.Awaited() > 0) {
+      const std::vector<std::string> keys = ballast.KeysIn(tablet.slots, 4);
+      if (keys.empty()) break;
+      for (const std::string& key : keys) {
+        ballast.Forget(key);
+        s.See(s.console.Send({"DEL", key}), ":1");
+      }
+      s.RunFor(300ms);
+    }
+  }
+  s.RunFor(2s);
+  Expect(ballast.Fullness() > 1, "the repair could end");
+  Expect(pool.Room() > kBudget / 100, "a server has given up its room to serve");
+  // With the two back it can end, and the server must not hold back any more.
+  s.faults.EndAll();
+}
+
 }  // namespace
 
 std::vector<Script> RoomStories() {
   const Shape small{.chunk_bytes = 32 * 1024, .memory_budget = kBudget};
-  return {{"a-move-keeps-the-room-for-its-tombstones", AMoveKeepsTheRoomForItsTombstones, small},
+  return {{"a-repair-that-cannot-end-leaves-every-server-room",
+           ARepairThatCannotEndLeavesEveryServerRoom, small},
+          {"a-move-keeps-the-room-for-its-tombstones", AMoveKeepsTheRoomForItsTombstones, small},
           {"a-full-filler-gets-rid-of-its-tombstones", AFullFillerGetsRidOfItsTombstones, small}};
 }
 

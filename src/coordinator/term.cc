@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "coordinator/decide/layout.h"
+#include "coordinator/decide/memory_account.h"
 #include "coordinator/decide/recovery.h"
 #include "coordinator/decide/restarts.h"
 #include "coordinator/decide/settling.h"
@@ -74,6 +75,21 @@ void Term::Decide() {
   NoteUnavailable();
   NoteSharedMachines();
   RepeatStopAnyway();
+  TellFillersTheOutlook();
+}
+
+// A filler gives up its room to serve in order to finish, and only the coordinator can see that the
+// repair would not end even then.
+void Term::TellFillersTheOutlook() {
+  std::set<NodeId> waiting;
+  for (const Tablet& tablet : context_.map().tablets()) {
+    for (const NodeId filler : tablet.filling) {
+      if (context_.reports.LacksMemory(filler, tablet)) waiting.insert(filler);
+    }
+  }
+  if (waiting.empty()) return;
+  const RepairOutlook outlook{MemoryAccount(context_).SurelyLacksMemory()};
+  for (const NodeId filler : waiting) outbox_.Send(filler, outlook);
 }
 
 void Term::RepeatStopAnyway() {

@@ -64,6 +64,7 @@ class Term : public Admin {
   void ReviewAmnesia();
   void NoteUnavailable();
   void RepeatStopAnyway();
+  void TellFillersTheOutlook();
   void NoteSharedMachines();
 
   void ConfirmWhenRecorded(const absl::Status& status, Done done);

@@ -50,6 +50,7 @@ class Tablets {
   void On(NodeId from, const SlotChunk& chunk) { bulk_puller_.OnChunk(from, chunk); }
   void On(NodeId from, const SizeQuery& query) { reservations_.OnQuery(from, query); }
   void On(NodeId from, const SizeReply& reply);
+  void On(NodeId from, const RepairOutlook& outlook) { reservations_.OnOutlook(from, outlook); }
 
   // A turn ends with Advance(), then the requests that it let go on, then Flush().
   void Advance(Instant now);

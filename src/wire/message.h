@@ -24,10 +24,11 @@ struct Piece {
 };
 
 // The position in this list is the tag on the wire: add only at the end.
-using Message = std::variant<Append, Ack, Ping, Pong, Seal, Sealed, Install, Outcome, KeyPull,
-                             KeyReply, SlotPull, SlotChunk, Report, LoadReport, MapWanted,
-                             MapUpdate, Probe, Echo, Relayed, LatencyReport, MapCheck, MapChecked,
-                             Piece, SizeQuery, SizeReply, LinkReport, StopAnyway, ScansGoOn>;
+using Message =
+    std::variant<Append, Ack, Ping, Pong, Seal, Sealed, Install, Outcome, KeyPull, KeyReply,
+                 SlotPull, SlotChunk, Report, LoadReport, MapWanted, MapUpdate, Probe, Echo,
+                 Relayed, LatencyReport, MapCheck, MapChecked, Piece, SizeQuery, SizeReply,
+                 LinkReport, StopAnyway, ScansGoOn, RepairOutlook>;
 
 // The longest message is the Install or Sealed of a merge. A backup may hold two of the owner's
 // windows, since it hears of commits late, and encoding less than triples the smallest entries.

@@ -1,7 +1,7 @@
 #pragma once
 
-// What shards tell the coordinators. All that comes back is MapUpdate, MapChecked, ScansGoOn and
-// StopAnyway.
+// What shards tell the coordinators. All that comes back is MapUpdate, MapChecked, ScansGoOn,
+// RepairOutlook and StopAnyway.
 
 #include <cstdint>
 #include <map>
@@ -225,6 +225,13 @@ struct MapChecked {
 struct ScansGoOn {
   Duration scanned_for{};
   GIMBAL_FIELDS(scanned_for)
+};
+
+// From the active coordinator, each second, to a shard that has a fill which lacks memory.
+struct RepairOutlook {
+  // The servers are too small for three copies of everything, wherever those were put.
+  bool cannot_end = false;
+  GIMBAL_FIELDS(cannot_end)
 };
 
 // From the active coordinator, after `gimbal shutdown --force`: the server may exit even if its

@@ -69,11 +69,16 @@ MemoryAccount::MemoryAccount(const Context& context) : context_(context) {
 
   // The servers' own figures are the more exact, but they leave out a copy that has no seat.
   double promised = -held_by_donors;
+  double live_budgets = 0;
   for (const auto& [id, info] : context.map().servers()) {
+    if (info.state == ServerState::kDown) continue;
     const Server& server = servers_.at(id);
-    if (info.state != ServerState::kDown) promised += server.committed + server.incoming;
+    promised += server.committed + server.incoming;
+    live_budgets += server.budget;
   }
-  bytes_needed_ = std::max<double>(promised, kCopies * context.load.Of(kAllSlots).memory_bytes);
+  const auto by_owners = static_cast<double>(kCopies * context.load.Of(kAllSlots).memory_bytes);
+  bytes_needed_ = std::max(promised, by_owners);
+  surely_lacks_memory_ = std::min(promised, by_owners) > live_budgets;
   const std::vector<double> budgets = Budgets();
   has_memory_for_all_copies_ = AllCopiesFit(budgets, 1);
   while (has_memory_for_all_copies_ && repair_level_ < kFullnessToFinish &&

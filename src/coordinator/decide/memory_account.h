@@ -64,6 +64,9 @@ class MemoryAccount {
 
   // Whether three copies of everything fit on the servers that are up, with no room to spare.
   bool HasMemoryForAllCopies() const { return has_memory_for_all_copies_; }
+  // Whether they surely do not fit: by the lower of the two estimates of their size, and on all the
+  // servers that are not down.
+  bool SurelyLacksMemory() const { return surely_lacks_memory_; }
   // How many of the largest servers could be lost, with three copies of everything still fitting on
   // the others and leaving them room to serve.
   size_t RepairableCrashes() const;
@@ -95,6 +98,7 @@ class MemoryAccount {
   // Of three copies of everything.
   double bytes_needed_ = 0;
   bool has_memory_for_all_copies_ = false;
+  bool surely_lacks_memory_ = false;
   // How full a repair is to make a server: a little more than the level at which three copies of
   // everything would fit. If there is no such level, servers keep all their room to serve.
   double repair_level_ = kFullnessForAnyCopy;

@@ -140,6 +140,7 @@ void Rig::Send(NodeId to, const Message& message) {
     server.told_of_scans_for = news->scanned_for;
     return;
   }
+  if (std::holds_alternative<RepairOutlook>(message)) return;
   const auto& update = std::get<MapUpdate>(message);
   if (!server.running || update.to <= server.map.version()) return;
   for (const Tablet& tablet : update.tablets) {

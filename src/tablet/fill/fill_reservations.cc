@@ -18,6 +18,9 @@ constexpr Duration kAnswerTimeout = 2s;
 // A fill waits this long before it takes the server's room to serve. By then the other fills of the
 // same failure are known, and the coordinator has had time to find or make more room.
 constexpr Duration kSqueezeAfter = 5s;
+// The coordinator's word outlasts a takeover, but not for good: one of format 3 never takes it
+// back.
+constexpr Duration kOutlookLasts = 1min;
 // A fill that ran into the pool's limit counts as short of memory for this long, so that one which
 // gets a little room now and then does not pass for healthy.
 constexpr Duration kShortOfMemoryFor = 1s;
@@ -69,6 +72,11 @@ void FillReservations::OnReply(const SizeReply& reply) {
   for (auto& [ref, other] : fills_.all()) {
     if (!other.bytes_whole && other.slots_incomplete > 0) Review(other, fill->size_heard_at);
   }
+}
+
+void FillReservations::OnOutlook(NodeId from, const RepairOutlook& outlook) {
+  if (!from.IsCoordinator()) return;
+  keeps_room_until_ = outlook.cannot_end ? context_.clock.Now() + kOutlookLasts : Instant::min();
 }
 
 // An older copy counts, since it is either completed or freed when its slot has been filled.
@@ -148,7 +156,7 @@ void FillReservations::Review(Fill& fill, Instant now) {
   if (fill.bytes_whole && !reservation.granted()) {
     const Tablet* tablet = fills_.Lineage(fill);
     const bool may_squeeze =
-        now - fill.began_at >= kSqueezeAfter ||
+        (now - fill.began_at >= kSqueezeAfter && now >= keeps_room_until_) ||
         (tablet != nullptr && PartsCopies(context_.map, *tablet, context_.self));
     reservation.TryToGrant(
         FullnessForOneCopy(reservation.bytes(), *fill.bytes_whole, CountCompleteCopies(fill)),

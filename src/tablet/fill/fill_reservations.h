@@ -24,6 +24,7 @@ class FillReservations {
 
   void OnQuery(NodeId from, const SizeQuery& query);
   void OnReply(const SizeReply& reply);
+  void OnOutlook(NodeId from, const RepairOutlook& outlook);
   // Measures the copies of these tablets that this shard keeps without being a member: as a donor,
   // or loaded from its disk.
   void OnMapChanged(std::span<const Tablet> changed);
@@ -50,6 +51,8 @@ class FillReservations {
   size_t loaded_when_measured_ = 0;
   Instant next_measuring_at_;
   Instant next_freeing_at_;
+  // Until then the cluster's repairs are known not to end, so none may take the room to serve.
+  Instant keeps_room_until_ = Instant::min();
 };
 
 }  // namespace gimbal
