@@ -203,6 +203,28 @@ void AMemberThatMissedManyDeletionsGetsThemFromItsReplacement(Story& s) {
   s.See(s.BeginAt(away, "STRLEN record-90"), ":100000");
 }
 
+// The changes are too many for its memory, which it can find out only by pulling them.
+void ChangesThatDoNotFitLeaveRoomForWrites(Story& s) {
+  WriteRecords(s, 0, kLargeRecords, kLargeBytes);
+  const NodeId away = s.tablet().members[1];
+  const Epoch epoch = s.tablet().epoch;
+  auto stalled = s.Lose<SlotPull>([&](const Envelope& pull) { return pull.from != away; });
+  s.Pause(away);
+  s.AwaitEpochAfter(epoch);
+  // In between, the replacement learns that it lacks less, and reserves less.
+  for (const int first : {0, kLargeRecords / 2}) {
+    WriteRecords(s, first, kLargeRecords / 2, kLargeBytes, 'y');
+    s.RunFor(1100ms);
+  }
+  // Only its replacement is to send them.
+  const Nodes stayed{s.tablet().members[0], s.tablet().members[1]};
+  auto only = s.Lose<SlotPull>([&](const Envelope& pull) { return Includes(stayed, pull.to); });
+  s.faults.EndAll();
+  const MemoryPool& pool = s.ServerOf(away).pool();
+  s.Await("many changes to come", [&] { return pool.Room() < kBudget / 10; });
+  Expect(!s.RunUntil([&] { return pool.Room() < kBudget / 32; }, 3s), "the server has filled up");
+}
+
 // Only the new members have the changes, and they also have a part of the rest.
 void ALargeSlotComesBackFromNewBackups(Story& s) {
   WriteRecords(s, 0, kLargeRecords, kLargeBytes);
@@ -363,6 +385,8 @@ std::vector<Script> ProgressStories() {
        small_with_disks},
       {"a-member-that-missed-many-deletions-gets-them-from-its-replacement",
        AMemberThatMissedManyDeletionsGetsThemFromItsReplacement, small},
+      {"changes-that-do-not-fit-leave-room-for-writes", ChangesThatDoNotFitLeaveRoomForWrites,
+       small},
       {"a-large-slot-comes-back-from-new-backups", ALargeSlotComesBackFromNewBackups, small},
       {"a-large-slot-with-disks-comes-back-from-new-backups", ALargeSlotComesBackFromNewBackups,
        small_with_disks},

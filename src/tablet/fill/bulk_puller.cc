@@ -23,13 +23,7 @@ constexpr size_t kSlotsPerPullMax = 128;
 // Choosing looks at every fill, and there may be thousands. A more urgent fill that appears waits
 // for at most this many pulls.
 constexpr size_t kFillsChosenMax = 32;
-// A sweep of only the changes counts as small until it has brought one part in this many of the
-// memory that a whole new copy would still need, and for as long as it could double and leave that
-// part of the budget free.
-constexpr size_t kFewChangesShare = 8;
 constexpr Duration kStuckRetryInterval = 250ms;
-// A donor that is incomplete, or of an older format, never tells the size of a slot.
-constexpr Duration kSizeTimeout = 1s;
 
 // No member before it is still filling.
 bool IsFirstToFill(const Tablet& tablet, NodeId self) {
@@ -270,82 +264,6 @@ bool BulkPuller::MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPa
   fill.stuck.push_back({part.slot});
   pull.tasks.pop_front();
   return false;
-}
-
-// The memory that a slot's new copy may still take before its old one can be freed. A copy that was
-// loaded from disk does not count, since it can make way.
-size_t BulkPuller::BytesUntilReplaced(Slot slot) const {
-  const Copy* copy = slots_[slot].copy.get();
-  if (copy == nullptr || !copy->MayLackKeys() || copy->older == nullptr || copy->older->loaded)
-    return 0;
-  const auto told = sizes_.find(slot);
-  size_t whole = copy->older->NeededBytes();
-  if (told != sizes_.end()) whole = told->second.bytes.value_or(whole);
-  return whole - std::min(whole, copy->NeededBytes());
-}
-
-void BulkPuller::OnSize(const SizeReply& reply) {
-  const auto asked = sizes_.find(reply.tablet.slots.first);
-  if (asked == sizes_.end() || reply.tablet.slots.Size() != 1) return;
-  asked->second.bytes = std::min<uint64_t>(reply.bytes, context_.pool.Budget());
-}
-
-// A slot that replaces an old copy gives its memory back only when it is complete. So its sweep
-// begins only if it and all those that have begun can end.
-bool BulkPuller::AdmitBesideOldCopy(const Pull& pull, const SlotPart& part) {
-  const auto remaining = [&](Slot slot) { return BytesUntilReplaced(slot); };
-  std::erase_if(replacing_,
-                [&](Slot slot) { return slots_[slot].replica == nullptr || remaining(slot) == 0; });
-  const size_t room = context_.pool.RoomForCopies();
-  // What was admitted as a sweep of only the changes may begin again as one of the whole slot.
-  const bool begins = part.from.copy != part.next.copy || part.from.after != part.next.after;
-  if (begins && part.next.after == Version{} && remaining(part.slot) > room) {
-    replacing_.erase(part.slot);
-  }
-  if (remaining(part.slot) == 0 || replacing_.contains(part.slot)) return true;
-  // A sweep of only the changes needs far less than the old copy, until it shows otherwise.
-  const size_t brought = slots_[part.slot].copy->records->NeededBytes() + part.records.size();
-  const bool is_small = brought <= remaining(part.slot) / kFewChangesShare ||
-                        brought + context_.pool.Budget() / kFewChangesShare <= room;
-  if (part.next.after != Version{} && is_small) return true;
-  const bool ends = part.status == SlotPart::Status::kEnd;
-  size_t needed = ends ? part.records.size() : remaining(part.slot);
-  if (!ends) {
-    for (const Slot slot : replacing_) needed += remaining(slot);
-  }
-  const Instant now = context_.clock.Now();
-  if (needed > room) {
-    const SlotSize& size = sizes_.try_emplace(part.slot, SlotSize{now}).first->second;
-    context_.outbox.Send(pull.donor, SizeQuery{{{part.slot, part.slot}, pull.tablet.epoch}});
-    // When nothing else gets on, one slot is tried anyway, unless it is known not to fit.
-    const bool may_fit = ends || part.next.after != Version{} ||
-                         (!size.bytes && now - size.first_asked_at > kSizeTimeout);
-    if (!may_fit || !replacing_.empty() || now - admitted_at_ <= 2 * kStuckRetryInterval) {
-      return false;
-    }
-  }
-  if (!ends) replacing_.insert(part.slot);
-  admitted_at_ = now;
-  return true;
-}
-
-// A member that is complete may have no horizon, while a copy that began when this shard left has
-// just what it missed. So every donor is asked before the slot is said to lack room.
-void BulkPuller::PutOff(Fill& fill, Pull& pull, const SlotPart& part) {
-  Mark("fill.put_off_a_slot_that_would_not_fit");
-  SlotTask task = std::move(pull.tasks.front());
-  pull.tasks.pop_front();
-  if (part.next.after == Version{} && fills_.KeptThrough(fill, task.slot) != Version{}) {
-    if (!Includes(task.passed_over, pull.donor)) {
-      task.passed_over.push_back(pull.donor);
-      task.donor.reset();
-      task.cursor = {};
-      return fill.ready.push_back(std::move(task));
-    }
-    task = {task.slot};
-  }
-  fills_.NoteLackOfRoom(context_.clock.Now());
-  fill.stuck.push_back(std::move(task));
 }
 
 bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
