@@ -239,7 +239,8 @@ class Swarm {
       });
       const double fullness = ballast_->Fullness();
       if (fullness <= kFullnessWithRoom) break;
-      // What donors hold counts against it: see journal/bug-donors-hold-what-their-fills-need.md.
+      // What donors hold of tablets that lack two copies or more counts against it: see
+      // journal/bug-donors-hold-what-their-fills-need.md.
       if (is_whole && fullness + ballast_->HeldByDonors() <= kFullnessOfWrites) break;
       ballast_->Delete(0.05);
       delete_at = scenario_.world.now() + 1s;

@@ -128,6 +128,7 @@ double Ballast::HeldByDonors() const {
   Cluster& cluster = scenario_.cluster;
   size_t bytes = 0;
   for (const Tablet& tablet : cluster.map().tablets()) {
+    if (tablet.filling.size() < 2) continue;
     for (const NodeId donor : tablet.donors) {
       if (!cluster.IsRunning(donor)) continue;
       const SlotTable& table = cluster.ShardOf(donor).tablets().slots();

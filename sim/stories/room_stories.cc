@@ -73,6 +73,32 @@ void AFullFillerGetsRidOfItsTombstones(Story& s) {
   undecided.Lift();
 }
 
+// Clients fill the target of two moves before it has learned their sizes. It has the room for the
+// smaller, and that one's source may need its memory back before the other can go anywhere.
+void AFullServerFinishesTheCopyThatReleasesADonor(Story& s) {
+  constexpr Slot kSmall = Story::kSlot + 2;
+  StoreLongKeys(s, {Story::kSlot, Story::kSlot});
+  s.See(s.console.Send({"SET", KeyIn(kSmall, "k"), std::string(8000, 'x')}), "+OK");
+  auto stalled = s.Lose<SlotPull>();
+  auto unmeasured = s.Lose<SizeReply>();
+  const ServerNumber number = s.Outsider();
+  for (const Slot slot : {Story::kSlot, kSmall}) {
+    s.Move({.slots = {slot, slot}, .to = NameOf(number)});
+    s.RunFor(100ms);
+  }
+  const NodeId target = s.tablet().Owner();
+  auto undecided = s.Lose<MapUpdate>();
+  FillUp(s, target);
+  unmeasured.Lift();
+  s.RunFor(500ms);
+  stalled.Lift();
+  const SlotTable& slots = s.cluster.ShardOf(target).tablets().slots();
+  s.Await(
+      "the smaller copy", [&] { return slots[kSmall].copy->IsComplete(); }, 7s);
+  ExpectWithinBudgets(s);
+  undecided.Lift();
+}
+
 Ballast BallastIn(Story& s, SlotRange range) {
   std::vector<Slot> slots;
   for (size_t slot = range.first; slot <= range.last; slot += 40) slots.push_back(slot);
@@ -118,7 +144,9 @@ void ARepairThatCannotEndLeavesEveryServerRoom(Story& s) {
 
 std::vector<Script> RoomStories() {
   const Shape small{.chunk_bytes = 32 * 1024, .memory_budget = kBudget};
-  return {{"a-repair-that-cannot-end-leaves-every-server-room",
+  return {{"a-full-server-finishes-the-copy-that-releases-a-donor",
+           AFullServerFinishesTheCopyThatReleasesADonor, small},
+          {"a-repair-that-cannot-end-leaves-every-server-room",
            ARepairThatCannotEndLeavesEveryServerRoom, small},
           {"a-move-keeps-the-room-for-its-tombstones", AMoveKeepsTheRoomForItsTombstones, small},
           {"a-full-filler-gets-rid-of-its-tombstones", AFullFillerGetsRidOfItsTombstones, small}};

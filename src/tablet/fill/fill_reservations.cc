@@ -31,6 +31,15 @@ bool HasPlentyOfRoom(const MemoryPool& pool) {
   return pool.Committed() + pool.Incoming() + pool.Awaited() < pool.Budget() / 2;
 }
 
+bool IsFull(const MemoryPool& pool) { return pool.Room() < pool.Budget() / 64; }
+
+// Whether the tablet waits for only one copy, and another server then gets its memory back.
+bool ReleasesADonor(const ClusterMap& map, const Tablet& tablet) {
+  return tablet.filling.size() == 1 && std::ranges::any_of(tablet.donors, [&](NodeId donor) {
+           return map.IsLive(donor.server) && !Includes(tablet.members, donor);
+         });
+}
+
 }  // namespace
 
 void FillReservations::OnQuery(NodeId from, const SizeQuery& query) {
@@ -158,9 +167,14 @@ void FillReservations::Review(Fill& fill, Instant now) {
     const bool may_squeeze =
         (now - fill.began_at >= kSqueezeAfter && now >= keeps_room_until_) ||
         (tablet != nullptr && PartsCopies(context_.map, *tablet, context_.self));
-    reservation.TryToGrant(
-        FullnessForOneCopy(reservation.bytes(), *fill.bytes_whole, CountCompleteCopies(fill)),
-        may_squeeze ? kFullnessToFinish : 0);
+    // A server that is full has no room to serve to keep, and the memory that its other fills wait
+    // for may be what this one would release.
+    const bool goes_alone =
+        may_squeeze && tablet != nullptr && IsFull(pool) && ReleasesADonor(context_.map, *tablet);
+    const double limit =
+        FullnessForOneCopy(reservation.bytes(), *fill.bytes_whole, CountCompleteCopies(fill));
+    reservation.TryToGrant(goes_alone ? kFullnessToFinish : limit,
+                           may_squeeze ? kFullnessToFinish : 0);
     if (!reservation.granted()) Mark("fill.waited_for_memory");
   }
   const bool may_begin = !fill.bytes_whole && HasPlentyOfRoom(pool);
