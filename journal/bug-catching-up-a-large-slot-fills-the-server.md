@@ -14,8 +14,10 @@ that copy, and its image on the disk, would for a while hold later writes than i
 
 The stories are `a-member-catches-up-a-large-slot-in-place`, the same with a disk, and `a-slot-that-cannot-fit-beside-its-old-copy-is-not-begun`.
 
-**What is left.** If the others have given up their horizon, a slot that fits neither beside its old copy nor on another server stays at two complete copies until data is deleted or a server is added. And a part is still not given back if the changes alone
-do not fit, or if clients fill the server while a slot comes whole. `tests/known/scripts/large_slot_with_many_deletions_stays_at_two_copies.py` shows the first.
+If the others had given up their horizon, a slot that fitted neither beside its old copy nor on another server stayed at two complete copies. But the member's replacement has just what it missed, with every tombstone,
+and [now sends that](bug-a-large-slot-does-not-come-back-from-new-backups.md). `a-member-that-missed-many-deletions-gets-them-from-its-replacement` fails without it.
 
-Since `swarm-memory` demands healing from a full cluster, it can meet what is left. One of 1,540 seeds failed, 10477, as that change was made: two returning members of a full cluster never finished 15 slots.
-One of them had put off a slot that would not fit beside its old copy. We took that for the cause, and did not examine it further.
+Seed 10477 of `swarm-memory` did not heal: two returning members of a full cluster never finished 15 slots. It passes since this change and those that came with it. We did not check which of them mended it.
+
+**What is left.** The slot still stays at two complete copies, until data is deleted or a server is added, if the changes alone do not fit beside its old copy and no other server has room.
+A replacement's changes stop where a 16th of the budget is left for writes (`changes-that-do-not-fit-leave-room-for-writes`); a complete member's do not. The part that has come is not given back then, nor if clients fill the server while a slot comes whole. `tests/known/scripts/large_slot_with_many_deletions_stays_at_two_copies.py` shows the first.

@@ -34,6 +34,7 @@ class Ballast {
   // The share of the running servers' budgets that three copies of the data take.
   double Fullness() const;
   // The share of them that copies take which are kept only until their tablets have settled.
+  // Only tablets that have two or more members still filling count.
   double HeldByDonors() const;
   // Notes which servers are close to their limit now. FillTo() ends with it.
   void NoteFullServers();

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""With no fault, a move of one large slot to three new servers is cancelled after 3 MB of it were rewritten. The old members, 55% full,
-are said to have run out of memory, and the cancellation is overtaken. With disks or without (NO_DISK=1). CONTROL=1 has a slot that fits twice.
+"""With no fault, a move of one large slot to three new servers is cancelled after 25 MB of it were rewritten. The old members, 55% full,
+are said to have run out of memory, and the cancellation is overtaken. It takes disks; NO_DISK=1 leaves them out. CONTROL=1 has a slot that fits twice.
 """
 from rig_protocol import *
 
@@ -14,7 +14,7 @@ with Cluster(*["--no-disk"] * ("NO_DISK" in os.environ), "--memory", "256M", ser
     number = move(c, slot, slot, target, wait=False, way="ownership-first", max_rate=2_000_000, new_backups=True)
     expect("the handover", lambda: (t := c.tablet("a"))["owner"] == target and t["started"])
     with c.connect(target) as link:
-        store(link, [(f"{{a}}{i}", "w" * 1000) for i in range(3000)])
+        store(link, [(f"{{a}}{i}", "w" * 1000) for i in range(25_000)])
     cancel = subprocess.Popen([GIMBAL, "cancel", str(number), "--at", f"127.0.0.1:{PORT + 400}"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     replies, until = [], time.time() + 40
     with c.connect(source) as link:
