@@ -1,28 +1,40 @@
-# A recovery joins copies across a gap
+# A recovery joined copies across a gap
 
 - Row: none
-- State: open
+- State: partly fixed
 - Found by: an independent tester
-- Cost: none
+- Cost: where a write is missing, a recovery gives up the later writes of that slot, for up to 1.6 s. With disks, the answer to a seal and the install of a new member carry 8 bytes for each slot. Peers' format 4 has four more fields, and the files have two more notes, which older programs pass over. None of this was measured.
 
 Three keys of one slot held 100 each. One transaction moved 50 from the first to the second, the slot began to move, and another moved 1 from the first to
 the third. The power failed 0.4 s later, with no alarm on any disk. After `gimbal recover` the keys held 49, 100 and 101. With sound disks the tester saw it in 3 of 23 such moves.
 
-A member that is filling has on its disk only the writes since it joined. If the old members' disks end before that point, the decider takes the
-newer part, skips the gap, and puts the older copy under it, which makes a state that the slot never had. By reading, a `ONCE` outcome in the gap is lost too.
-
-`sim.known.a-power-cut-early-in-a-move-leaves-a-state-that-was` shows it.
+A member that is filling has on its disk only the writes since it joined. If the old members' disks ended before that point, the decider took the
+newer part, skipped the gap, and put the older copy under it, which made a state that the slot never had.
 
 ## A fix that was undone
 
-In 6bb5cdb the decider surveyed each slot first, and went on from the newest point that had no gap below it. That mended this case, but a second tester showed that it lost acknowledged writes.
-Two of three servers crashed and restarted, a client wrote for 5 s during their refill, the power failed, and the third disk was lost. All 958 writes were gone, though two sound disks had every one.
+In 6bb5cdb the decider went on from the newest point that had no gap below it. That lost acknowledged writes, in two ways.
+It saw gaps that were not real: a crashed copy ends at its slot's last write, while a filler begins at the commit point of the whole tablet.
+And above a real gap it gave up a sound disk's writes, however many and however old.
 
-That gap was not real. A crashed copy ends at its slot's last write, while a filler begins at the commit point of the whole tablet, so any later write to another slot looks like a gap.
-The fix also gave up a sound disk's writes, however many, above a real gap on disks that had long been behind. That is worse than the bug, so it was undone.
-`a-gap-does-not-cost-a-sound-disks-writes` in `sim/stories/gap_stories.cc` guards against it.
+## The fix
 
-## What is left to try
+A gap is now known and not guessed. A handover tells each new member the last write that each slot had, and the member's files record that its copy rests on that write.
+An older copy that has that write leaves no gap, wherever it ends.
 
-Going back is within the promise only if the writes above the gap are from about the last second. So the survey could be kept for the case that the whole copy's disk was saved within that time of the newest disk.
-The decider does not know those times today. The coordinator does, and could put its verdict in the map's recovery.
+What may be given up is bounded. A new copy is young for 1.6 s, and then its files say that it no longer is. By then any disk that lacks the write below it has raised an alarm.
+No clocks are compared.
+
+A refusal describes the donor's copies, so the decider sees the whole chain before it serves anything (`src/tablet/fill/refusals.cc`). It goes back only if a write is really missing, every copy above it
+died young, and going back gives a whole state. So a sound disk's write is given up only if an older write of its slot is on no disk.
+
+The stories in `sim/stories/gap_stories.cc` fail with each part switched off, and `swarm-of-gaps` demands a state that the slot once had.
+
+## What is left
+
+If every disk that had the whole slot is lost or had raised an alarm, and the fill had gone on for longer, the missing writes are on no disk and the later ones are saved.
+To keep those can break a transaction, and to drop them loses saved writes without limit. The decider keeps them, and reports the slot as torn: `gimbal recover` names it,
+`gimbal status` shows it for ten minutes, and the coordinator logs it. `sim.known.a-long-gap-leaves-a-state-that-was` shows the state, and `a-gap-that-stays-is-named` the report.
+
+The name is kept only in the decider's memory, so another power cut can take it. What a recovery chose is not recorded either. If it is interrupted and the disk that it chose from
+is then lost, the next one puts its writes on an older state, and does not name the slot unless no older copy is left at all. That is by reading, and has no test.

@@ -9,11 +9,21 @@ All three donors of an ownership-first move died, and the loss was accepted. Of 
 and the other was gone. `sim.known.an-accepted-loss-keeps-a-transaction-whole` shows the same. The new members have the writes since they joined and the keys that they
 have pulled so far, and they keep those.
 
-[A recovery from the disks](bug-a-recovery-joined-copies-across-a-gap.md) could go back to the last whole state. Here there is none: the missing
-key is on no server, and a record does not say which others were written with it, so the broken transactions cannot be picked out either.
-The only state that is surely whole is the empty slot. That would throw away every write that was acknowledged since the move began, which three live members
-hold, and `three-donors-are-given-up` requires that those are kept. So atomicity can be had here only by losing more data, and that was not done.
+## Why no choice of what to keep can mend it
 
-If the donors come back with disks that lack their last writes before the move, while a new member has kept running, there is an older whole state. The decider
-still keeps what it has served, and puts that state under it, for `gimbal recover` too. To go back instead, every member would have to drop a copy that is serving,
-and with it the acknowledged writes of the whole move. That was not tried.
+Take two histories. In one, `MSET a 1 b 1` comes before the move; in the other, `SET a 1`. In both, `INCR a` is acknowledged during the move, and then the donors die.
+The new members hold the same bytes in both, so they must choose alike. In the first, `b` is on no server, so the only whole state has no `a`. In the second, to drop `a` loses
+an acknowledged write that three running servers hold, for no reason. `three-donors-are-given-up` requires that such writes are kept.
+
+To record which keys were written together would tell these two apart, but in the first the choice would still be between a broken transaction and the loss of an acknowledged write.
+Only a move that copies first never comes to that, and a repair always has a member with a part.
+
+The same holds for `gimbal recover`, if the donors come back with disks that lack their last writes before the move, while a new member has kept running.
+[Going back to the older whole state](bug-a-recovery-joined-copies-across-a-gap.md) is done only for copies that a crash ended in their first 1.6 s. A member that kept running has served
+its writes, and has had them on its disk, for at least as long as the donors took to restart.
+
+## What was done instead
+
+Such a slot is no longer passed off as whole. `gimbal accept-loss` names the lost slots that were being copied. The decider then reports each slot in which it has kept
+anything above a missing write; `gimbal recover` names those, `gimbal status` shows them for ten minutes, and the coordinator logs them.
+`three-donors-are-given-up` and `a-gap-under-running-members-is-named` test the two cases.

@@ -44,13 +44,14 @@ else()
   sim_test(full_machines --cases swarm-of-full-machines --seeds 100)
   sim_test(recoveries --cases swarm-of-recoveries --seeds 40)
   sim_test(power_cuts --cases swarm-of-power-cuts --seeds 12)
+  sim_test(gaps --cases swarm-of-gaps --seeds 40)
   sim_test(disks --cases swarm-with-disks,swarm-of-restarts --seeds ${seeds})
   sim_test(sigterm_more --cases swarm-sigterm-with-disks,swarm-sigterm-memory --seeds ${seeds})
   # These show open bugs. Each passes here if it fails with its own message.
   foreach(known "donors-give-up-the-memory-that-a-move-needs:waited in vain for the move to end"
                 "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced"
                 "an-accepted-loss-keeps-a-transaction-whole:half of an MSET is left"
-                "a-power-cut-early-in-a-move-leaves-a-state-that-was:a write is kept without the one before"
+                "a-long-gap-leaves-a-state-that-was:a write is kept without the one before"
                 "a-second-recovery-ends-after-many-writes:waited in vain for the second decider")
     string(REPLACE ":" ";" known ${known})
     list(GET known 0 story)

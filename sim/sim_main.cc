@@ -42,6 +42,7 @@ std::vector<Case> AllCases() {
   all.push_back({"swarm-of-full-machines", RunFullMachinesSwarm});
   all.push_back({"swarm-of-restarts", RunRestartSwarm});
   all.push_back({"swarm-of-power-cuts", RunPowerCutSwarm});
+  all.push_back({"swarm-of-gaps", RunGapSwarm});
   all.push_back({"swarm-of-losses", [](World& w) { return RunLossSwarm(w, Loss::kOfServers); }});
   all.push_back({"swarm-of-recoveries", [](World& w) { return RunLossSwarm(w, Loss::kOfPower); }});
   std::ranges::move(AimedCrashes(), std::back_inserter(all));

@@ -1,7 +1,8 @@
-"""What `gimbal recover` says about servers that do not take a rebuilt map.
+"""What `gimbal recover` says about servers that do not take a rebuilt map, and about slots that are not whole.
 
 Only a server of format 3 refuses one, so a stand-in for the admin API shows the command a real status, changed to say so.
-The story `a-server-without-the-rebuilt-map-is-named` tests that the coordinator says it of the right servers.
+The story `a-server-without-the-rebuilt-map-is-named` tests that the coordinator says it of the right servers,
+and `a-gap-that-stays-is-named` that it names the right slots.
 """
 
 import http.server
@@ -11,14 +12,7 @@ import threading
 from harness import run_gimbal
 
 
-def test_recover_names_the_servers_that_lack_the_rebuilt_map_and_fails(request, new_cluster):
-    status = new_cluster(servers=3).status()
-    assert [server["lacks_rebuilt_map"] for server in status["servers"]] == [False] * 3
-    status.update(healthy=False, replicated=False)
-    status["servers"].sort(key=lambda server: server["name"])
-    for server in status["servers"]:
-        server["lacks_rebuilt_map"] = server["name"] != "s2"
-
+def recover_at_a_stand_in(request, status):
     class AdminApi(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
             self.rfile.read(int(self.headers.get("Content-Length", 0)))
@@ -35,7 +29,27 @@ def test_recover_names_the_servers_that_lack_the_rebuilt_map_and_fails(request, 
     request.addfinalizer(api.server_close)
     threading.Thread(target=api.serve_forever, daemon=True).start()
     request.addfinalizer(api.shutdown)
-    done = run_gimbal("recover", "--at", f"127.0.0.1:{api.server_port}")
+    return run_gimbal("recover", "--at", f"127.0.0.1:{api.server_port}")
+
+
+def test_recover_names_the_servers_that_lack_the_rebuilt_map_and_fails(request, new_cluster):
+    status = new_cluster(servers=3).status()
+    assert [server["lacks_rebuilt_map"] for server in status["servers"]] == [False] * 3
+    status.update(healthy=False, replicated=False)
+    status["servers"].sort(key=lambda server: server["name"])
+    for server in status["servers"]:
+        server["lacks_rebuilt_map"] = server["name"] != "s2"
+
+    done = recover_at_a_stand_in(request, status)
     assert done.returncode == 1
     assert "has not been taken by s1, s3." in done.stderr
     assert "restart each of those, and run this again" in done.stderr
+
+
+def test_recover_names_the_slots_that_are_not_whole(request, new_cluster):
+    status = new_cluster(servers=3).status()
+    assert status["torn_slots"] == []
+    status.update(replicated=True, torn_slots=[[7, 9], [100, 100]])
+    done = recover_at_a_stand_in(request, status)
+    assert done.returncode == 0
+    assert "these are not whole: 7-9,100-100\n" in done.stdout

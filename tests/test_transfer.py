@@ -88,6 +88,7 @@ def test_accepting_a_loss_in_a_move_names_only_the_slots_that_had_not_arrived(ne
                and cluster.tablet(0)["state"] == "unavailable", "the loss")
     result = cluster.admin("accept-loss", "0-3")
     assert (result["slots"], result["lost"], result["unknown"]) == ([[0, 3]], [[1, 3]], [])
+    assert result["maybe_torn"] == [[1, 3]]
 
 
 def test_a_flush_too_large_for_one_request_ends_despite_faults(new_cluster):

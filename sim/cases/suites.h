@@ -34,6 +34,9 @@ Tally RunFullMachinesSwarm(World& world);
 // Losses of power in a row, each during the recovery from the last or just after it.
 Tally RunPowerCutSwarm(World& world);
 
+// Power is lost while slots are being copied, and the old members' disks are behind.
+Tally RunGapSwarm(World& world);
+
 // The same for the time during and after a recovery from the loss of every copy of a tablet.
 enum class Loss : uint8_t { kOfServers, kOfPower };
 Tally RunLossSwarm(World& world, Loss loss);

@@ -46,6 +46,14 @@ inline void Recover(Story& s) {
   s.AwaitSettled();
 }
 
+// Sets a and b to 1, which is saved, and then to 2, which is on no disk. Then the slot begins to
+// move, a and c are set to 3, and the power is lost.
+struct Gap {
+  Duration move_lasts = 400ms;
+  bool new_backups = false;
+};
+void WriteAcrossAGap(Story& s, Gap gap);
+
 // A known issue, which shares its steps with the stories of losses.
 void ASecondRecoveryEndsAfterManyWrites(Story& s);
 

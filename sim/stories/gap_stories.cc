@@ -12,6 +12,106 @@ void CutPower(Story& s) {
   SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
 }
 
+void SetBoth(Story& s, const char* one, const char* other, const char* value) {
+  const Command command{"MSET", KeyIn(Story::kSlot, one), value, KeyIn(Story::kSlot, other), value};
+  s.See(s.console.Send(command), "+OK");
+}
+
+bool IsNamedAsTorn(Story& s, Slot slot) {
+  return std::ranges::any_of(s.cluster.ActiveCoordinator()->admin()->Status().torn_slots,
+                             [&](SlotRange slots) { return slots.Contains(slot); });
+}
+
+void SeeTheFirstState(Story& s) {
+  s.See("GET a", "1");
+  s.See("GET b", "1");
+  s.See("GET c", Story::kNil);
+  Expect(!IsNamedAsTorn(s, Story::kSlot), "a whole slot is named as torn");
+}
+
+Obstacle LoseTheSlotsRecords(Story& s) {
+  return s.Lose<SlotChunk>([](const Envelope& e) {
+    return std::ranges::any_of(e.As<SlotChunk>()->parts, [](const SlotPart& part) {
+      return part.slot == Story::kSlot && !part.records.empty();
+    });
+  });
+}
+
+// The longer time is the most that a disk can be behind without an alarm.
+template <bool kNewBackups, int kMoveLastsMs>
+void APowerCutEarlyInAMoveLeavesAStateThatWas(Story& s) {
+  WriteAcrossAGap(s, {.move_lasts = kMoveLastsMs * 1ms, .new_backups = kNewBackups});
+  Recover(s);
+  SeeTheFirstState(s);
+}
+
+// The first recovery has served the older state, and the writes that it gave up are still on a
+// disk.
+void ASecondRecoveryGivesUpTheSameWrites(Story& s) {
+  WriteAcrossAGap(s, {.new_backups = true});
+  auto records = LoseTheSlotsRecords(s);
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  s.Recover();
+  s.RunFor(2 * kRecoveryBound);
+  s.See("SET d 4", "+OK");
+  s.RunFor(3s);
+  CutPower(s);
+  records.Lift();
+  Recover(s);
+  SeeTheFirstState(s);
+  s.See("GET d", "4");
+}
+
+// The disks that have the whole slot end before the move, but only other slots were written since.
+void AGapWithoutAWriteCostsNothing(Story& s) {
+  s.See("SET k old", "+OK");
+  LetTheDisksCatchUp(s);
+  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
+  s.See(s.console.Send({"SET", KeyIn(Story::kSlot + 1, "k"), "x"}), "+OK");
+  auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider());
+  s.See("SET later kept", "+OK");
+  s.RunFor(1200ms);
+  CutPower(s);
+  bulk.Lift();
+  Recover(s);
+  s.See("GET k", "old");
+  s.See("GET later", "kept");
+  Expect(!IsNamedAsTorn(s, Story::kSlot), "a whole slot is named as torn");
+}
+
+// The third write has been on a sound disk for too long to be given up.
+void ARecoveryNamesTheSlotsThatAreNotWhole(Story& s) {
+  WriteAcrossAGap(s, {.move_lasts = 3s});
+  Recover(s);
+  s.See("GET c", "3");
+  Expect(IsNamedAsTorn(s, Story::kSlot), "a torn slot is not named");
+  Expect(!IsNamedAsTorn(s, Story::kSlot + 1), "a whole slot is named as torn");
+}
+
+// The new members keep running. The donors' disks lack the second write.
+void ALossUnderRunningMembersNamesTheSlotsThatAreNotWhole(Story& s) {
+  s.losses = Losses::kBeyondPromise;
+  SetBoth(s, "a", "b", "1");
+  LetTheDisksCatchUp(s);
+  const Nodes donors = s.tablet().members;
+  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
+  SetBoth(s, "a", "b", "2");
+  auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  SetBoth(s, "a", "c", "3");
+  for (const NodeId donor : donors) s.Crash(donor);
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
+  bulk.Lift();
+  s.faults.EndAll();
+  s.RunFor(2 * kRecoveryBound);
+  s.AcceptLoss();
+  s.AwaitSettled();
+  s.See("GET c", "3");
+  Expect(IsNamedAsTorn(s, Story::kSlot), "a torn slot is not named");
+}
+
 // The old members' disks have hung, and raised alarms, before the move. The new member's is sound.
 void ASoundDisksWritesAboveAGapAreKept(Story& s) {
   LetTheDisksCatchUp(s);
@@ -65,11 +165,7 @@ void AGapThatWasAcceptedCostsNothingInTheNextRecovery(Story& s) {
   bulk.Lift();
   s.faults.EndAll();
   s.RunFor(2 * kRecoveryBound);
-  auto records = s.Lose<SlotChunk>([](const Envelope& e) {
-    return std::ranges::any_of(e.As<SlotChunk>()->parts, [](const SlotPart& part) {
-      return part.slot == Story::kSlot && !part.records.empty();
-    });
-  });
+  auto records = LoseTheSlotsRecords(s);
   s.AcceptLoss();
   s.RunFor(2 * kRecoveryBound);
   s.See("GET k", "old");
@@ -82,11 +178,33 @@ void AGapThatWasAcceptedCostsNothingInTheNextRecovery(Story& s) {
 
 }  // namespace
 
+void WriteAcrossAGap(Story& s, Gap gap) {
+  SetBoth(s, "a", "b", "1");
+  LetTheDisksCatchUp(s);
+  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
+  SetBoth(s, "a", "b", "2");
+  const auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider(), gap.new_backups);
+  SetBoth(s, "a", "c", "3");
+  s.RunFor(gap.move_lasts);
+  CutPower(s);
+}
+
 std::vector<Script> GapStories() {
-  return {{"a-gap-does-not-cost-a-sound-disks-writes", ASoundDisksWritesAboveAGapAreKept, kDisks},
-          {"a-gap-is-not-seen-in-a-missed-commit", ADonorThatMissedTheLastCommitShowsNoGap, kDisks},
-          {"a-gap-that-was-accepted-costs-nothing-more",
-           AGapThatWasAcceptedCostsNothingInTheNextRecovery, kDisks}};
+  return {
+      {"a-gap-early-in-a-move-leaves-a-state-that-was",
+       APowerCutEarlyInAMoveLeavesAStateThatWas<false, 400>, kDisks},
+      {"a-gap-before-new-backups-leaves-a-state-that-was",
+       APowerCutEarlyInAMoveLeavesAStateThatWas<true, 1400>, kDisks},
+      {"a-gap-is-judged-alike-by-a-second-recovery", ASecondRecoveryGivesUpTheSameWrites, kDisks},
+      {"a-gap-without-a-write-costs-nothing", AGapWithoutAWriteCostsNothing, kDisks},
+      {"a-gap-that-stays-is-named", ARecoveryNamesTheSlotsThatAreNotWhole, kDisks},
+      {"a-gap-under-running-members-is-named", ALossUnderRunningMembersNamesTheSlotsThatAreNotWhole,
+       kDisks},
+      {"a-gap-does-not-cost-a-sound-disks-writes", ASoundDisksWritesAboveAGapAreKept, kDisks},
+      {"a-gap-is-not-seen-in-a-missed-commit", ADonorThatMissedTheLastCommitShowsNoGap, kDisks},
+      {"a-gap-that-was-accepted-costs-nothing-more",
+       AGapThatWasAcceptedCostsNothingInTheNextRecovery, kDisks}};
 }
 
 }  // namespace gimbal::sim

@@ -67,24 +67,9 @@ void AnAcceptedLossKeepsATransactionWhole(Story& s) {
   Expect(s.Do("EXISTS a") == s.Do("EXISTS b"), "half of an MSET is left");
 }
 
-// The old members' disks lack the second write, and the new member's has only the third.
-void APowerCutEarlyInAMoveLeavesAStateThatWas(Story& s) {
-  const auto set_both = [&](const char* one, const char* other, const char* value) {
-    const Command command{"MSET", KeyIn(Story::kSlot, one), value, KeyIn(Story::kSlot, other),
-                          value};
-    s.See(s.console.Send(command), "+OK");
-  };
-  set_both("a", "b", "1");
-  LetTheDisksCatchUp(s);
-  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
-  set_both("a", "b", "2");
-  auto bulk = s.Lose<SlotPull>();
-  s.MoveTo(s.Outsider());
-  set_both("a", "c", "3");
-  s.RunFor(400ms);
-  CrashEveryServer(s);
-  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
-  bulk.Lift();
+// The old members' disks lack the second write, and the new member's has had the third for long.
+void ALongGapLeavesAStateThatWas(Story& s) {
+  WriteAcrossAGap(s, {.move_lasts = 3s});
   Recover(s);
   Expect(s.Do("EXISTS c") == ":0\r\n" || s.Do("INCR b") == ":3\r\n",
          "a write is kept without the one before");
@@ -115,10 +100,8 @@ std::vector<Script> KnownStories() {
        ASecondRecoveryEndsAfterManyWrites,
        {.memory_budget = kTight.memory_budget, .disks = true}},
       {"an-accepted-loss-keeps-a-transaction-whole", AnAcceptedLossKeepsATransactionWhole},
-      {"a-power-cut-early-in-a-move-leaves-a-state-that-was",
-       APowerCutEarlyInAMoveLeavesAStateThatWas,
-       {.disks = true}},
       {"a-server-that-is-cut-off-names-no-replaced-owner", AServerThatIsCutOffNamesNoReplacedOwner},
+      {"a-long-gap-leaves-a-state-that-was", ALongGapLeavesAStateThatWas, {.disks = true}},
       {"donors-give-up-the-memory-that-a-move-needs", DonorsGiveUpTheMemoryThatAMoveNeeds, small}};
 }
 

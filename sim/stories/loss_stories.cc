@@ -102,6 +102,10 @@ void ThreeDonorsAreGivenUp(Story& s) {
   s.Saw("fill.accepted_a_gap");
   s.See("GET k", Story::kNil);
   s.See("GET later", "kept");
+  s.Await("the slot to be named as torn", [&] {
+    return s.cluster.ActiveCoordinator()->admin()->Status().torn_slots ==
+           std::vector<SlotRange>{{Story::kSlot, Story::kSlot}};
+  });
 }
 
 void AcceptLossAndAwaitItsEpoch(Story& s) {

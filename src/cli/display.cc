@@ -41,6 +41,12 @@ std::string ShowSlots(const Json& slots) {
   return fmt::format("{}-{}", slots[0].get<int>(), slots[1].get<int>());
 }
 
+std::string ShowRanges(const Json& ranges, std::string_view separator) {
+  std::vector<std::string> shown;
+  for (const Json& slots : ranges) shown.push_back(ShowSlots(slots));
+  return fmt::format("{}", fmt::join(shown, separator));
+}
+
 std::string ShowNames(const Json& names) {
   if (names.empty()) return "-";
   return fmt::to_string(fmt::join(names.get<std::vector<std::string>>(), " "));

@@ -3,6 +3,7 @@
 // Numbers, tables and progress, for people.
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/time.h"
@@ -18,6 +19,8 @@ std::string ShowCount(double count);
 std::string ShowSeconds(double seconds);
 // "0-511"
 std::string ShowSlots(const Json& slots);
+// "0-511,600-600" for the separator ","
+std::string ShowRanges(const Json& ranges, std::string_view separator);
 // "s1 s2", or "-"
 std::string ShowNames(const Json& names);
 

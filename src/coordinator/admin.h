@@ -108,6 +108,8 @@ struct ClusterStatus {
   bool balancer_on = false;
   // How many more servers could be lost, with the memory left to make their copies again.
   uint32_t repairable_crashes = 0;
+  // A recovery has lately kept writes of these slots, and lost earlier ones.
+  std::vector<SlotRange> torn_slots;
   // By name.
   std::vector<ServerStatus> servers;
   std::vector<TabletStatus> tablets;

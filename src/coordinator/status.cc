@@ -217,6 +217,22 @@ size_t CountUnavailable(const Context& context) {
   });
 }
 
+std::vector<SlotRange> TornSlots(const Context& context) {
+  std::vector<SlotRange> told;
+  for (const auto& [id, server] : context.reports.servers()) {
+    for (const Reports::Shard& shard : server.shards) {
+      told.insert(told.end(), shard.report.torn.begin(), shard.report.torn.end());
+    }
+  }
+  std::ranges::sort(told, {}, &SlotRange::first);
+  std::vector<SlotRange> torn;
+  for (const SlotRange slots : told) {
+    if (torn.empty() || torn.back().last + 1 < slots.first) torn.push_back(slots);
+    torn.back().last = std::max(torn.back().last, slots.last);
+  }
+  return torn;
+}
+
 ClusterStatus DescribeCluster(const Context& context) {
   const ClusterMap& map = context.map();
   // One that has just started has only the map's word for it, which a power cut leaves as it was.
@@ -227,6 +243,7 @@ ClusterStatus DescribeCluster(const Context& context) {
                        .map_version = map.version(),
                        .balancer_on = map.balancer_on()};
   status.repairable_crashes = MemoryAccount(context).RepairableCrashes();
+  status.torn_slots = TornSlots(context);
 
   std::map<std::string, ServerStatus> servers;
   for (const auto& [id, info] : map.servers()) {

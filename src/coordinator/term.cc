@@ -74,6 +74,7 @@ void Term::Decide() {
   MergeTablets(context_);
   NoteUnavailable();
   NoteSharedMachines();
+  NoteTornSlots();
   RepeatStopAnyway();
   TellFillersTheOutlook();
 }
@@ -110,6 +111,19 @@ void Term::NoteSharedMachines() {
   if (count == 0)
     return context_.events.Add("repair", "no tablet has two copies on one host any more");
   context_.events.Add("repair", "{} tablets have two copies on one host", count);
+}
+
+void Term::NoteTornSlots() {
+  const std::vector<SlotRange> before = std::exchange(torn_, TornSlots(context_));
+  std::string list;
+  for (const SlotRange slots : torn_) {
+    if (std::ranges::binary_search(before, slots)) continue;
+    list += fmt::format("{}{}-{}", list.empty() ? "" : ",", slots.first, slots.last);
+  }
+  if (list.empty()) return;
+  context_.events.Add(
+      "loss", "slots {} have lost writes and kept later ones, so may hold half of a transaction",
+      list);
 }
 
 void Term::NoteUnavailable() {

@@ -66,6 +66,7 @@ class Term : public Admin {
   void RepeatStopAnyway();
   void TellFillersTheOutlook();
   void NoteSharedMachines();
+  void NoteTornSlots();
 
   void ConfirmWhenRecorded(const absl::Status& status, Done done);
   template <typename T>
@@ -87,6 +88,7 @@ class Term : public Admin {
   bool amnesia_is_certain_ = false;
   size_t unavailable_ = 0;
   bool shares_machines_ = false;
+  std::vector<SlotRange> torn_;
   Instant next_upkeep_;
   // It is not recorded: after a takeover these servers stay until they have saved, or the operator
   // insists again.

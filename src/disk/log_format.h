@@ -112,12 +112,16 @@ struct PendingEntry {
 // The same holds for a note, whose content is in `lacking_tails`. That of kExpectedSlots comes just
 // before the closing items, and has SweepGuard::ExpectedSlots(), each as a first slot and a size.
 // That of kOldThrough begins a block, and has an OldThrough: each slot where that changes, and one
-// more than the version.
+// more than the version. That of kRestsOn follows the start of a partial copy's image, and has the
+// copy's name, and then Copy::is_young and one more than Copy::rests_on. That of kGrown names
+// copies that are no longer young.
 struct Closed {
   static constexpr uint64_t kPart = ~uint64_t{0};
   static constexpr uint64_t kTail = kPart - 1;
   static constexpr uint64_t kExpectedSlots = kPart - 2;
   static constexpr uint64_t kOldThrough = kPart - 3;
+  static constexpr uint64_t kRestsOn = kPart - 4;
+  static constexpr uint64_t kGrown = kPart - 5;
   static constexpr uint64_t kHasParts = uint64_t{1} << 62;
 
   // The incarnation that it belonged to, then those that this one was the heir of.

@@ -239,7 +239,32 @@ void Replay::RestoreTail(const std::vector<item::PendingEntry>& tail) {
   }
 }
 
+// The note is about the image that began last, and not about the one that this will replace.
+void Replay::RestoreRestsOn(const CopyName& name, const CopyName& content) {
+  Copy* copy = BeingSwept(name) != nullptr ? BeingSwept(name) : Following(name);
+  if (copy == nullptr) return;
+  copy->is_young = content.slot != 0;
+  copy->rests_on = Version{content.id - 1};
+}
+
+void Replay::EndYouth(const std::vector<CopyName>& names) {
+  for (const CopyName& name : names) {
+    for (Copy* copy : {Following(name), BeingSwept(name)}) {
+      if (copy != nullptr) copy->is_young = false;
+    }
+  }
+}
+
 bool Replay::On(item::Closed closed) {
+  if (closed.copies == item::Closed::kRestsOn) {
+    if (closed.lacking_tails.size() != 2) return false;
+    RestoreRestsOn(closed.lacking_tails[0], closed.lacking_tails[1]);
+    return true;
+  }
+  if (closed.copies == item::Closed::kGrown) {
+    EndYouth(closed.lacking_tails);
+    return true;
+  }
   if (closed.copies == item::Closed::kTail) {
     RestoreTail(closed.pending);
     return true;
@@ -274,6 +299,16 @@ bool Replay::On(item::Closed closed) {
     copies.erase(std::remove_if(copies.begin(), copies.end(), is_behind), copies.end());
     for (const auto& copy : copies) copy->pending.clear();
   }
+  // A clean stop loses no write, so only copies that a crash had cut short before it stay young.
+  std::vector<Copy*> cut_short;
+  for (const CopyName& name : closed.lacking_tails) {
+    Copy* copy = Following(name);
+    if (copy != nullptr && copy->is_young) cut_short.push_back(copy);
+  }
+  for (Copies& copies : slots_) {
+    for (const auto& copy : copies) copy->is_young = false;
+  }
+  for (Copy* copy : cut_short) copy->is_young = true;
   // They also count if the next incarnation crashes.
   for (item::PendingEntry& pending : std::exchange(closed.pending, {})) {
     Copy* copy = Following({pending.entry.slot, pending.copy});

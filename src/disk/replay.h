@@ -75,6 +75,8 @@ class Replay {
   void Restore(std::string_view run, Copy& copy);
   void Remove(const CopyName& name);
   void RestoreTail(const std::vector<item::PendingEntry>& tail);
+  void RestoreRestsOn(const CopyName& name, const CopyName& content);
+  void EndYouth(const std::vector<CopyName>& names);
   void Finish(std::unique_ptr<Copy> copy);
 
   Store& store_;

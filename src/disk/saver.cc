@@ -13,6 +13,8 @@ constexpr size_t kSliceBytes = 32 * 1024;
 constexpr size_t kImageBytes = 64;
 constexpr size_t kOverdueTimesHeld = 3;
 constexpr int64_t kCreditMax = 4 * 1024 * 1024;
+// A disk that still lacks a write after this long has raised an alarm: see StreamWriter::Trouble().
+constexpr Duration kYouth = 1600ms;
 constexpr StreamPosition kNever = std::numeric_limits<StreamPosition>::max();
 
 CopyName NameOf(const Copy& copy) { return {copy.slot, copy.id}; }
@@ -32,6 +34,7 @@ Saver::Saver(Context& context, SlotTable& slots, StreamWriter& stream, const Dis
     if (copy->saved.run != 0) copy->saved.run = stream_.run();
     images_.push_back({NameOf(*copy), copy->saved.image_at, copy->saved.run});
     if (copy->IsComplete() && slots_[copy->slot].copy.get() == copy) complete_from_[copy->slot] = 0;
+    if (copy->is_young) young_.emplace_back(NameOf(*copy), context.clock.Now());
   }
   ForgetReplacedImages();
 }
@@ -107,10 +110,33 @@ void Saver::AddImage(const Copy& copy, bool swept) {
   images_.back().tail_bytes = tail_bytes;
   tail_bytes_ += tail_bytes;
   allowance_ -= static_cast<int64_t>(tail_bytes);
+  if (copy.IsComplete() || copy.rests_on == kUnknownWrite || stream_.run() == 0) return;
+  const CopyName content{static_cast<Slot>(copy.is_young),
+                         static_cast<uint64_t>(copy.rests_on) + 1};
+  stream_.Add(
+      item::Closed{.copies = item::Closed::kRestsOn, .lacking_tails = {NameOf(copy), content}});
+}
+
+void Saver::NoteGrownCopies(Instant now) {
+  item::Closed note{.copies = item::Closed::kGrown};
+  for (; !young_.empty() && young_.front().second <= now; young_.pop_front()) {
+    const CopyName name = young_.front().first;
+    Copy* copy = Find(name);
+    if (copy == nullptr || Planted("disk.copies_stay_young")) continue;
+    // One that a crash has cut short gets no older, so that a second recovery chooses as the first.
+    if (copy->lacks_tail && !Planted("disk.crashed_copies_grow")) {
+      young_.emplace_back(name, now + kYouth);
+      continue;
+    }
+    copy->is_young = false;
+    note.lacking_tails.push_back(name);
+  }
+  if (!note.lacking_tails.empty() && stream_.run() != 0) stream_.Add(std::move(note));
 }
 
 void Saver::OnStarted(Copy& copy) {
   complete_from_[copy.slot] = kNever;
+  if (copy.is_young) young_.emplace_back(NameOf(copy), context_.clock.Now() + kYouth);
   if (stream_.run() == 0) {
     copy.saved = {.run = 0, .image_at = stream_.position()};
     images_.push_back({NameOf(copy), copy.saved.image_at, 0});

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "disk/history.h"
@@ -31,6 +32,9 @@ class Saver final : public CopyWatcher {
   // Logs the entries that backups have had pending since the last call. Their owner may have
   // acknowledged them and died.
   void SaveStalledEntries(const Replicas& replicas);
+
+  // Ends the youth of the copies that began long enough ago, on the disk too. Call it now and then.
+  void NoteGrownCopies(Instant now);
 
   // Lets the sweep go on for that many bytes. It keeps up with what is logged in any case.
   void Allow(size_t bytes);
@@ -123,6 +127,8 @@ class Saver final : public CopyWatcher {
   std::map<TabletRef, LogEnds> log_ends_;
   // Copies that have become complete since their image. Pulled records are not logged.
   std::deque<Completed> completed_;
+  // Copies that began young, and when they stop being so; the earliest first.
+  std::deque<std::pair<CopyName, Instant>> young_;
   std::optional<Sweep> sweep_;
   History history_;
   // By slot: where the stream first has a complete image of the newest copy.

@@ -191,6 +191,7 @@ void ShardDisk::Advance(Instant now) {
   if (closing_ && IsWriting() && saver_.IsExact() && (awaits_map_ || !SweepsBeforeClosing()))
     WriteClosed();
   if (IsWriting()) stream_.RetryIfFailing();
+  if (IsWriting()) saver_.NoteGrownCopies(now);
   if (IsWriting() && now >= next_look_for_stalls_) {
     saver_.SaveStalledEntries(tablets_.replicas());
     next_look_for_stalls_ = now + kStallInterval;

@@ -127,7 +127,8 @@ void Reporter::SendReport(Instant now) {
                 .memory_committed = context_.pool.Committed(),
                 .ahead_of_its_map = tablets_.IsAheadOfItsMap(),
                 .lists_as_of = lists_as_of_,
-                .apart = tablets_.peers().PeersApart()};
+                .apart = tablets_.peers().PeersApart(),
+                .torn = tablets_.fills().TornSlots(now)};
   if (disk_ != nullptr) report.disk = disk_->Status();
   if (now >= next_lists_at_) {
     AddLists(report);

@@ -21,6 +21,11 @@ bool HasReached(const ClusterMap& map, const TabletRef& proposal) {
   return known != nullptr && known->epoch >= proposal.epoch;
 }
 
+Sealed AnswerTo(const Seal& seal, const SlotTable& table) {
+  const SlotRange slots = seal.proposal.slots;
+  return {seal.proposal, table.Tails(slots), table.LastWritesOf(slots)};
+}
+
 }  // namespace
 
 Tablets::Tablets(Context& context, int shards, size_t chunk_bytes)
@@ -86,7 +91,7 @@ void Tablets::On(NodeId from, const Seal& seal) {
   if (!replicas_.MayInstall(seal.proposal)) return;
   SealBefore(seal.proposal);
   if (!HasReached(context_.map, seal.proposal)) seals_ahead_.insert(seal.proposal);
-  context_.outbox.Send(from, Sealed{seal.proposal, slots_.Tails(seal.proposal.slots)});
+  context_.outbox.Send(from, AnswerTo(seal, slots_));
 }
 
 // The fence no longer tells which proposals are out of date, so only the map's own is answered.
@@ -94,7 +99,7 @@ void Tablets::AnswerAfterSealingAll(NodeId from, const Seal& seal) {
   const Tablet* known = context_.map.FindTablet(seal.proposal.slots.first);
   if (known == nullptr || known->started || TabletRef{known->slots, known->epoch} != seal.proposal)
     return;
-  context_.outbox.Send(from, Sealed{seal.proposal, slots_.Tails(seal.proposal.slots)});
+  context_.outbox.Send(from, AnswerTo(seal, slots_));
 }
 
 void Tablets::On(NodeId from, const Sealed& sealed) {

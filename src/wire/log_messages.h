@@ -157,12 +157,24 @@ inline bool Cover(const std::vector<LogTail>& tails, SlotRange slots) {
   return next == size_t{slots.last} + 1;
 }
 
+// For each slot of a tablet, a version after which it had no write up to its log's commit point.
+// With it, a recovery can tell whether a disk that ends before that point lacks anything. It is
+// empty if nothing is known, and without disks.
+using LastWrites = std::vector<Version>;
+inline constexpr Version kUnknownWrite{~uint64_t{0}};
+
+inline bool Fit(const LastWrites& last_writes, SlotRange slots) {
+  return last_writes.empty() || last_writes.size() == slots.Size();
+}
+
 struct Sealed {
   TabletRef proposal;
   std::vector<LogTail> tails;
-  GIMBAL_FIELDS(proposal, tails)
+  LastWrites last_writes;
+  GIMBAL_FIELDS(proposal, tails, last_writes)
+  static constexpr size_t kFieldsAdded = 1;
 
-  bool Valid() const { return Cover(tails, proposal.slots); }
+  bool Valid() const { return Cover(tails, proposal.slots) && Fit(last_writes, proposal.slots); }
 };
 
 // Owner of a proposal to its backups: the chosen log. Answered by an Ack.
@@ -173,10 +185,15 @@ struct Install {
   // In a recovery: its first epoch and its decider. No other member carries on an earlier copy.
   Epoch recovery{};
   NodeId decider;
-  GIMBAL_FIELDS(tablet, members, tails, recovery, decider)
-  static constexpr size_t kFieldsAdded = 2;
+  // For the members that start an empty copy.
+  LastWrites last_writes;
+  GIMBAL_FIELDS(tablet, members, tails, recovery, decider, last_writes)
+  static constexpr size_t kFieldsAdded = 3;
 
-  bool Valid() const { return members.size() >= kCopies && Cover(tails, tablet.slots); }
+  bool Valid() const {
+    return members.size() >= kCopies && Cover(tails, tablet.slots) &&
+           Fit(last_writes, tablet.slots);
+  }
 };
 
 // New owner to earlier members, once its epoch has started: the fate of entries that they hold

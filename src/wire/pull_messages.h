@@ -114,13 +114,32 @@ struct SlotPart {
   BulkRun* surveyed = nullptr;
 };
 
+// The stretch of a slot's log that one copy has. The fields are those of Copy.
+struct CopySpan {
+  Slot slot = 0;
+  Version since{};
+  Version rests_on{};
+  Version through{};
+  Version reach{};
+  // 0 unless it is sealed.
+  Version log_end{};
+  // It was loaded after a crash, with pending entries that go as far as `reach`.
+  bool has_crashed_log = false;
+  // It was loaded after a crash, and is young.
+  bool died_young = false;
+  GIMBAL_FIELDS(slot, since, rests_on, through, reach, log_end, has_crashed_log, died_young)
+};
+
 struct SlotChunk {
   uint64_t id = 0;
   // Counts this pull's chunks from 0, so that a lost one is noticed.
   uint32_t index = 0;
   bool last = false;
   std::vector<SlotPart> parts;
-  GIMBAL_FIELDS(id, index, last, parts)
+  // The donor's copies of the slots that it refused, but for those that begin after what was asked.
+  std::vector<CopySpan> spans;
+  GIMBAL_FIELDS(id, index, last, parts, spans)
+  static constexpr size_t kFieldsAdded = 1;
 };
 
 // A filler asks how much memory a copy of its tablet needs. Only a shard with a complete copy of

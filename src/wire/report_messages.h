@@ -104,10 +104,12 @@ struct Report {
   uint64_t lists_as_of = 0;
   // What its peers say in their pings, for the case that the coordinator hears neither of them.
   std::vector<ServersApart> apart;
+  // Slots whose recovery it has lately decided, and in which it kept writes above a gap.
+  std::vector<SlotRange> torn;
   GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
                 freeing, disk, leaving, interval, scanned, memory_committed, copy_sizes,
-                ahead_of_its_map, lists_as_of, apart)
-  static constexpr size_t kFieldsAdded = 3;
+                ahead_of_its_map, lists_as_of, apart, torn)
+  static constexpr size_t kFieldsAdded = 4;
 };
 
 struct SlotLoad {

@@ -61,18 +61,28 @@ Fates Probe(const Json& status, const Flags& flags) {
   return fates;
 }
 
+struct Findings {
+  Fates fates;
+  // kLost for the slots that may be lost, and of which some server may have only a part.
+  Fates parts = Fates(kSlotCount);
+};
+
 // It can be learnt only before the loss is accepted.
-absl::StatusOr<Fates> FindFates(AdminClient& admin, const Flags& flags) {
+absl::StatusOr<Findings> FindFates(AdminClient& admin, const Flags& flags) {
   const absl::StatusOr<Json> before = admin.Get("/v1/status");
   if (!before.ok()) return before.status();
-  Fates fates = Probe(*before, flags);
+  Findings found{Probe(*before, flags)};
   const absl::StatusOr<Json> after = admin.Get("/v1/status");
   if (!after.ok()) return after.status();
   for (const Json& tablet : (*after)["tablets"]) {
-    if (HasALiveMember(*after, tablet)) continue;
-    for (const Slot slot : tablet["slots"].get<SlotRange>().Each()) fates[slot] = Fate::kLost;
+    const bool has_a_member = HasALiveMember(*after, tablet);
+    const bool was_filling = !tablet["filling"].empty() || !tablet["donors"].empty();
+    for (const Slot slot : tablet["slots"].get<SlotRange>().Each()) {
+      if (!has_a_member) found.fates[slot] = Fate::kLost;
+      if (was_filling && found.fates[slot] != Fate::kSound) found.parts[slot] = Fate::kLost;
+    }
   }
-  return fates;
+  return found;
 }
 
 std::vector<SlotRange> Select(const Json& ranges, const Fates& fates, Fate fate) {
@@ -87,34 +97,34 @@ std::vector<SlotRange> Select(const Json& ranges, const Fates& fates, Fate fate)
   return chosen;
 }
 
-std::string List(const Json& ranges, std::string_view separator) {
-  std::vector<std::string> shown;
-  for (const Json& slots : ranges) shown.push_back(ShowSlots(slots));
-  return fmt::format("{}", fmt::join(shown, separator));
-}
-
 std::string Describe(const Json& result) {
   if (result["slots"].empty()) return "None of those slots is unavailable: nothing has changed.";
-  std::string text = "These slots go on with what has survived: " + List(result["slots"], " ");
+  std::string text =
+      "These slots go on with what has survived: " + ShowRanges(result["slots"], " ");
   if (!result["unknown"].empty()) {
-    text += "\nNo server said whether these were lost: " + List(result["unknown"], ",") +
+    text += "\nNo server said whether these were lost: " + ShowRanges(result["unknown"], ",") +
             "\nRestore them too if they lack keys; that brings back their deleted keys as well.";
+  }
+  if (!result["maybe_torn"].empty()) {
+    text += "\nThese were being copied, so each may be left with half of a transaction: " +
+            ShowRanges(result["maybe_torn"], ",");
   }
   if (result["lost"].empty()) return text;
   return text + "\nTo fill the lost ones from a backup: gimbal restore FILE --keep-newer --slots " +
-         List(result["lost"], ",");
+         ShowRanges(result["lost"], ",");
 }
 
 absl::Status Run(const Flags& flags) {
   AdminClient admin = flags.Client();
-  const absl::StatusOr<Fates> fates = FindFates(admin, flags);
-  if (!fates.ok()) return fates.status();
+  const absl::StatusOr<Findings> found = FindFates(admin, flags);
+  if (!found.ok()) return found.status();
   absl::StatusOr<Json> result =
       admin.Post("/v1/accept-loss", Json::object({{"slots", flags.slots}}));
   if (!result.ok()) return result.status();
   const Json accepted = (*result)["slots"];
-  (*result)["lost"] = Select(accepted, *fates, Fate::kLost);
-  (*result)["unknown"] = Select(accepted, *fates, Fate::kUnknown);
+  (*result)["lost"] = Select(accepted, found->fates, Fate::kLost);
+  (*result)["unknown"] = Select(accepted, found->fates, Fate::kUnknown);
+  (*result)["maybe_torn"] = Select(accepted, found->parts, Fate::kLost);
   return flags.Print(result, Describe);
 }
 

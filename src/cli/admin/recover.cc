@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,15 @@ std::vector<std::string> LackingTheRebuiltMap(const Json& status) {
   return names;
 }
 
+std::vector<SlotRange> AsRanges(const std::set<Slot>& slots) {
+  std::vector<SlotRange> ranges;
+  for (const Slot slot : slots) {
+    if (ranges.empty() || ranges.back().last + 1 != slot) ranges.push_back({slot, slot});
+    ranges.back().last = slot;
+  }
+  return ranges;
+}
+
 absl::StatusOr<Json> Recover(AdminClient& client) {
   auto begun = client.Post("/v1/recover", Json::object());
   if (!begun.ok()) return begun;
@@ -29,8 +39,13 @@ absl::StatusOr<Json> Recover(AdminClient& client) {
   ProgressLine progress;
   bool lost_again = false;
   std::vector<std::string> stuck;
+  // The status shows them only for some minutes, and a recovery may take longer.
+  std::set<Slot> torn;
   const Instant began = SystemClock().Now();
   const auto status = Follow(client, "/v1/status", [&](const Json& now) {
+    for (const Json& range : now.value("torn_slots", Json::array())) {
+      for (const Slot slot : range.get<SlotRange>().Each()) torn.insert(slot);
+    }
     const Json& tablets = now["tablets"];
     const auto count = [&](TabletState state) {
       return std::ranges::count_if(tablets,
@@ -54,14 +69,22 @@ absl::StatusOr<Json> Recover(AdminClient& client) {
   if (lost_again) {
     return absl::AbortedError("some slots are unavailable again; see `gimbal status`");
   }
+  (*begun)["torn_slots"] = AsRanges(torn);
   return begun;
 }
 
 std::string Describe(const Json& result) {
   size_t slots = 0;
   for (const Json& range : result["slots"]) slots += range.get<SlotRange>().Size();
-  return fmt::format("{} slots serve again, with the newest state that any disk had.",
-                     ShowCount(slots));
+  if (result["torn_slots"].empty()) {
+    return fmt::format("{} slots serve again, with the newest state that any disk had.",
+                       ShowCount(slots));
+  }
+  return fmt::format(
+      "{} slots serve again, but these are not whole: {}\nThey were being copied, and have kept "
+      "writes that came after some that are on no disk. So each may hold half of a transaction. "
+      "Check them, or restore them from a backup.",
+      ShowCount(slots), ShowRanges(result["torn_slots"], ","));
 }
 
 Action Define(CLI::App& app) {

@@ -84,6 +84,15 @@ std::string ShowSharedMachines(const Json& status) {
       count);
 }
 
+std::string ShowTornSlots(const Json& status) {
+  const Json torn = status.value("torn_slots", Json::array());
+  if (torn.empty()) return "";
+  return fmt::format(
+      "ALARM: slots {} have lost writes and kept later ones, so each may hold half of a "
+      "transaction. Check them, or restore them from a backup.\n",
+      ShowRanges(torn, ","));
+}
+
 std::string ShowMemoryForRepairs(const Json& status) {
   const auto waiting = std::ranges::count_if(status["tablets"], [](const Json& tablet) {
     return !tablet.value("lacking_memory", Json()).empty();
@@ -122,7 +131,8 @@ std::string Verdict(const Json& status) {
 std::string Describe(const Json& status) {
   std::string text = ShowServers(status["servers"]) + "\n\n";
   if (!status["tablets"].empty()) text += ShowTablets(status["tablets"]) + "\n\n";
-  text += ShowDisks(status) + ShowSharedMachines(status) + ShowMemoryForRepairs(status);
+  text += ShowDisks(status) + ShowSharedMachines(status) + ShowTornSlots(status) +
+          ShowMemoryForRepairs(status);
   return text + fmt::format("{}. Coordinator {} is active; the balancer is {}.", Verdict(status),
                             status["coordinator"].get<std::string>(),
                             status["balancer"] ? "on" : "off");

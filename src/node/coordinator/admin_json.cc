@@ -84,6 +84,7 @@ void to_json(Json& json, const ClusterStatus& cluster) {
           {"map_version", cluster.map_version},
           {"balancer", cluster.balancer_on},
           {"repairable_crashes", cluster.repairable_crashes},
+          {"torn_slots", cluster.torn_slots},
           {"servers", cluster.servers},
           {"tablets", cluster.tablets}};
 }

@@ -33,30 +33,6 @@ bool IsFirstToFill(const Tablet& tablet, NodeId self) {
   return first == tablet.members.end() || *first == self;
 }
 
-Version NewerOrShorter(Version log_end, Version other) {
-  return EpochOf(log_end) == EpochOf(other) && !Planted("rebuild.takes_the_longest_log")
-             ? std::min(log_end, other)
-             : std::max(log_end, other);
-}
-
-// A rebuilt map has no history whose logs a handover could choose from, and yet an acknowledged
-// write may be only a pending entry on the backups' disks. It is in the log of every member, so the
-// shortest has it; and no copy of that epoch can be taken to that point without having it.
-//
-// After a crash a log may lack its end, so of those the longest counts, as far as no whole log ends
-// before it. Entries of an earlier epoch than the newest were inherited by that, or abandoned.
-Version WhereToGoOnFrom(const Tablet& lineage, const SlotTask& task) {
-  const bool is_rebuilt = lineage.settled == Epoch{};
-  const bool has_a_tail = task.shortest_log != EndOf(EpochOf(task.shortest_log));
-  if (is_rebuilt && has_a_tail && !Planted("rebuild.drops_pending_entries"))
-    return std::max(task.best_offer, task.shortest_log);
-  if (EpochOf(task.longest_crashed_log) != EpochOf(task.shortest_log) &&
-      !Planted("loss.revives_abandoned_entries")) {
-    return task.best_offer;
-  }
-  return std::max(task.best_offer, std::min(task.longest_crashed_log, task.shortest_log));
-}
-
 }  // namespace
 
 void BulkPuller::Advance() {
@@ -202,7 +178,12 @@ void BulkPuller::GiveUp(Fill& fill, const Tablet& lineage, SlotTask task) {
   const bool decides = lineage.IsDecider(context_.self);
   if (decides && lineage.accept_loss) {
     Mark("fill.accepted_a_gap");
-    fills_.Extend(fill, task.slot, WhereToGoOnFrom(lineage, task));
+    const Copy& copy = *slots_[task.slot].copy;
+    const Version next = task.refusals.WhereToGoOnFrom(lineage, copy.since);
+    if (copy.records->IndexSize() > 0 && task.refusals.SkipsAWrite(lineage, copy, next)) {
+      fills_.NoteTorn(task.slot);
+    }
+    fills_.Extend(fill, task.slot, next);
     // A slot serves, by priority pulls, as soon as its gap is skipped; so do that for all first.
     // One that is being folded into an older copy is not in the queue.
     if (!slots_[task.slot].copy->IsComplete() && !fill.ready.empty()) {
@@ -227,7 +208,7 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
   Fill* fill = fills_.Find(pull.tablet);
   bool sound = fill != nullptr && chunk.index == pull.chunks_received;
   for (const SlotPart& part : chunk.parts) {
-    sound = sound && !pull.tasks.empty() && Merge(*fill, pull, part);
+    sound = sound && !pull.tasks.empty() && Merge(*fill, pull, part, chunk.spans);
     pull.bytes_due -= std::ssize(part.records);
   }
   const Duration wait = now - std::exchange(pull.heard_at, now);
@@ -266,7 +247,8 @@ bool BulkPuller::MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPa
   return false;
 }
 
-bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
+bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part,
+                       std::span<const CopySpan> spans) {
   SlotTask& task = pull.tasks.front();
   if ((part.slot != task.slot || part.from != task.cursor) && !Planted("fill.mixes_two_sweeps")) {
     Mark("fill.chunk_of_another_sweep");
@@ -276,11 +258,10 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
   if (part.status == SlotPart::Status::kRefused) {
     SlotTask again{.slot = task.slot,
                    .refused = std::move(task.refused),
-                   .passed_over = std::move(task.passed_over)};
+                   .passed_over = std::move(task.passed_over),
+                   .refusals = std::move(task.refusals)};
     again.refused.push_back(pull.donor);
-    again.best_offer = std::max(task.best_offer, part.version);
-    again.shortest_log = NewerOrShorter(task.shortest_log, part.commit);
-    again.longest_crashed_log = std::max(task.longest_crashed_log, part.next.after);
+    again.refusals.Add(part, spans);
     fill.ready.push_back(std::move(again));
     pull.tasks.pop_front();
     return true;

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 
 #include "tablet/fill/donor_choice.h"
 #include "tablet/fill/fill.h"
@@ -60,7 +61,7 @@ class BulkPuller {
   size_t BytesUntilReplaced(Slot slot) const;
   bool AdmitBesideOldCopy(const Pull& pull, const SlotPart& part);
   void PutOff(Fill& fill, Pull& pull, const SlotPart& part);
-  bool Merge(Fill& fill, Pull& pull, const SlotPart& part);
+  bool Merge(Fill& fill, Pull& pull, const SlotPart& part, std::span<const CopySpan> spans);
   bool HasCaughtUp(Slot slot, Version donors_commit);
   // Puts back the tasks that it did not finish.
   Pulls::iterator End(Pulls::iterator pull, bool answered);

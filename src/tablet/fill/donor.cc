@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/marks.h"
+#include "tablet/fill/refusals.h"
 #include "tablet/log/replica.h"
 #include "tablet/slots/prefetcher.h"
 
@@ -53,29 +54,34 @@ Copy* Donor::BestCopy(Slot slot, Version since, Epoch first_epoch) {
   return best;
 }
 
-Version Donor::FurthestBefore(Slot slot, Version since) const {
-  Version furthest{};
-  for (const Copy* copy = slots_[slot].copy.get(); copy != nullptr; copy = copy->older.get()) {
-    // It will soon be complete, so the decider of a loss must skip nothing, and ask again.
-    if (copy->absorbed != nullptr && !Planted("loss.skips_what_is_being_absorbed")) return since;
-    // Even a copy with no write counts. It shows a commit point, which pending entries may reach.
-    if (copy->through < since) furthest = std::max(furthest, copy->through);
-  }
-  return furthest;
-}
-
-// A refusal has no sweep to go on with, so `next.after` says how far the pending entries go that
-// were loaded after a crash.
-void Donor::DescribeLogs(Version since, SlotPart& refusal) const {
-  const SlotState& state = slots_[refusal.slot];
+// A refusal has no sweep to go on with, so its fields hold the donor's offer.
+SlotPart Donor::Refuse(const SlotAsk& ask, std::vector<CopySpan>& spans) const {
+  Mark("donor.refused");
+  const SlotState& state = slots_[ask.slot];
+  const size_t first = spans.size();
+  bool absorbs = false;
   for (const Copy* copy = state.copy.get(); copy != nullptr; copy = copy->older.get()) {
+    absorbs |= copy->absorbed != nullptr;
+    if (copy->since > ask.since) continue;
     const bool is_members = state.replica != nullptr && copy == state.copy.get();
-    if (is_members || copy->since >= since) continue;
-    refusal.commit = std::max(refusal.commit, copy->LogEnd());
-    if (copy->lacks_tail && !copy->pending.empty() && copy->Reach() < since) {
-      refusal.next.after = std::max(refusal.next.after, copy->Reach());
-    }
+    spans.push_back({.slot = ask.slot,
+                     .since = copy->since,
+                     .rests_on = copy->RestsOn(),
+                     .through = copy->through,
+                     .reach = std::max(copy->through, copy->Reach()),
+                     .log_end = is_members ? Version{} : copy->LogEnd(),
+                     .has_crashed_log = copy->lacks_tail && !copy->pending.empty(),
+                     .died_young = copy->lacks_tail && copy->is_young});
   }
+  Offer offer = OfferOf(std::span(spans).subspan(first), ask.since);
+  // It will soon be complete, so the decider of a loss must skip nothing, and ask again.
+  if (absorbs && !Planted("loss.skips_what_is_being_absorbed")) offer.furthest = ask.since;
+  return {.status = SlotPart::Status::kRefused,
+          .next = {.after = offer.crashed_log},
+          .version = offer.furthest,
+          .slot = ask.slot,
+          .from = ask.cursor,
+          .commit = offer.log_end};
 }
 
 void Donor::OnKeyPull(NodeId from, const KeyPull& pull) {
@@ -114,18 +120,11 @@ void Donor::OnSlotPull(NodeId from, const SlotPull& pull) {
   if (sweeps_.size() < kSweepsMax) sweeps_.push_back({from, pull});
 }
 
-SlotPart Donor::NextPart(SlotAsk& ask, Epoch first_epoch, size_t bytes, GatherList& records) {
+SlotPart Donor::NextPart(SlotAsk& ask, Epoch first_epoch, size_t bytes, GatherList& records,
+                         std::vector<CopySpan>& spans) {
   const PullCursor from = ask.cursor;
   const Copy* copy = BestCopy(ask.slot, ask.since, first_epoch);
-  if (copy == nullptr) {
-    Mark("donor.refused");
-    SlotPart refusal{.status = SlotPart::Status::kRefused,
-                     .version = FurthestBefore(ask.slot, ask.since),
-                     .slot = ask.slot,
-                     .from = from};
-    DescribeLogs(ask.since, refusal);
-    return refusal;
-  }
+  if (copy == nullptr) return Refuse(ask, spans);
   // An incomplete copy keeps every tombstone, so it too knows all that has changed.
   const Version horizon = copy->IsComplete() ? copy->horizon : copy->since;
   const bool suffices = horizon <= ask.kept && horizon < ask.since;
@@ -178,8 +177,8 @@ void Donor::Work() {
   size_t change_sweeps = 0;
   while (sweep.next_ask < pull.asks.size() && bytes_listed < bytes && cost < kRecordsPerChunkMax) {
     GatherList& records = listed.records.emplace_back();
-    chunk.parts.push_back(
-        NextPart(pull.asks[sweep.next_ask], pull.first_epoch, bytes - bytes_listed, records));
+    chunk.parts.push_back(NextPart(pull.asks[sweep.next_ask], pull.first_epoch,
+                                   bytes - bytes_listed, records, chunk.spans));
     bytes_listed += records.Bytes();
     cost += records.RecordCount() *
             (records.Bytes() < SlotLog::kTinySegmentBytes ? kCostOfCopyingARecord : 1);

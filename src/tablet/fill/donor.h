@@ -40,9 +40,10 @@ class Donor {
   // The copy that takes a filler furthest back from `since`, if any does.
   Copy* BestCopy(Slot slot, Version since, Epoch first_epoch);
   bool Reaches(SlotState& state, Copy& copy, Version since);
-  Version FurthestBefore(Slot slot, Version since) const;
-  void DescribeLogs(Version since, SlotPart& refusal) const;
-  SlotPart NextPart(SlotAsk& ask, Epoch first_epoch, size_t bytes, GatherList& records);
+  // These add what a refusal says of the donor's copies to `spans`.
+  SlotPart Refuse(const SlotAsk& ask, std::vector<CopySpan>& spans) const;
+  SlotPart NextPart(SlotAsk& ask, Epoch first_epoch, size_t bytes, GatherList& records,
+                    std::vector<CopySpan>& spans);
 
   Context& context_;
   SlotTable& slots_;

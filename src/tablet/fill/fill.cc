@@ -16,6 +16,10 @@ constexpr ptrdiff_t kHotSlots = 16;
 // Of the shard's share of the memory. It must cover the rest of one slot.
 constexpr size_t kOverdraftShare = 32;
 
+// Torn slots are in every report for this long, so that a coordinator and an operator see them.
+constexpr Duration kTornSlotsToldFor = 600s;
+constexpr size_t kTornRangesMax = 1024;
+
 }  // namespace
 
 void Fills::OnSealed(SlotRange slots) {
@@ -226,6 +230,23 @@ void Fills::PutHotSlotsFirst() {
     const auto sorted = std::min(std::ssize(fill.ready), kHotSlots);
     std::ranges::partial_sort(fill.ready, fill.ready.begin() + sorted, std::greater(), rank);
   }
+}
+
+void Fills::NoteTorn(Slot slot) {
+  Mark("fill.kept_writes_above_a_gap");
+  torn_.insert(slot);
+  torn_at_ = context_.clock.Now();
+}
+
+std::vector<SlotRange> Fills::TornSlots(Instant now) {
+  if (!torn_.empty() && now - torn_at_ > kTornSlotsToldFor) torn_.clear();
+  std::vector<SlotRange> ranges;
+  for (const Slot slot : torn_) {
+    const bool goes_on = !ranges.empty() && ranges.back().last + 1 == slot;
+    if (!goes_on && ranges.size() < kTornRangesMax) ranges.push_back({slot, slot});
+    ranges.back().last = slot;
+  }
+  return ranges;
 }
 
 void Fills::SetLost(Fill& fill, Slot slot, bool lost) {

@@ -10,6 +10,7 @@
 #include "base/token_bucket.h"
 #include "store/memory/copy_reservation.h"
 #include "tablet/context.h"
+#include "tablet/fill/refusals.h"
 #include "tablet/log/replicas.h"
 #include "tablet/slots/slot_table.h"
 #include "wire/pull_messages.h"
@@ -26,12 +27,8 @@ struct SlotTask {
   Nodes refused;
   // These would send more than fits beside the old copy. Another may have just the changes.
   Nodes passed_over;
-  // The furthest that those who refused could reach.
-  Version best_offer{};
-  // Of their sealed logs, the end of the shortest among those of the newest epoch.
-  Version shortest_log{};
-  // The furthest that pending entries go which they loaded from disk after a crash.
-  Version longest_crashed_log{};
+  // What those who refused have instead.
+  Refusals refusals;
 };
 
 // What one replica still lacks.
@@ -149,6 +146,11 @@ class Fills {
   void PutHotSlotsFirst();
   void SetLost(Fill& fill, Slot slot, bool lost);
 
+  // The decider has kept writes above a gap, so the slot may be in a state that it never had.
+  void NoteTorn(Slot slot);
+  // For reports, in the minutes after that. If they are very many, some others are among them.
+  std::vector<SlotRange> TornSlots(Instant now);
+
  private:
   int64_t OverdraftMax() const;
   bool FitsTwice(const Copy& copy) const;
@@ -165,6 +167,8 @@ class Fills {
   // Negative if completed slots have freed more than was overdrawn.
   int64_t overdraft_ = 0;
   Instant lacked_room_at_ = Instant::min();
+  std::set<Slot> torn_;
+  Instant torn_at_;
 };
 
 }  // namespace gimbal

@@ -37,7 +37,10 @@ Handover::Handover(Context& context, Peers& peers, Tablet proposal)
 void Handover::OnSealed(NodeId from, const Sealed& sealed) {
   if (!Includes(earlier_, from)) return;
   CountDownPromises(context_.clock.Now());
-  answers_.emplace(from, sealed.tails);
+  const bool is_first = answers_.emplace(from, sealed.tails).second;
+  if (is_first && !sealed.last_writes.empty() && !proposal_.filling.empty()) {
+    last_writes_.emplace(from, sealed.last_writes);
+  }
 }
 
 // A promise runs out while the other answers are awaited, too.
@@ -106,7 +109,9 @@ std::optional<Install> Handover::Advance(Instant now) {
   if (!tails) return std::nullopt;
   Mark("handover.chose_a_log");
   const Recovery recovery = proposal_.recovery.value_or(Recovery{});
-  return Install{ref(), proposal_.members, std::move(*tails), recovery.epoch, recovery.decider};
+  LastWrites last_writes = ChooseLastWrites(*tails, answers_, last_writes_);
+  return Install{ref(),          proposal_.members, std::move(*tails),
+                 recovery.epoch, recovery.decider,  std::move(last_writes)};
 }
 
 }  // namespace gimbal

@@ -45,6 +45,8 @@ class Handover {
   std::optional<Instant> sealing_began_;
   std::map<NodeId, Instant> seals_sent_at_;
   SealAnswers answers_;
+  // Of the answers that have any, and only if some member is new.
+  std::map<NodeId, LastWrites> last_writes_;
   // The promises in the answers count from here.
   Instant counted_down_to_;
 };

@@ -107,4 +107,21 @@ std::optional<std::vector<LogTail>> ChooseLog(const Tablet& proposal, const Seal
   return tails;
 }
 
+LastWrites ChooseLastWrites(const std::vector<LogTail>& chosen, const SealAnswers& answers,
+                            const std::map<NodeId, LastWrites>& told) {
+  if (told.empty()) return {};
+  const Slot first = chosen.front().slots.first;
+  LastWrites last_writes(chosen.back().slots.last - first + 1, kUnknownWrite);
+  for (const LogTail& tail : chosen) {
+    for (const auto& [member, its_own] : told) {
+      const LogTail& its_tail = TailAt(answers.at(member), tail.slots.first);
+      if (its_tail.installed != tail.installed || its_tail.commit != tail.commit) continue;
+      for (const Slot slot : tail.slots.Each()) {
+        last_writes[slot - first] = std::min(last_writes[slot - first], its_own[slot - first]);
+      }
+    }
+  }
+  return last_writes;
+}
+
 }  // namespace gimbal

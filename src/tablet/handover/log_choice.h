@@ -20,4 +20,8 @@ using SealAnswers = std::map<NodeId, std::vector<LogTail>>;
 // sealed, never will; then the walk goes on. The tails name the promises still to be waited out.
 std::optional<std::vector<LogTail>> ChooseLog(const Tablet& proposal, const SealAnswers& answers);
 
+// The last writes that go with the chosen log, from those that the answers came with.
+LastWrites ChooseLastWrites(const std::vector<LogTail>& chosen, const SealAnswers& answers,
+                            const std::map<NodeId, LastWrites>& told);
+
 }  // namespace gimbal

@@ -34,13 +34,14 @@ Replica::Replica(Context& context, SlotTable& slots, const Install& install)
     slots_.glimpses().Clear();
   }
   for (const LogTail& tail : install.tails) {
-    Adopt(tail, decides || Planted("loss.backups_keep_their_copies") ? Epoch{} : install.recovery);
+    Adopt(tail, decides || Planted("loss.backups_keep_their_copies") ? Epoch{} : install.recovery,
+          install.last_writes);
     promises_.Inherit(tail.promises, now);
   }
 }
 
 // A copy that was last installed before `first_epoch` is not carried on.
-void Replica::Adopt(const LogTail& tail, Epoch first_epoch) {
+void Replica::Adopt(const LogTail& tail, Epoch first_epoch, const LastWrites& last_writes) {
   std::multimap<Slot, const Entry*> inherited;
   for (const Entry& entry : tail.pending) inherited.emplace(entry.slot, &entry);
   for (const Slot slot : tail.slots.Each()) {
@@ -50,7 +51,11 @@ void Replica::Adopt(const LogTail& tail, Epoch first_epoch) {
     const bool continues =
         copy != nullptr && copy->installed >= first_epoch &&
         (copy->CatchUp(tail.commit, context_.events) || Planted("rejoin.mixes_old_and_new_copy"));
-    if (!continues) copy = &slots_.StartCopy(slot, tail.commit);
+    if (!continues) {
+      copy = &slots_.StartCopy(
+          slot, tail.commit,
+          last_writes.empty() ? kUnknownWrite : last_writes[slot - ref_.slots.first]);
+    }
     if (Planted("install.keeps_own_pending_entries")) {
       for (const Entry& entry : copy->pending) log_.Push(entry);
     }

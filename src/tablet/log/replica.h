@@ -66,7 +66,7 @@ class Replica {
  private:
   friend class Replicas;
 
-  void Adopt(const LogTail& tail, Epoch first_epoch);
+  void Adopt(const LogTail& tail, Epoch first_epoch, const LastWrites& last_writes);
   void Foresee(Version commit, Prefetcher& prefetcher);
 
   SlotTable& slots_;

@@ -32,6 +32,7 @@ void Copy::ForgetDeletions() {
 }
 
 void Copy::Extend(Version new_since) {
+  if (new_since < since) is_young = false;
   since = std::min(since, new_since);
   if (!IsComplete()) return;
   records->KeepTombstones(false);
@@ -40,6 +41,7 @@ void Copy::Extend(Version new_since) {
 
 void Copy::Apply(const Entry& entry, TabletEvents& events) {
   CHECK(records->Apply(entry.records));
+  last_write = std::max(last_write, entry.version);
   if (horizon != Version{} && records->AreTombstonesABurden()) {
     Mark("copy.gave_up_its_horizon");
     if (Planted("copy.horizon_outlives_its_tombstones")) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -55,6 +56,13 @@ struct Copy {
   // If set, the copy is complete and yet has the tombstone of every deletion after this commit
   // point, so it can tell a member that was away all that has changed since.
   Version horizon{};
+  // The slot has had no write after this one, as far as the copy goes.
+  Version last_write{};
+  // The slot's last write before the copy began; see RestsOn().
+  Version rests_on = kUnknownWrite;
+  // `rests_on` is known, and the copy began so lately that a sound disk may not have that write
+  // yet.
+  bool is_young = false;
 
   // Null without a disk.
   CopyWatcher* watcher = nullptr;
@@ -87,6 +95,8 @@ struct Copy {
   LogCursor absorbed_through{};
 
   bool IsComplete() const { return since == Version{}; }
+  // An older copy that ends here or later has every write that this one lacks.
+  Version RestsOn() const { return std::min(rests_on, since); }
   // A key that it does not find may yet be at a donor.
   bool MayLackKeys() const { return !IsComplete() && absorbed == nullptr; }
   std::optional<Record> Find(const Key& key) const {

@@ -63,12 +63,15 @@ Version SlotState::CommitOf(const Copy& of) const {
   return is_members ? std::max(of.through, replica->commit()) : of.through;
 }
 
-Copy& SlotTable::StartCopy(Slot slot, Version commit) {
+Copy& SlotTable::StartCopy(Slot slot, Version commit, Version last_write) {
   auto copy = std::make_unique<Copy>();
   copy->id = ++copies_made_;
   copy->slot = slot;
   copy->watcher = watcher_;
   copy->since = copy->through = commit;
+  copy->rests_on = last_write;
+  copy->last_write = copy->RestsOn();
+  copy->is_young = !copy->IsComplete() && last_write != kUnknownWrite;
   // The install follows, but a loss of power may leave only this state on the disk.
   copy->installed = EpochOf(commit);
   copy->records = context_.store.Create();
@@ -128,6 +131,7 @@ bool SlotTable::FoldIntoOlder(Slot slot, bool after_loss, bool is_the_only_way) 
   older.Apply(changes, context_.events);
   older.installed = newer.installed;
   older.through = commit;
+  older.last_write = newer.last_write;
   older.sole_owner = newer.sole_owner;
   older.pending = {};
   older.promises = nullptr;
@@ -190,6 +194,7 @@ void SlotTable::FreeLoadedCopiesThatAreBehind(Slot slot) {
 void SlotTable::AddLoaded(std::unique_ptr<Copy> copy) {
   copies_made_ = std::max(copies_made_, copy->id);
   copy->loaded = true;
+  copy->last_write = copy->through;
   ++loaded_count_;
   std::unique_ptr<Copy>* link = &slots_[copy->slot].copy;
   while (*link != nullptr && (*link)->id > copy->id) link = &(*link)->older;
@@ -230,6 +235,20 @@ std::vector<LogTail> SlotTable::Tails(SlotRange slots) const {
     }
   }
   return tails;
+}
+
+LastWrites SlotTable::LastWritesOf(SlotRange slots) const {
+  LastWrites last_writes;
+  if (!HasADisk()) return last_writes;
+  for (const Slot slot : slots.Each()) {
+    const Copy* copy = slots_[slot].copy.get();
+    if (copy == nullptr) {
+      last_writes.push_back(kUnknownWrite);
+    } else {
+      last_writes.push_back(Planted("seal.blurs_last_writes") ? copy->through : copy->last_write);
+    }
+  }
+  return last_writes;
 }
 
 void SlotTable::ScheduleFreeing(SlotRange slots) {

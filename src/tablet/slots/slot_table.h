@@ -50,7 +50,7 @@ class SlotTable {
   DeletionCounts& deletions() { return deletions_; }
 
   // An empty copy that follows the log from `commit`; any present one becomes its `older`.
-  Copy& StartCopy(Slot slot, Version commit);
+  Copy& StartCopy(Slot slot, Version commit, Version last_write = kUnknownWrite);
 
   // The copy has been installed in a new epoch.
   void NoteAdopted(Copy& copy);
@@ -86,6 +86,7 @@ class SlotTable {
 
   // The sealed logs of these slots.
   std::vector<LogTail> Tails(SlotRange slots) const;
+  LastWrites LastWritesOf(SlotRange slots) const;
 
   // Frees, a slice at a time, the copies that are older than their slot's settled epoch. Any
   // replica that old must have been sealed.

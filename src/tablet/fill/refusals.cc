@@ -1,0 +1,134 @@
+#include "tablet/fill/refusals.h"
+
+#include <algorithm>
+#include <iterator>
+#include <ranges>
+
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+// The copies of a recovery that has no log to go on with begin at the very end of an epoch. Their
+// writes rest on what that recovery chose, so there is no gap just below them.
+bool IsStartOfARecovery(Version since) { return since == EndOf(EpochOf(since)); }
+
+Version NewerOrShorter(Version log_end, Version other) {
+  return EpochOf(log_end) == EpochOf(other) && !Planted("rebuild.takes_the_longest_log")
+             ? std::min(log_end, other)
+             : std::max(log_end, other);
+}
+
+Offer Together(const Offer& one, const Offer& other) {
+  return {std::max(one.furthest, other.furthest), NewerOrShorter(one.log_end, other.log_end),
+          std::max(one.crashed_log, other.crashed_log)};
+}
+
+// A rebuilt map has no history whose logs a handover could choose from, and yet an acknowledged
+// write may be only a pending entry on the backups' disks. It is in the log of every member, so the
+// shortest has it; and no copy of that epoch can be taken to that point without having it.
+//
+// After a crash a log may lack its end, so of those the longest counts, as far as no whole log ends
+// before it. Entries of an earlier epoch than the newest were inherited by that, or abandoned.
+Version NewestPoint(const Tablet& lineage, const Offer& offer) {
+  const bool is_rebuilt = lineage.settled == Epoch{};
+  const bool has_a_tail = offer.log_end != EndOf(EpochOf(offer.log_end));
+  if (is_rebuilt && has_a_tail && !Planted("rebuild.drops_pending_entries"))
+    return std::max(offer.furthest, offer.log_end);
+  if (EpochOf(offer.crashed_log) != EpochOf(offer.log_end) &&
+      !Planted("loss.revives_abandoned_entries")) {
+    return offer.furthest;
+  }
+  return std::max(offer.furthest, std::min(offer.crashed_log, offer.log_end));
+}
+
+}  // namespace
+
+Offer OfferOf(std::span<const CopySpan> spans, Version since) {
+  Offer offer;
+  for (const CopySpan& span : spans) {
+    // Even a copy with no write counts. It shows a commit point, which pending entries may reach.
+    if (span.through < since) offer.furthest = std::max(offer.furthest, span.through);
+    if (span.since >= since) continue;
+    offer.log_end = std::max(offer.log_end, span.log_end);
+    if (span.has_crashed_log && span.reach < since) {
+      offer.crashed_log = std::max(offer.crashed_log, span.reach);
+    }
+  }
+  return offer;
+}
+
+void Refusals::Add(const SlotPart& refusal, std::span<const CopySpan> spans) {
+  offer_ = Together(offer_, {refusal.version, refusal.commit, refusal.next.after});
+  std::ranges::copy_if(spans, std::back_inserter(spans_.emplace_back()),
+                       [&](const CopySpan& span) { return span.slot == refusal.slot; });
+  lacks_spans_ |= spans_.back().empty() && refusal.version != Version{};
+}
+
+Version Refusals::WhereToGoOnFrom(const Tablet& lineage, Version since) const {
+  const Version newest = NewestPoint(lineage, offer_);
+  // Anywhere else the decider has writes that rest on the newest point, and may have served them.
+  const bool may_go_back = IsStartOfARecovery(since) && newest < since && !lacks_spans_;
+  if (!may_go_back || Planted("loss.joins_copies_across_a_gap")) return newest;
+  const Version whole = NewestWholeState(lineage, since, newest);
+  if (whole != newest) Mark("fill.gave_up_young_writes_above_a_gap");
+  return whole;
+}
+
+// Writes above a gap may have been built on those in it, so they are given up. That is done only
+// where it gives a whole state, and costs only the writes of copies that died young.
+Version Refusals::NewestWholeState(const Tablet& lineage, Version since, Version newest) const {
+  Version top = newest;
+  for (Version point = FollowBack(top); point != Version{} && !IsStartOfARecovery(point);) {
+    Offer offer;
+    for (const auto& spans : spans_) offer = Together(offer, OfferOf(spans, point));
+    const Version below = NewestPoint(lineage, offer);
+    if (below >= point) return newest;
+    if (below < RestsOn(point)) {
+      const auto is_kept = [&](const CopySpan& span) {
+        return point <= span.since && span.since < since && !span.died_young;
+      };
+      if (!HasAnyBefore(point) || std::ranges::any_of(std::views::join(spans_), is_kept)) {
+        return newest;
+      }
+      top = below;
+    }
+    point = FollowBack(below);
+  }
+  return top;
+}
+
+Version Refusals::FollowBack(Version point) const {
+  while (!IsStartOfARecovery(point)) {
+    Version earliest = point;
+    for (const CopySpan& span : std::views::join(spans_)) {
+      if (span.reach >= point) earliest = std::min(earliest, span.since);
+    }
+    if (earliest == point) break;
+    point = earliest;
+  }
+  return point;
+}
+
+Version Refusals::RestsOn(Version point) const {
+  Version rests_on = point;
+  for (const CopySpan& span : std::views::join(spans_)) {
+    if (span.since == point) rests_on = std::min(rests_on, span.rests_on);
+  }
+  return rests_on;
+}
+
+bool Refusals::HasAnyBefore(Version point) const {
+  return std::ranges::any_of(std::views::join(spans_),
+                             [&](const CopySpan& span) { return span.since < point; });
+}
+
+bool Refusals::SkipsAWrite(const Tablet& lineage, const Copy& copy, Version next) const {
+  if (Planted("loss.hides_a_gap")) return false;
+  if (!IsStartOfARecovery(copy.since)) return next < std::min(copy.RestsOn(), RestsOn(copy.since));
+  // What an earlier recovery chose is not recorded, so its loss shows only if nothing is left.
+  const bool is_earlier = Next(copy.since) < StartOf(lineage.recovery->epoch);
+  return is_earlier && next == Version{} && !HasAnyBefore(copy.since);
+}
+
+}  // namespace gimbal
