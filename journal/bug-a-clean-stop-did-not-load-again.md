@@ -21,3 +21,5 @@ fix.
 After a crash in the seconds before such a sweep ends, the files can still need more than `--memory`. The oldest file can also begin with up
 to 16 MiB that is no longer needed but is replayed. The server then refuses to start and changes nothing, and it starts with more `--memory`.
 `KnownIssueDoNotKeepACrashedServerFromStarting`, beside the two tests above, shows it and is expected to fail.
+
+A slot that was rewritten while it filled could also keep a server from starting after a clean stop. That had [another cause](bug-a-server-does-not-start-after-cuts-in-a-recovery.md), and is mended.

@@ -22,6 +22,8 @@ constexpr size_t kExpiredOutcomesShare = 32;
 // Items are decoded in groups, so that their cache misses overlap.
 constexpr size_t kItemsAhead = 32;
 
+constexpr size_t kErasedBytesAtOnce = 1 << 20;
+
 bool Is(const Copy* copy, const CopyName& name) {
   return copy != nullptr && CopyName{copy->slot, copy->id} == name;
 }
@@ -97,10 +99,9 @@ bool Replay::ReplayAhead() {
 
 void Replay::Gap() {
   if (Planted("disk.replays_across_a_gap")) return;
+  AbandonSweep();
   ++run_;
   run_ended_at_.push_back(run_ended_at_.back());
-  sweep_.reset();
-  redundant_sweep_.reset();
   closed_.reset();
   closing_parts_.clear();
   expected_.reset();
@@ -145,15 +146,15 @@ bool Replay::SeemsOld(const Record& record, bool in_an_image) {
   return loaded > store_.pool().Budget() / kExpiredOutcomesShare;
 }
 
-bool Replay::MergeIntoSweep(std::string_view run) {
+bool Replay::MergeSwept(std::string_view run, Copy& copy) {
   std::string kept;
   std::string_view rest = run;
   while (const std::optional<Record> record = TakeRecord(rest)) {
-    if (!LeavesOut(*record, sweep_->slot, /*in_an_image=*/true)) continue;
+    if (!LeavesOut(*record, copy.slot, /*in_an_image=*/true)) continue;
     kept += run.substr(0, run.size() - rest.size() - EncodedSize(*record));
     run = rest;
   }
-  return sweep_->records->MergeBulk(kept.empty() ? run : kept.append(run));
+  return copy.records->MergeBulk(kept.empty() ? run : kept.append(run));
 }
 
 void Replay::Restore(std::string_view run, Copy& copy) {
@@ -166,13 +167,32 @@ void Replay::Restore(std::string_view run, Copy& copy) {
   copy.records->Restore(run);
 }
 
+// A partial copy must not keep the bulk of an image that never ended: a recovery might pull that
+// from it, and so need the memory twice.
+void Replay::AbandonSweep() {
+  sweep_.reset();
+  const std::optional<SweepInPlace> sweep = std::exchange(sweep_in_place_, std::nullopt);
+  Copy* copy = sweep ? Following(sweep->copy) : nullptr;
+  if (copy == nullptr || copy->since == sweep->since) return;
+  std::string bytes;
+  LogCursor cursor{};
+  for (bool ended = false; !ended; bytes.clear()) {
+    ended = copy->records->Export(cursor, kErasedBytesAtOnce, {.through = copy->since}, bytes);
+    std::string_view run = bytes;
+    while (const std::optional<Record> record = TakeRecord(run)) copy->records->Erase(record->key);
+  }
+  while (store_.HasWork()) store_.Work();
+}
+
 bool Replay::On(const item::Image& image) {
   if (image.swept) {
-    sweep_.reset();
-    redundant_sweep_.reset();
-    if (Copy* same = Following(image.copy); same != nullptr && same->IsComplete()) {
+    AbandonSweep();
+    if (Copy* same = Following(image.copy)) {
       AdvanceTo(image.installed, image.through, *same);
-      redundant_sweep_ = {image.copy, item_position_};
+      if (!same->IsComplete()) {
+        same->records->Expect(std::min(image.record_count, kRecordsExpectedMax));
+      }
+      sweep_in_place_ = {image.copy, item_position_, image.since};
       return true;
     }
   }
@@ -194,13 +214,22 @@ bool Replay::On(const item::Image& image) {
   return true;
 }
 
+bool Replay::GoOnInPlace(const item::Swept& swept) {
+  const SweepInPlace sweep = *sweep_in_place_;
+  Copy* copy = Following(sweep.copy);
+  if (copy != nullptr && !copy->IsComplete() && !MergeSwept(swept.records, *copy)) return false;
+  if (!swept.last) return true;
+  sweep_in_place_.reset();
+  if (copy == nullptr) return true;
+  copy->saved.image_at = sweep.image_at;
+  copy->Extend(sweep.since);
+  return true;
+}
+
 bool Replay::On(const item::Swept& swept) {
-  if (redundant_sweep_ && swept.last) {
-    const auto [name, image_at] = *std::exchange(redundant_sweep_, std::nullopt);
-    if (Copy* copy = Following(name)) copy->saved.image_at = image_at;
-  }
+  if (sweep_in_place_) return GoOnInPlace(swept);
   if (sweep_ == nullptr) return true;
-  if (!MergeIntoSweep(swept.records)) return false;
+  if (!MergeSwept(swept.records, *sweep_)) return false;
   if (swept.last) Finish(std::move(sweep_));
   return true;
 }
@@ -331,6 +360,7 @@ WallMs Replay::SavedAt() const {
 }
 
 std::vector<std::unique_ptr<Copy>> Replay::TakeCopies() {
+  AbandonSweep();
   const item::Closed closed = closed_.value_or(item::Closed{});
   for (const CopyName& name : closed.lacking_tails) {
     if (Copy* copy = Following(name)) copy->lacks_tail = true;

@@ -56,6 +56,12 @@ class Replay {
  private:
   using Copies = absl::InlinedVector<std::unique_ptr<Copy>, 1>;
 
+  struct SweepInPlace {
+    CopyName copy;
+    StreamPosition image_at = 0;
+    Version since{};
+  };
+
   void PrefetchAhead() const;
   bool ReplayAhead();
 
@@ -71,7 +77,9 @@ class Replay {
   Copy* BeingSwept(const CopyName& name) const;
   bool LeavesOut(const Record& record, Slot slot, bool in_an_image);
   bool SeemsOld(const Record& record, bool in_an_image);
-  bool MergeIntoSweep(std::string_view run);
+  bool MergeSwept(std::string_view run, Copy& copy);
+  bool GoOnInPlace(const item::Swept& swept);
+  void AbandonSweep();
   void Restore(std::string_view run, Copy& copy);
   void Remove(const CopyName& name);
   void RestoreTail(const std::vector<item::PendingEntry>& tail);
@@ -89,10 +97,10 @@ class Replay {
   size_t expired_image_bytes_loaded_ = 0;
   std::vector<Copies> slots_;
   std::vector<std::pair<StreamPosition, Item>> ahead_;
-  // The image that is being read is one of these two. A complete copy that has missed nothing
-  // already equals its next image, so only the place of that is noted, and no memory is needed.
+  // The image that is being read is one of these two. A copy that has missed nothing is not built a
+  // second time: a complete one equals its next image, and a partial one lacks only pulled records.
   std::unique_ptr<Copy> sweep_;
-  std::optional<std::pair<CopyName, StreamPosition>> redundant_sweep_;
+  std::optional<SweepInPlace> sweep_in_place_;
   StreamPosition item_position_ = 0;
   // Counts the gaps, from 1.
   uint64_t run_ = 1;

@@ -38,6 +38,23 @@ class SavingShard final : Clock, Outbox, TabletEvents {
     }
   }
 
+  // Slot 0 gets a copy that lacks every write so far. The older image of an idle slot keeps all
+  // that follows in the files.
+  void BeginToFill() {
+    tablets_.slots().StartCopy(1, Version{});
+    tablets_.slots().StartCopy(0, StartOf(Epoch{2}));
+  }
+
+  // It has pulled these keys, and is complete.
+  void EndFill(size_t first, size_t end) {
+    Copy& copy = *tablets_.slots()[0].copy;
+    for (size_t key = first; key < end; ++key) {
+      copy.records->Merge(
+          {{std::to_string(key)}, std::string(kValueBytes, 'v'), StartOf(Epoch{1})});
+    }
+    copy.Extend(Version{});
+  }
+
   // Stores outcomes in slot 0 that expire in 75 s. Returns the last one's version.
   Version WriteOutcomes(size_t count) {
     if (tablets_.slots()[0].copy == nullptr) tablets_.slots().StartCopy(0, Version{});
@@ -163,6 +180,63 @@ TEST_F(PeaksThatNeverMet, AreSweptAwayWhileTheServerRuns) {
 // A known issue, so this is expected to fail: the server crashes before it has swept.
 TEST_F(PeaksThatNeverMet, KnownIssueDoNotKeepACrashedServerFromStarting) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(FilesLoad()), "");
+}
+
+// The files have those writes twice: as entries, and in the image of the complete copy.
+class ASlotThatWasWrittenWhileItFilled : public testing::Test {
+ protected:
+  static constexpr size_t kBudget = 96 * kMiB;
+
+  ASlotThatWasWrittenWhileItFilled() {
+    shard_.BeginToFill();
+    for (size_t key = 0; key < 6000; key += 100) {
+      shard_.Write(key, key + 100, kValueBytes);
+      shard_.BusyTurn(2ms);
+    }
+    shard_.Write(0, 10, 0);
+    shard_.EndFill(6000, 7000);
+  }
+
+  MemoryPool pool_{kBudget, MemoryPool::Backing::kHeap};
+  MemoryFolder folder_;
+  SavingShard shard_{pool_, folder_};
+  MemoryPool next_pool_{kBudget, MemoryPool::Backing::kHeap};
+  Store next_store_{next_pool_};
+};
+
+TEST_F(ASlotThatWasWrittenWhileItFilled, LoadsWithoutRoomForThemTwice) {
+  shard_.Close();
+  const Loaded loaded = LoadFolder(folder_, {"s1"}, next_store_);
+  ASSERT_TRUE(loaded.fits);
+  EXPECT_TRUE(loaded.copies.back()->IsComplete());
+  EXPECT_EQ(next_store_.RecordCount(), 6990);
+}
+
+TEST_F(ASlotThatWasWrittenWhileItFilled, HasOnlyThoseAfterACrashInItsSweep) {
+  for (int turn = 0; turn < 1000 && BytesIn(folder_) < 12'500 * kValueBytes; ++turn)
+    shard_.Idle(2ms);
+  const Loaded loaded = LoadFolder(folder_, {"s1"}, next_store_);
+  ASSERT_TRUE(loaded.fits);
+  EXPECT_FALSE(loaded.copies.back()->IsComplete());
+  EXPECT_EQ(next_store_.RecordCount(), 5990);
+}
+
+// A known issue, so this is expected to fail: the server crashes while its disk catches up.
+TEST(ShardDisk, KnownIssueALargeSlotThatIsSavedAnewAfterAGapLoads) {
+  MemoryPool pool(96 * kMiB, MemoryPool::Backing::kHeap);
+  MemoryFolder folder;
+  SavingShard shard(pool, folder);
+  for (size_t key = 0; key < 7000; key += 100) {
+    if (key == 6900) folder.changes_left = 0;
+    shard.Write(key, key + 100, kValueBytes);
+    shard.Idle(4ms);
+  }
+  shard.Idle(200ms);
+  folder.changes_left = MemoryFolder::kNever;
+  for (int turn = 0; turn < 5000 && BytesIn(folder) < 13'000 * kValueBytes; ++turn) shard.Idle(2ms);
+  MemoryPool next_pool(96 * kMiB, MemoryPool::Backing::kHeap);
+  Store store(next_pool);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(LoadFolder(folder, {"s1"}, store).fits), "");
 }
 
 TEST(ShardDisk, FilesStayShortThoughNoTurnIsIdle) {
@@ -304,7 +378,7 @@ TEST_P(OutcomesOnDisk, ThoseThatAnOlderProgramForgotStayForgotten) {
   folder_.files.rbegin()->second.bytes += FrameHead(FileKind::kLog, block) + block;
 
   const Loaded loaded = LoadFolder(folder_, {"s1"}, store, kHour);
-  EXPECT_EQ(loaded.copies.at(0)->records->IndexSize(), 0);
+  EXPECT_EQ(loaded.copies.back()->records->IndexSize(), 0);
   EXPECT_EQ(OldThroughIn(ToNote(loaded.old_through))[0], loaded.copies[0]->through);
 }
 
