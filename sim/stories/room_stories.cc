@@ -99,6 +99,37 @@ void AFullServerFinishesTheCopyThatReleasesADonor(Story& s) {
   undecided.Lift();
 }
 
+// The target is taken out of the tablet when it has most of the slot, and is then chosen again.
+void AnInterruptedFillMakesWayForTheNext(Story& s) {
+  constexpr int kRecords = 300;
+  constexpr size_t kBytes = 8000;
+  for (int i = 0; i < kRecords; ++i) {
+    s.See(fmt::format("SET record-{} {}", i, std::string(kBytes, 'x')), "+OK");
+  }
+  const ServerNumber target = s.Outsider();
+  const MemoryPool& pool = s.cluster.server(target).pool();
+  auto stalled = s.Lose<SlotPull>([&](const Envelope& pull) {
+    return NumberOf(pull.from) != target || pool.Used() > kRecords * kBytes * 8 / 10;
+  });
+  const NodeId filler = s.MoveTo(target);
+  s.RunFor(1s);
+  s.See("SET record-0 kept", "+OK");
+  s.See("DEL record-1", ":1");
+  const Epoch epoch = s.tablet().epoch;
+  s.Pause(filler);
+  s.AwaitEpochAfter(epoch);
+  s.See("SET record-2 missed", "+OK");
+  s.faults.EndAll();
+  s.RunFor(1s);
+  if (!Includes(s.tablet().members, filler)) s.MoveTo(target);
+  stalled.Lift();
+  s.AwaitSettled();
+  Expect(Includes(s.tablet().members, filler), "the target has run out of memory");
+  s.See("GET record-0", "kept");
+  s.See("EXISTS record-1", ":0");
+  s.See("GET record-2", "missed");
+}
+
 Ballast BallastIn(Story& s, SlotRange range) {
   std::vector<Slot> slots;
   for (size_t slot = range.first; slot <= range.last; slot += 40) slots.push_back(slot);
@@ -144,12 +175,14 @@ void ARepairThatCannotEndLeavesEveryServerRoom(Story& s) {
 
 std::vector<Script> RoomStories() {
   const Shape small{.chunk_bytes = 32 * 1024, .memory_budget = kBudget};
-  return {{"a-full-server-finishes-the-copy-that-releases-a-donor",
-           AFullServerFinishesTheCopyThatReleasesADonor, small},
-          {"a-repair-that-cannot-end-leaves-every-server-room",
-           ARepairThatCannotEndLeavesEveryServerRoom, small},
-          {"a-move-keeps-the-room-for-its-tombstones", AMoveKeepsTheRoomForItsTombstones, small},
-          {"a-full-filler-gets-rid-of-its-tombstones", AFullFillerGetsRidOfItsTombstones, small}};
+  return {
+      {"an-interrupted-fill-makes-way-for-the-next", AnInterruptedFillMakesWayForTheNext, small},
+      {"a-full-server-finishes-the-copy-that-releases-a-donor",
+       AFullServerFinishesTheCopyThatReleasesADonor, small},
+      {"a-repair-that-cannot-end-leaves-every-server-room",
+       ARepairThatCannotEndLeavesEveryServerRoom, small},
+      {"a-move-keeps-the-room-for-its-tombstones", AMoveKeepsTheRoomForItsTombstones, small},
+      {"a-full-filler-gets-rid-of-its-tombstones", AFullFillerGetsRidOfItsTombstones, small}};
 }
 
 }  // namespace gimbal::sim

@@ -1,6 +1,9 @@
 // Which slots may be pulled beside an old copy, whose memory comes back only at their end.
 
 #include <algorithm>
+#include <optional>
+#include <string>
+#include <string_view>
 #include <utility>
 
 #include "base/marks.h"
@@ -17,6 +20,9 @@ constexpr size_t kFewChangesShare = 8;
 constexpr Duration kSizeTimeout = 1s;
 // Slots that were put off have been asked for twice by then.
 constexpr Duration kIdleBeforeTrying = 500ms;
+// These bound how much of an old copy's log is looked at for one part.
+constexpr size_t kDroppingStepBytes = 16 * 1024;
+constexpr size_t kDroppingStepsMax = 64;
 
 // A donor that is not a complete member cannot say whether its changes will fit, and the part that
 // has come is not given back. So many such changes must not take the last room for writes.
@@ -29,6 +35,29 @@ bool WouldFillTheServer(const Context& context, const Copy& copy, NodeId donor,
   }
   const size_t share = context.pool.Budget() / kFewChangesShare;
   return copy.NeededBytes() > share && context.pool.Room() < share / 2;
+}
+
+// A fill that was interrupted leaves an unfinished copy, which stays for the writes after its
+// `since`. What it had pulled is no part of that, and is not on its disk either. So where memory is
+// short, about `bytes` of those records make way, as long as a member has them all.
+void DropWhatEarlierFillsPulled(const Context& context, Copy& copy, size_t bytes) {
+  const Tablet* tablet = context.map.FindTablet(copy.slot);
+  if (context.pool.Room() > context.pool.Budget() / 2 || tablet == nullptr || tablet->recovery ||
+      context.map.CountCompleteCopies(*tablet) == 0) {
+    return;
+  }
+  for (Copy* old = copy.older.get(); old != nullptr; old = old->older.get()) {
+    if (!old->MayLackKeys()) continue;
+    std::string pulled;
+    LogCursor cursor{};
+    for (size_t step = 0; step < kDroppingStepsMax && pulled.size() < bytes; ++step) {
+      if (old->records->Export(cursor, kDroppingStepBytes, {Version{}, old->since}, pulled)) break;
+    }
+    std::string_view run = pulled;
+    while (const std::optional<Record> record = TakeRecord(run)) old->records->Erase(record->key);
+    if (pulled.size() >= bytes) return;
+    bytes -= pulled.size();
+  }
 }
 
 }  // namespace
@@ -54,6 +83,7 @@ void BulkPuller::OnSize(const SizeReply& reply) {
 // A slot that replaces an old copy gives its memory back only when it is complete. So its sweep
 // begins only if it and all those that have begun can end.
 bool BulkPuller::AdmitBesideOldCopy(const Pull& pull, const SlotPart& part) {
+  DropWhatEarlierFillsPulled(context_, *slots_[part.slot].copy, 2 * part.records.size());
   const auto remaining = [&](Slot slot) { return BytesUntilReplaced(slot); };
   std::erase_if(replacing_,
                 [&](Slot slot) { return slots_[slot].replica == nullptr || remaining(slot) == 0; });
@@ -97,6 +127,8 @@ void BulkPuller::PutOff(Fill& fill, Pull& pull, const SlotPart& part) {
   Mark("fill.put_off_a_slot_that_would_not_fit");
   SlotTask task = std::move(pull.tasks.front());
   pull.tasks.pop_front();
+  DropWhatEarlierFillsPulled(context_, *slots_[task.slot].copy,
+                             kDroppingStepsMax * kDroppingStepBytes);
   const bool is_too_much = part.next.after == Version{} ||
                            WouldFillTheServer(context_, *slots_[task.slot].copy, pull.donor, part);
   if (is_too_much && fills_.KeptThrough(fill, task.slot) != Version{}) {
