@@ -187,11 +187,12 @@ def test_large_replies_wait_for_a_client_that_sends_all_before_it_reads(cluster)
 
 def test_every_command_at_its_largest_harms_nobody_else(new_cluster):
     cluster = new_cluster(servers=3, memory="1G", disks=False)
-    process = cluster.add_proxy("--memory", "256M", "--timeout-ms", 30_000)
+    process = cluster.add_proxy("--memory", "256M")
     with hostile.innocent_client(process.port) as answers:
         for _ in hostile.attack(process.port):
             pass
-    assert answers and [answer for answer in answers if answer[3] is not None] == []
+    print(f"the slowest answer took {max(answer[1] for answer in answers):.2f} s")
+    assert answers and [answer for answer in answers if answer[3] is not None or answer[1] > 2] == []
     assert process.peak_resident_bytes() <= 1.1 * 256 * MIB
 
 

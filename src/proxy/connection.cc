@@ -35,7 +35,7 @@ uint64_t BytesRead(const Stream& stream) { return stream.BytesMoved() - stream.B
 
 Connection::Connection(Services& services, Socket socket, std::unique_ptr<TlsSession> tls)
     : services_(services),
-      stream_(services.loop, std::move(socket), std::move(tls), *this, Priority::kOrdinary,
+      stream_(services.loop, std::move(socket), std::move(tls), *this, Priority::kCostly,
               kSpareBytes),
       session_(std::make_unique<Session>(services.sessions, static_cast<Link&>(*this))),
       account_(services.memory, *this),

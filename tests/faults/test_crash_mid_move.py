@@ -37,7 +37,7 @@ class Move:
                       cluster.load(clients=["near"])]
 
     def start(self):
-        self.cluster.admin("move", self.range, "--to", self.parties["target"], *FLAGS[self.kind],
+        self.cluster.admin("move", self.range, "--to", self.parties["target"], *FLAGS.get(self.kind, []),
                            "--max-rate", "1M", "--no-wait")
 
     def tablet(self):
@@ -56,7 +56,8 @@ class Move:
         assert self.cluster.etcd_leader() == self.parties["etcd"]
         tablet = self.tablet()
         assert target in tablet["filling"], tablet
-        assert tablet["owner"] == self.parties["source" if self.kind == "copy_first" else "target"]
+        if self.kind != "chosen_way":
+            assert tablet["owner"] == self.parties["source" if self.kind == "copy_first" else "target"]
         if self.kind == "new_backups":
             self.parties["backup"], self.parties["other_backup"] = tablet["backups"]
 
@@ -99,6 +100,10 @@ def cases():
     for (n, victims), (k, kind) in itertools.product(enumerate(VICTIMS), enumerate(FLAGS)):
         marks = [] if k in (0, 1 + n % 3) else [pytest.mark.exhaustive]
         yield pytest.param(kind, victims, (n + k) % 2, id=f"{kind}-{'+'.join(victims)}", marks=marks)
+    # A move with no flags chooses its own way, and may change it, so any of its parties may own the range.
+    for n, victims in enumerate(VICTIMS):
+        marks = [] if len(victims) == 1 or n % 3 == 0 else [pytest.mark.exhaustive]
+        yield pytest.param("chosen_way", victims, n % 2, id=f"chosen_way-{'+'.join(victims)}", marks=marks)
 
 
 @pytest.mark.parametrize("kind, victims, silently", cases())

@@ -35,8 +35,9 @@ class Poller {
   void Change(int fd, uint64_t token, Readiness wanted);
   void Remove(int fd);
 
-  // Appends what is ready, waiting at most `timeout` for there to be something.
-  void Wait(Duration timeout, std::vector<Event>& events);
+  // Appends what is ready, waiting at most `timeout` for there to be something. What does not fit
+  // is reported by the next call, in turn.
+  void Wait(Duration timeout, std::vector<Event>& events, size_t count_max = SIZE_MAX);
 
  private:
   Descriptor epoll_;

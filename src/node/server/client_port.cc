@@ -57,7 +57,7 @@ class ClientPort::Connection final : private Watcher,
  public:
   Connection(ClientPort& port, Role role, Socket socket)
       : port_(port),
-        stream_(port.loop_, std::move(socket), port.tls_.Accept(), *this),
+        stream_(port.loop_, std::move(socket), port.tls_.Accept(), *this, Priority::kCostly),
         caller_(role == Role::kBackup ? Caller::kUnknown : Caller::kClient),
         session_(port.shard_.Connect(*this, role)),
         account_(port.shard_.client_memory(), *this) {
