@@ -53,6 +53,21 @@ TEST_F(ClientTest, AWriteOnAConnectionThatLosesEverythingIsRepeatedOnANewOne) {
   EXPECT_EQ(Set().version, 5);
 }
 
+TEST_F(ClientTest, ARepeatIsOutOfTimeIfTheClientsClockHasStoodStill) {
+  SetMembers({0});
+  shards_[0].usual = ":5\r\n";
+  Connect();
+  Set();
+  *shards_[0].clock_ahead += 85s;
+  shards_[0].script = {std::string(FakeShard::kHangUp)};
+  const Instant began = Reactor::Now();
+  Set();
+  EXPECT_LT(shards_[0].deadlines.back(), began);
+
+  Set();
+  EXPECT_GT(shards_[0].deadlines.back(), began);
+}
+
 TEST_F(ClientTest, AStampIsNotHeldToTheDeadlineOfAnEarlierWrite) {
   SetMembers({0});
   shards_[0].usual = ":5\r\n";

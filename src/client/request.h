@@ -108,6 +108,7 @@ struct Request {
   bool is_large = false;
   // Requests of one batch share a connection to each remote, and so its system calls.
   uint64_t batch = 0;
+  Instant began;
   Instant deadline;
 
   struct Progress {

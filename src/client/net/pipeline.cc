@@ -128,7 +128,10 @@ void Pipeline::AskForClock(Instant now) {
 }
 
 void Pipeline::OnClock(Instant asked, Instant now) {
-  if (reply_.type == RespValue::Type::kInteger) clock_.Note(reply_.integer, asked, now);
+  if (reply_.type == RespValue::Type::kInteger) {
+    clock_.Note(reply_.integer, asked, now);
+    remote_.clock_leaps().Note(reply_.integer, asked, now);
+  }
   lacks_clock_ = !clock_.known();
   if (clock_asked_ && *clock_asked_ <= asked) clock_asked_.reset();
   while (!held_.empty() && held_.front().asked <= asked) {
@@ -144,7 +147,15 @@ void Pipeline::OnClock(Instant asked, Instant now) {
 
 void Pipeline::QueueWrite(Request& request, Instant now) {
   if (clock_.known()) {
-    const int64_t latest = clock_.ReachedBy(request.deadline + Request::kLatenessMax);
+    int64_t latest = clock_.ReachedBy(request.deadline + Request::kLatenessMax);
+    const bool is_repeat =
+        request.progress.maybe_applied ||
+        std::ranges::any_of(request.awaited, [&](const Remote* one) { return one != &remote_; });
+    if (is_repeat && remote_.clock_leaps().AnySince(request.began)) {
+      // The outcome of its earlier attempt may be forgotten, so its time is up.
+      request.deadline = now;
+      latest = 0;
+    }
     if (!deadline_ms_ || *deadline_ms_ > latest || *deadline_ms_ < latest - kDeadlineStep / 1ms) {
       // A little early, so that a better reading of the clock need not change it.
       deadline_ms_ = std::max<int64_t>(latest - kDeadlineStep / 10ms, 0);

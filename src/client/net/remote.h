@@ -89,6 +89,7 @@ class Remote {
   bool gathers() const { return settings_.gathers; }
   bool sets_deadlines() const { return settings_.sets_deadlines; }
   bool is_timed() const { return settings_.is_timed; }
+  ClockLeaps& clock_leaps() { return clock_leaps_; }
   void NoteMultiplexed(bool agreed) { multiplexes_ = agreed; }
   void NoteBroken(std::string refusal);
   std::unique_ptr<TlsSession> StartTls() const { return settings_.tls.Dial(place_.endpoint.host); }
@@ -129,6 +130,7 @@ class Remote {
   // Of the look-up that a connection is waiting for.
   std::optional<Instant> look_up_began_;
   std::string refusal_;
+  ClockLeaps clock_leaps_;
 };
 
 // Remotes that are asked for the map in turn.

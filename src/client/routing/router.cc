@@ -106,6 +106,7 @@ Request& Router::Start(const Operation& operation, Instant now) {
   request.in_order = operation.verb == Verb::kAskShard;
   request.slot = SlotOfKey(operation.key);
   const bool may_be_a_repeat = request.IsWrite() && CarriesAName(operation.words);
+  request.began = now;
   request.deadline = now + std::min(operation.timeout.value_or(options_.timeout),
                                     may_be_a_repeat ? kTimeoutOfARepeatMax : kTimeoutMax);
   request.batch = batch_;
