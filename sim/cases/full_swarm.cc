@@ -30,14 +30,16 @@ Tally RunFullSwarm(World& world) {
   scenario.RunFor(20ms);
 
   const auto stride = random.OneOf<size_t>({4, 16});
-  const auto ballast_in = [&](SlotRange range) {
+  const auto ballast_in = [&](SlotRange range, std::string name) {
     std::vector<Slot> slots;
     for (size_t slot = range.first; slot <= range.last; slot += stride) slots.push_back(slot);
-    return Ballast(scenario, std::move(slots), kBudget / 1024);
+    return Ballast(scenario, std::move(slots), kBudget / 1024, std::move(name));
   };
-  Ballast ballast = ballast_in(kAllSlots);
+  Ballast ballast = ballast_in(kAllSlots, "ballast");
   ballast.FillTo(1);
-  for (const Tablet& tablet : cluster.SharedMap()->tablets()) ballast_in(tablet.slots).FillTo(1);
+  for (const Tablet& tablet : cluster.SharedMap()->tablets()) {
+    ballast_in(tablet.slots, "topping").FillTo(1);
+  }
   scenario.RunFor(2s);
 
   const Nodes members = cluster.TabletOf(random.Below(kSlotCount)).members;

@@ -22,7 +22,7 @@ void Ballast::FillTo(double fullness) {
   for (size_t accepted = kAcceptedMin; accepted >= kAcceptedMin && bytes_wanted > 0;) {
     std::vector<std::pair<Stored, Awaited>> writes;
     while (writes.size() < kWritesPerBatch) {
-      const Stored record{KeyIn(random.Pick(slots_), fmt::format("ballast-{}", ++written_)),
+      const Stored record{KeyIn(random.Pick(slots_), fmt::format("{}-{}", name_, ++written_)),
                           1 + random.Below(value_bytes_max_)};
       writes.emplace_back(
           record, scenario_.console.Send({"SET", record.key, std::string(record.bytes, 'b')}));

@@ -14,9 +14,14 @@ namespace gimbal::sim {
 // script can read them back or delete them.
 class Ballast {
  public:
-  // The records go to these slots, at random, with values of up to `value_bytes_max`.
-  Ballast(Scenario& scenario, std::vector<Slot> slots, size_t value_bytes_max)
-      : scenario_(scenario), slots_(std::move(slots)), value_bytes_max_(value_bytes_max) {}
+  // The records go to these slots, at random, with values of up to `value_bytes_max`. Ballast that
+  // shares slots with some that is read back needs another `name`, or it may overwrite that.
+  Ballast(Scenario& scenario, std::vector<Slot> slots, size_t value_bytes_max,
+          std::string name = "ballast")
+      : scenario_(scenario),
+        slots_(std::move(slots)),
+        value_bytes_max_(value_bytes_max),
+        name_(std::move(name)) {}
 
   // Writes until the servers on average have that share of their budgets taken, or hardly any write
   // is accepted.
@@ -54,6 +59,7 @@ class Ballast {
   Scenario& scenario_;
   const std::vector<Slot> slots_;
   const size_t value_bytes_max_;
+  const std::string name_;
   std::vector<Stored> stored_;
   size_t written_ = 0;
   std::set<ServerNumber> nearly_full_;
