@@ -95,6 +95,24 @@ void AShutdownAwaitsTheDonors(Story& s) {
   s.See("GET k", "kept");
 }
 
+void AShutdownAwaitsTheEndOfARecovery(Story& s) {
+  s.See("SET k kept", "+OK");
+  LetTheDisksCatchUp(s);
+  CrashEveryServer(s);
+  auto bulk = s.Lose<SlotPull>();
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  s.Recover();
+  s.RunFor(500ms);
+  const absl::Status told = s.Insist([](Admin& admin, auto done) { admin.ShutDown(false, done); });
+  Expect(told.message().find("has not ended") != std::string::npos, "the shutdown said {}",
+         told.ToString());
+  bulk.Lift();
+  ShutDown(s);
+  s.faults.EndAll();
+  s.See("GET k", "kept");
+}
+
 void RecoverTakesNoReplacedServersDisk(Story& s) {
   ReplaceAMember(s);
   for (const NodeId member : Nodes(s.tablet().members)) {
@@ -431,6 +449,7 @@ void NoMapIsWrittenBackPastASeal(Story& s) {
 std::vector<Script> RecoveryStories() {
   return {{"recover-awaits-the-donors", RecoverAwaitsTheDonors, kDisks},
           {"a-shutdown-awaits-the-donors", AShutdownAwaitsTheDonors, kDisks},
+          {"a-shutdown-awaits-the-end-of-a-recovery", AShutdownAwaitsTheEndOfARecovery, kDisks},
           {"recover-takes-no-replaced-servers-disk", RecoverTakesNoReplacedServersDisk, kDisks},
           {"recover-takes-no-donors-disk-alone", RecoverTakesNoDonorsDiskAlone, kDisks},
           {"an-interrupted-recovery-is-run-again", AnInterruptedRecoveryIsRunAgain, kDisks},

@@ -94,6 +94,8 @@ struct TabletStatus {
   uint64_t key_value_bytes = 0;
   // Only while it is unavailable.
   std::vector<DiskCopy> disks;
+  // Those have each slot, in a complete copy that is not known to be old.
+  bool all_on_disks = false;
 };
 
 struct ClusterStatus {

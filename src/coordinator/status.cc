@@ -5,6 +5,7 @@
 
 #include "coordinator/decide/holders.h"
 #include "coordinator/decide/memory_account.h"
+#include "coordinator/decide/recovery.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -186,6 +187,7 @@ TabletStatus DescribeTablet(const Context& context, const Tablet& tablet) {
     }
   }
   if (!context.IsUnavailable(tablet)) return status;
+  status.all_on_disks = IsAllOnDisks(context, tablet);
   for (const Holder& holder : HoldersOf(context, tablet.slots)) {
     status.disks.push_back(
         {context.Server(holder.node.server).name, holder.holding, holder.saved_at});

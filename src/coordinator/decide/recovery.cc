@@ -82,8 +82,7 @@ bool HasAnEpochVanished(const Context& context, const Tablet& tablet,
 }
 
 absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet) {
-  std::vector<Holder> holders = HoldersOf(context, tablet.slots);
-  for (const NodeId node : LastHolders(tablet, holders)) {
+  for (const NodeId node : LastHolders(tablet, HoldersOf(context, tablet.slots))) {
     const std::string& name = context.Server(node.server).name;
     if (context.reports.Hears(context.FindByName(name)->id)) continue;
     return Refusal(
@@ -91,12 +90,7 @@ absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet) {
         "it by `gimbal accept-loss`",
         name, Describe(tablet.slots));
   }
-  std::erase_if(holders,
-                [&](const Holder& one) { return IsOfAReplacedServer(context, tablet, one); });
-  if (CountUnheld(holders, tablet.slots, tablet.settled) <= CountRecovered(context, tablet) &&
-      !HasAnEpochVanished(context, tablet, holders)) {
-    return absl::OkStatus();
-  }
+  if (IsAllOnDisks(context, tablet)) return absl::OkStatus();
   return Refusal(
       "the disks have only old or partial copies of {}, or none. Bring better ones, or take what "
       "there is by `gimbal accept-loss`",
@@ -199,6 +193,14 @@ absl::StatusOr<std::vector<SlotRange>> RebuildMap(const Context& context) {
 }
 
 }  // namespace
+
+bool IsAllOnDisks(const Context& context, const Tablet& tablet) {
+  std::vector<Holder> holders = HoldersOf(context, tablet.slots);
+  std::erase_if(holders,
+                [&](const Holder& one) { return IsOfAReplacedServer(context, tablet, one); });
+  return CountUnheld(holders, tablet.slots, tablet.settled) <= CountRecovered(context, tablet) &&
+         !HasAnEpochVanished(context, tablet, holders);
+}
 
 bool NeedsAnAcceptance(const Context& context, const Tablet& tablet) {
   const auto is_given_up = [&](const Membership& earlier) { return tablet.HasGivenUp(earlier); };

@@ -11,6 +11,9 @@
 
 namespace gimbal::coordination {
 
+// The disks of live servers have each of its slots, in a complete copy that is not known to be old.
+bool IsAllOnDisks(const Context& context, const Tablet& tablet);
+
 // It is unavailable, or a source of its recovery failed before any epoch of that had started. An
 // owner of format 3 then waits for a new acceptance, and does not report that it does.
 bool NeedsAnAcceptance(const Context& context, const Tablet& tablet);

@@ -127,6 +127,13 @@ absl::Status ShutDown(const Context& context, bool force) {
   for (const Tablet& tablet : context.map().tablets()) {
     if (absl::Status reach = CheckThatItIsInReach(context, tablet); !reach.ok() && !force)
       return reach;
+    // Nobody inherits the decider's part, so after a restart the slots would wait for an operator.
+    if (tablet.NeedsItsDecider() && !force) {
+      return Refusal(
+          "the recovery of {} has not ended. Wait for it, or stop by --force and run it again "
+          "after the restart",
+          Describe(tablet.slots));
+    }
   }
   std::vector<ServerInfo> running;
   for (const auto& [id, server] : context.map().servers()) {

@@ -70,6 +70,7 @@ void to_json(Json& json, const TabletStatus& tablet) {
           {"shares_a_machine", tablet.shares_a_machine},
           {"progress", tablet.progress},
           {"disks", tablet.disks},
+          {"all_on_disks", tablet.all_on_disks},
           {"records", tablet.records},
           {"bytes", tablet.key_value_bytes},
           {"reads_per_second", tablet.traffic.reads},
