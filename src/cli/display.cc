@@ -1,6 +1,7 @@
 #include "cli/display.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -39,6 +40,10 @@ std::string ShowSeconds(double seconds) {
 
 std::string ShowSlots(const Json& slots) {
   return fmt::format("{}-{}", slots[0].get<int>(), slots[1].get<int>());
+}
+
+std::string ShowTime(WallMs at) {
+  return fmt::format("{:%Y-%m-%d %H:%M:%S}.{:03} UTC", fmt::gmtime(at / 1000), at % 1000);
 }
 
 std::string ShowRanges(const Json& ranges, std::string_view separator) {

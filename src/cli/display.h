@@ -17,6 +17,8 @@ std::string ShowBytes(double bytes);
 std::string ShowCount(double count);
 // "0.42 s", "3m05s"
 std::string ShowSeconds(double seconds);
+// "2027-01-06 12:00:00.000 UTC"
+std::string ShowTime(WallMs at);
 // "0-511"
 std::string ShowSlots(const Json& slots);
 // "0-511,600-600" for the separator ","

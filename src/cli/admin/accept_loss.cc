@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <functional>
+#include <map>
 #include <random>
 #include <tuple>
 
@@ -15,7 +17,7 @@ struct Flags : AdminFlags {
   client::Login server_login;
 };
 
-enum class Fate : uint8_t { kUnknown, kSound, kLost };
+enum class Fate : uint8_t { kUnknown, kSound, kOnDisks, kLost };
 // By slot.
 using Fates = std::vector<Fate>;
 
@@ -65,7 +67,27 @@ struct Findings {
   Fates fates;
   // kLost for the slots that may be lost, and of which some server may have only a part.
   Fates parts = Fates(kSlotCount);
+  // The tablets that the order is about.
+  std::vector<SlotRange> unavailable;
+  // Of the slots that are on disks, when the one that is furthest behind was last written.
+  std::optional<WallMs> saved_at;
 };
+
+// After a power cut every slot is unavailable, but a backup would only harm those that are saved.
+void NoteWhatIsOnDisks(const Json& tablet, Findings& found) {
+  std::map<Slot, WallMs> newest;
+  for (const Json& copy : tablet["disks"]) {
+    if (copy["complete"] != true) continue;
+    for (const Slot slot : copy["slots"].get<SlotRange>().Each()) {
+      newest[slot] = std::max(newest[slot], copy["saved_at_ms"].get<WallMs>());
+    }
+  }
+  for (const auto& [slot, saved_at] : newest) {
+    if (found.fates[slot] == Fate::kSound) continue;
+    found.fates[slot] = Fate::kOnDisks;
+    found.saved_at = std::min(found.saved_at.value_or(saved_at), saved_at);
+  }
+}
 
 // It can be learnt only before the loss is accepted.
 absl::StatusOr<Findings> FindFates(AdminClient& admin, const Flags& flags) {
@@ -81,14 +103,18 @@ absl::StatusOr<Findings> FindFates(AdminClient& admin, const Flags& flags) {
       if (!has_a_member) found.fates[slot] = Fate::kLost;
       if (was_filling && found.fates[slot] != Fate::kSound) found.parts[slot] = Fate::kLost;
     }
+    const SlotRange slots = tablet["slots"];
+    if (tablet["state"] != "unavailable" || !slots.Overlaps(flags.slots)) continue;
+    found.unavailable.push_back(slots);
+    if (tablet.value("all_on_disks", false)) NoteWhatIsOnDisks(tablet, found);
   }
   return found;
 }
 
-std::vector<SlotRange> Select(const Json& ranges, const Fates& fates, Fate fate) {
+std::vector<SlotRange> Select(const std::vector<SlotRange>& ranges, const Fates& fates, Fate fate) {
   std::vector<SlotRange> chosen;
-  for (const Json& range : ranges) {
-    for (const Slot slot : range.get<SlotRange>().Each()) {
+  for (const SlotRange range : ranges) {
+    for (const Slot slot : range.Each()) {
       if (fates[slot] != fate) continue;
       if (chosen.empty() || chosen.back().last + 1 != slot) chosen.push_back({slot, slot});
       chosen.back().last = slot;
@@ -105,6 +131,12 @@ std::string Describe(const Json& result) {
     text += "\nNo server said whether these were lost: " + ShowRanges(result["unknown"], ",") +
             "\nRestore them too if they lack keys; that brings back their deleted keys as well.";
   }
+  if (!result["on_disks"].empty()) {
+    text += fmt::format(
+        "\nThese are taken from disks that were last written at {} or later: {}\nRestore them "
+        "only from a backup that is newer than that, since it brings back deleted keys.",
+        ShowTime(result["saved_at_ms"]), ShowRanges(result["on_disks"], ","));
+  }
   if (!result["maybe_torn"].empty()) {
     text += "\nThese were being copied, so each may be left with half of a transaction: " +
             ShowRanges(result["maybe_torn"], ",");
@@ -114,18 +146,34 @@ std::string Describe(const Json& result) {
          ShowRanges(result["lost"], ",");
 }
 
+Json Sort(const std::vector<SlotRange>& accepted, const Findings& found) {
+  Json result = Json::object({{"slots", accepted},
+                              {"lost", Select(accepted, found.fates, Fate::kLost)},
+                              {"on_disks", Select(accepted, found.fates, Fate::kOnDisks)},
+                              {"unknown", Select(accepted, found.fates, Fate::kUnknown)},
+                              {"maybe_torn", Select(accepted, found.parts, Fate::kLost)}});
+  if (found.saved_at) result["saved_at_ms"] = *found.saved_at;
+  return result;
+}
+
 absl::Status Run(const Flags& flags) {
   AdminClient admin = flags.Client();
   const absl::StatusOr<Findings> found = FindFates(admin, flags);
   if (!found.ok()) return found.status();
-  absl::StatusOr<Json> result =
+  const absl::StatusOr<Json> result =
       admin.Post("/v1/accept-loss", Json::object({{"slots", flags.slots}}));
-  if (!result.ok()) return result.status();
-  const Json accepted = (*result)["slots"];
-  (*result)["lost"] = Select(accepted, found->fates, Fate::kLost);
-  (*result)["unknown"] = Select(accepted, found->fates, Fate::kUnknown);
-  (*result)["maybe_torn"] = Select(accepted, found->parts, Fate::kLost);
-  return flags.Print(result, Describe);
+  std::vector<SlotRange> accepted;
+  if (result.ok()) accepted = (*result)["slots"].get<std::vector<SlotRange>>();
+  const auto is_accepted = [&](SlotRange slots) { return std::ranges::count(accepted, slots) > 0; };
+  if (!admin.has_an_unanswered_change() || std::ranges::all_of(found->unavailable, is_accepted)) {
+    return result.ok() ? flags.Print(Sort(accepted, *found), Describe) : result.status();
+  }
+  // What was found cannot be found again, so it must not be dropped.
+  std::ranges::copy_if(found->unavailable, std::back_inserter(accepted), std::not_fn(is_accepted));
+  return absl::AbortedError(
+      "a try got no answer, so the loss may have been accepted. If `gimbal status` shows so, keep "
+      "what follows; if not, run this again.\n" +
+      Describe(Sort(accepted, *found)));
 }
 
 Action Define(CLI::App& app) {

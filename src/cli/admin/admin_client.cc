@@ -48,6 +48,7 @@ absl::StatusOr<Json> AdminClient::Call(const std::string& path, const Json* body
       auto reply =
           Attempt(path, body, body != nullptr ? kChangeTimeout : std::min(left, kQueryTimeout));
       if (!absl::IsUnavailable(reply.status())) return reply;
+      has_an_unanswered_change_ |= body != nullptr;
     }
     std::this_thread::sleep_for(kRetryGap);
   }

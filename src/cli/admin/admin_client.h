@@ -29,6 +29,9 @@ class AdminClient {
   absl::StatusOr<Json> Post(const std::string& path, const Json& body,
                             Duration patience = kAdminPatience);
 
+  // Some try of a Post() got no verdict, and so may have been carried out.
+  bool has_an_unanswered_change() const { return has_an_unanswered_change_; }
+
  private:
   absl::StatusOr<Json> Call(const std::string& path, const Json* body, Duration patience);
   absl::StatusOr<Json> Attempt(const std::string& path, const Json* body, Duration timeout);
@@ -40,6 +43,7 @@ class AdminClient {
   size_t current_ = 0;
   // The current one answered the last call as the active coordinator.
   bool found_active_ = false;
+  bool has_an_unanswered_change_ = false;
   // What a coordinator last said, which tells more than another's silence.
   std::string last_refusal_;
 };

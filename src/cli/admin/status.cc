@@ -1,4 +1,3 @@
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <thread>
@@ -44,10 +43,6 @@ std::string ShowTablets(const Json& tablets) {
                     ShowCount(tablet["reads_per_second"]), ShowCount(tablet["writes_per_second"])});
   }
   return ShowTable(rows);
-}
-
-std::string ShowTime(WallMs at) {
-  return fmt::format("{:%Y-%m-%d %H:%M:%S}.{:03} UTC", fmt::gmtime(at / 1000), at % 1000);
 }
 
 // Only what an operator should act on.
