@@ -48,7 +48,7 @@ def test_the_lost_slots_are_named_though_the_reply_to_the_order_is_lost(request,
     class Relay(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            onward = http.client.HTTPConnection("127.0.0.1", cluster.coordinators[0].admin_port)
+            onward = http.client.HTTPConnection(cluster["c1"].address)
             onward.request(self.command, self.path, body, {"Content-Type": "application/json"})
             reply = onward.getresponse()
             page = reply.read()

@@ -1,0 +1,16 @@
+# After a power cut, accept-loss called every slot lost
+
+- Row: none
+- State: fixed
+- Found by: an independent tester
+- Cost: the status has one more field for each tablet, and the command's result two
+
+If one server does not come back after a power cut, `gimbal recover` refuses, and the documents send the operator to `gimbal accept-loss 0-16383`. That printed a restore of every slot.
+The restore brought back 1,503 of 1,503 keys that had been deleted 5 s before the cut, in tablets whose three disks were all there.
+
+The command called a slot lost if it answered `CLUSTERDOWN`, which after a power cut all of them do.
+
+The status now says of an unavailable tablet whether the disks have all of it, by the test that `recover` uses. The command lists such slots apart, with the time of the oldest disk that it takes, and leaves them out of the restore.
+A tablet of which the disks lack any slot is still called lost as a whole. With an older coordinator the command behaves as before.
+
+`test_slots_that_are_whole_on_disks_are_not_called_lost` shows it.
