@@ -103,7 +103,7 @@ void AShutdownAwaitsTheEndOfARecovery(Story& s) {
   s.faults.EndAll();
   s.RunFor(kRecoveryBound);
   s.Recover();
-  s.RunFor(500ms);
+  s.RunFor(5s);
   const absl::Status told = s.Insist([](Admin& admin, auto done) { admin.ShutDown(false, done); });
   Expect(told.message().find("has not ended") != std::string::npos, "the shutdown said {}",
          told.ToString());
