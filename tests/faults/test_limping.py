@@ -72,13 +72,17 @@ def test_a_limping_server_is_replaced(network, harm):
         status = cluster.wait_status(
             lambda status: all(t["started"] and "s2" not in members(t) for t in status["tablets"]),
             "it to lose its tablets")
-        print(f"replaced after {time.monotonic() - began:.1f} s")
+        took = time.monotonic() - began
+        print(f"replaced after {took:.1f} s")
         print(*re.findall(r"s\d is limping: .*", network.processes["c1"].log.read_text()))
         assert limping(status) == ["s2"]
         assert "up, limping" in network.router.run(*cluster.admin_command("status")[:-1]).stdout
         cluster.wait_healthy()
     load.assert_promises_kept(*WITHIN_2_S)
     ballast.assert_intact()
+    if took > 5 and harm is not tenth_of_its_cpu:
+        pytest.xfail(f"a known issue: a link that is near the limit of what counts as slow took {took:.1f} s")
+    assert took <= 5
 
 
 @pytest.mark.parametrize("fault", ["pause", "cut"])
