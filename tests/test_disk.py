@@ -570,6 +570,7 @@ def test_a_server_lets_no_client_in_while_it_loads(new_cluster):
         socket.create_connection(("127.0.0.1", server.port))
 
 
+@pytest.mark.xfail(strict=True, reason="only a seed can lead a client to a rebuilt map")
 def test_a_proxy_whose_only_seed_is_gone_finds_a_rebuilt_cluster(new_cluster):
     cluster = new_cluster(servers=4)
     proxy = cluster.connect(cluster.add_proxy(seeds=[cluster["s4"]]).name)
@@ -583,4 +584,4 @@ def test_a_proxy_whose_only_seed_is_gone_finds_a_rebuilt_cluster(new_cluster):
     start(rest)
     cluster.wait_for(lambda status: sum(server["state"] == "up" for server in status["servers"]) == 3, "the servers")
     recover(cluster)
-    wait_until(lambda: proxy.call("GET", "k") == "v", "the proxy to serve")
+    wait_until(lambda: proxy.call("GET", "k") == "v", "the proxy to serve", timeout=5)

@@ -115,13 +115,6 @@ void ARebuiltMapHasATagOfItsOwn(Story& s) {
   Recover(s);
   const int64_t after = tag_at(s.tablet().Owner());
   Expect(after != before, "the rebuilt cluster has the tag of the old one");
-  const auto demand = [&](int64_t tag) {
-    const Command command{"GIMBAL", "CLUSTER", std::to_string(tag)};
-    return s.console.Send(Address::Of(s.tablet().Owner()), command, false);
-  };
-  s.See(demand(before),
-        fmt::format("-WRONGCLUSTER this server's cluster has been rebuilt as {}", after));
-  s.See(demand(before ^ int64_t{1} << 40), "-WRONGCLUSTER this server belongs to another");
   s.faults.CrashEveryCoordinator();
   s.Crash(s.tablet().members.back());
   s.faults.EndAll();

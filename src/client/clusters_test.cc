@@ -26,24 +26,6 @@ class ClustersTest : public ClientTest {
     }
   }
 
-  // Their map is rebuilt from the disks of the client's cluster.
-  void Rebuild(int cluster, int version, const std::vector<int>& servers) {
-    Form(cluster, version, servers);
-    for (const int server : servers) {
-      shards_[server].is_rebuilt = true;
-      shards_[server].DropConnections();
-    }
-  }
-
-  void ExpectToStayInItsCluster() {
-    for (FakeShard& shard : shards_) shard.received.clear();
-    ASSERT_TRUE(client_->Get("k", Keep()));
-    const Instant end = Reactor::Now() + 1500ms;
-    RunUntil([&] { return Reactor::Now() > end; });
-    EXPECT_EQ(client_->counters().cluster_changes, 0);
-    for (const FakeShard& shard : shards_) EXPECT_THAT(shard.received, IsEmpty());
-  }
-
   // Each refusal makes the client ask for the map.
   void LoadMapsByWayOf(int owner, uint64_t count) {
     const uint64_t loads = client_->counters().map_loads + count;
@@ -104,34 +86,6 @@ TEST_F(ClustersTest, ASeedLeadsToAnotherClusterOnceTheOldOneIsGone) {
   Form(8, 2, {2, 0});
   EXPECT_EQ(Get(), "2");
   EXPECT_EQ(client_->counters().cluster_changes, 1);
-}
-
-TEST_F(ClustersTest, MostServersLeadToTheirRebuiltMapWithoutASeed) {
-  Form(7, 10, {1, 0, 2});
-  Connect();
-  shards_[0].Kill();
-  Rebuild(8, 2, {2, 1, 3});
-  // The old routes serve until the new map has come.
-  RunUntil([&] { return Get() == "2"; });
-  EXPECT_EQ(client_->counters().cluster_changes, 1);
-}
-
-TEST_F(ClustersTest, ACopyThatHasHalfOfTheAddressesIsNotFollowed) {
-  Form(7, 10, {1, 0, 2, 3});
-  Connect();
-  shards_[0].Kill();
-  shards_[3].Kill();
-  Rebuild(8, 99, {1, 2});
-  ExpectToStayInItsCluster();
-}
-
-TEST_F(ClustersTest, TwoCopiesDoNotMakeAMajority) {
-  Form(7, 10, {1, 0, 2});
-  Connect();
-  shards_[0].Kill();
-  Rebuild(8, 99, {1});
-  Rebuild(9, 99, {2});
-  ExpectToStayInItsCluster();
 }
 
 TEST_F(ClustersTest, AClusterThatPutsOffTheMapIsNotLeftForASeeds) {

@@ -97,8 +97,6 @@ class FakeShard {
   std::string usual;
   bool paused = false;
   int cluster = 0;
-  // Its map was rebuilt from the disks of any cluster that is demanded.
-  bool is_rebuilt = false;
   // If not empty, it is given in place of the map that all the shards have.
   std::string own_map;
   size_t accepted = 0;
@@ -131,9 +129,8 @@ class FakeShard {
     }
     if (words.elements.size() == 3 && words.elements[1].text == "CLUSTER") {
       connection.refused = words.elements[2].text != std::to_string(cluster);
-      const std::string why = is_rebuilt ? fmt::format(" has been rebuilt as {}", cluster) : "";
       connection.output +=
-          connection.refused ? "-WRONGCLUSTER" + why + "\r\n" : fmt::format(":{}\r\n", cluster);
+          connection.refused ? "-WRONGCLUSTER\r\n" : fmt::format(":{}\r\n", cluster);
       return;
     }
     const bool is_deadline = words.elements.size() > 1 && words.elements[1].text == "DEADLINE";

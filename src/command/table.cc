@@ -287,8 +287,7 @@ constexpr Command kCluster[] = {
     Node("gimbal|cluster [tag]", -2, h::GimbalCluster,
          "Returns a number that tells this cluster from others, or 0 from a server that has no map "
          "yet. If `tag` is given and is not this cluster's, it answers WRONGCLUSTER, runs nothing "
-         "that follows, and closes the connection. If its map was rebuilt from the disks of that "
-         "cluster, the error ends with the new tag.",
+         "that follows, and closes the connection.",
          kOwn),
     Node("gimbal|map [known]", -2, h::GimbalMap,
          "Returns [version, [[first, last, epoch, [[host, port, filling]...], reached]...], "

@@ -63,7 +63,7 @@ void Worker::Turn() {
   const Instant began = loop_.Now();
   cluster_.Poll();
   if (cluster_.counters().cluster_changes != cluster_changes) {
-    spdlog::warn("the cluster is gone; going on with its rebuilt map, or the one at --servers");
+    spdlog::warn("the cluster does not answer, and --servers leads to another; going on with that");
   }
   if (began >= drain_at_) DrainConnections();
   FinishConnectionsTurns();

@@ -58,8 +58,6 @@ class Remote {
   // Where to send requests for this shard that need no order: to its server, if that is known and
   // can multiplex.
   Remote& Preferred() { return server_ != nullptr && server_->multiplexes_ ? *server_ : *this; }
-  // The whole server that this is or belongs to, if that is known.
-  Remote& Server() { return server_ != nullptr ? *server_ : *this; }
   // Also closes the connections that were made to the shard before its server was known.
   void SetServer(Remote& server);
   // Connects ahead of need, since a handshake would hurt most during a move or a failure.

@@ -204,7 +204,6 @@ void Router::OnBroken(Request& request, Remote& from, bool sent) {
                                    : from.address() + " could not be reached";
   NoteTrouble(request, from.refusal().empty() ? trouble : from.refusal());
   request.progress.maybe_applied |= sent;
-  if (request.verb == Verb::kLoadMap) MaybeFollowARebuild(from);
   Retry(request, &from, 0ns);
 }
 
@@ -308,7 +307,6 @@ void Router::NoteMapReply(const RespValue& reply, const Remote& from) {
   if (!from.IsSeed() && reply.text.starts_with("TRYAGAIN")) {
     map_asked_at_ = now;
     map_attempts_ = 0;
-    rebuild_poll_ = {};
   }
 }
 
@@ -321,7 +319,6 @@ void Router::LoadMap() {
   loading_map_ = true;
   map_asked_at_ = Reactor::Now();
   map_attempts_ = 0;
-  rebuild_poll_ = {};
   ++counters_.map_loads;
   StartBatch();
   Dispatch(Start({.verb = Verb::kLoadMap, .timeout = kTimeoutMax}, map_asked_at_), map_asked_at_);
@@ -337,17 +334,6 @@ bool Router::TakeMap(const RespValue& reply, Remote& from) {
   return true;
 }
 
-void Router::MaybeFollowARebuild(Remote& broken) {
-  rebuild_poll_.NoteBroken(broken);
-  const std::optional<int64_t> tag =
-      rebuild_poll_.Outcome(remotes_.current(), kStartAfreshAfter, Reactor::Now());
-  if (!tag) return;
-  rebuild_poll_ = {};
-  remotes_.SetCluster(*tag);
-  routes_.ForgetVersion();
-  ++counters_.cluster_changes;
-}
-
 Remote* Router::ChooseMapSource(const Request& request, Instant now) {
   std::array rotas{&remotes_.current(), &remotes_.seeds()};
   if (++map_attempts_ % kMapAttemptsPerSeed == 0) std::swap(rotas[0], rotas[1]);
@@ -355,7 +341,6 @@ Remote* Router::ChooseMapSource(const Request& request, Instant now) {
     Remote* fallback = nullptr;
     for (size_t tried = 0; tried < rota->all.size(); ++tried) {
       Remote* candidate = &rota->Next()->Preferred();
-      if (!candidate->IsSeed()) rebuild_poll_.NoteTurn(*candidate, now);
       if (request.Awaits(candidate)) continue;
       if (!candidate->Unresponsive(now, kMapSourcePatience)) return candidate;
       fallback = candidate;

@@ -10,7 +10,6 @@
 #include "client/request.h"
 #include "client/routing/map_pace.h"
 #include "client/routing/policy.h"
-#include "client/routing/rebuild_poll.h"
 #include "client/routing/slot_routes.h"
 
 namespace gimbal::client {
@@ -58,7 +57,6 @@ class Router final : Request::Owner, Reactor::Socket {
   void LoadMapWithin(Duration of_last_load);
   void LoadMap();
   bool TakeMap(const RespValue& reply, Remote& from);
-  void MaybeFollowARebuild(Remote& broken);
   Remote* ChooseMapSource(const Request& request, Instant now);
 
   Reactor& reactor_;
@@ -78,10 +76,9 @@ class Router final : Request::Owner, Reactor::Socket {
   Reactor::Alarm map_alarm_;
   MapPace map_pace_;
   bool loading_map_ = false;
-  // These are of the latest load. They begin again when a server of the cluster puts it off.
+  // These two are of the latest load. They begin again when a server of the cluster puts it off.
   Instant map_asked_at_;
   int map_attempts_ = 0;
-  RebuildPoll rebuild_poll_;
 };
 
 }  // namespace gimbal::client

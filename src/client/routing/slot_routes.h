@@ -38,11 +38,6 @@ class SlotRoutes {
   // For a remote that has redirected a request. Until the next map, reads prefer the others.
   void Doubt(const Request& request, const Remote& remote);
   void SetOwner(Slot slot, Remote& owner);
-  // The client has gone over to a rebuilt map, whose versions cannot be compared with this one's.
-  void ForgetVersion() {
-    version_ = 0;
-    is_exact_ = false;
-  }
 
   bool loaded() const { return routes_.size() > 1; }
   // The version of Gimbal's map that the routes are an exact copy of, if they are.

@@ -79,10 +79,6 @@ void GimbalCluster(NodeCall& call) {
   }
   // The requests that follow are meant for that cluster, so none of them may run here.
   call.client.quit = true;
-  if (call.map_replies.IsRebuiltFrom(ParseInteger(call.args[2]).value_or(0))) {
-    return call.reply.Error(
-        fmt::format("WRONGCLUSTER this server's cluster has been rebuilt as {}", tag));
-  }
   call.reply.Error(tag == 0 ? "WRONGCLUSTER this server has no map yet"
                             : "WRONGCLUSTER this server belongs to another cluster");
 }

@@ -224,12 +224,6 @@ constexpr std::array kWriters{
     WriteInfo,  WriteGimbalMap};
 static_assert(kWriters.size() == static_cast<size_t>(MapReplies::Kind::kCount));
 
-constexpr int64_t kOwnPartOfATag = (int64_t{1} << 31) - 1;
-
-int64_t TagOf(uint64_t number) {
-  return static_cast<int64_t>(HashWith(StretchSecret(number), "tag") >> 11 | 1);
-}
-
 }  // namespace
 
 // The role and the shard come first, since tools show only the first few digits.
@@ -244,21 +238,15 @@ uint16_t PortOfRole(const ServerInfo& server, uint16_t shard, Role role) {
 
 // It must not give the cluster's number away, and must fit in a double, as versions do. A rebuilt
 // map has the number of its disks, which may be copies of those of a cluster that is still running.
-// The number that it had before is its own. So the high part of a tag comes from the first, and is
-// the same for all that descend from one cluster, and the low part from the second.
+// The number that it had before is its own.
 int64_t MapReplies::ClusterTag() {
   if (const ClusterMap& map = node_.Map(); tag_ == 0 && !map.tablets().empty()) {
     const uint64_t own = map.former_cluster() != 0 && !Planted("rebuild.keeps_the_tag")
                              ? map.former_cluster()
                              : map.cluster();
-    tag_ = (TagOf(map.cluster()) & ~kOwnPartOfATag) | (TagOf(own) & kOwnPartOfATag);
+    tag_ = static_cast<int64_t>(HashWith(StretchSecret(own), "tag") >> 11 | 1);
   }
   return tag_;
-}
-
-bool MapReplies::IsRebuiltFrom(int64_t tag) {
-  return node_.Map().former_cluster() != 0 && ClusterTag() != 0 &&
-         ((ClusterTag() ^ tag) & ~kOwnPartOfATag) == 0;
 }
 
 void MapReplies::Write(Kind kind, Reply& reply) {

@@ -35,8 +35,6 @@ class MapReplies {
   void WriteRefresh(Reply& reply);
   // By which clients tell this cluster from others. It is 0 while the map has no tablets.
   int64_t ClusterTag();
-  // Whether the map was rebuilt from disks that descend from the same cluster as that tag's.
-  bool IsRebuiltFrom(int64_t tag);
 
  private:
   struct Cached {

@@ -127,7 +127,7 @@ struct Counters {
   uint64_t retries = 0;    // After TRYAGAIN, UNCERTAIN, CLUSTERDOWN or a broken connection.
   uint64_t hedges = 0;     // Sent to another server while the first had not answered.
   uint64_t map_loads = 0;
-  // Its cluster had stopped answering, and it went on with a seed's or with a rebuilt one.
+  // Its cluster had stopped answering, and a seed led it to another.
   uint64_t cluster_changes = 0;
 };
 
