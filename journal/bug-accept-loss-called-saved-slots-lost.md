@@ -14,3 +14,6 @@ The status now says of an unavailable tablet whether the disks have all of it, b
 A tablet of which the disks lack any slot is still called lost as a whole. With an older coordinator the command behaves as before.
 
 `test_slots_that_are_whole_on_disks_are_not_called_lost` shows it.
+
+A tester broke the first version. If all the members of a move's new epoch stayed away, it took the donors' old copies for the whole slot, and gave the time of their disks. Such a slot is now called lost again.
+The story `donors-disks-do-not-pass-for-those-of-members-who-are-away` shows that.

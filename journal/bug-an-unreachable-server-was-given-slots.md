@@ -20,6 +20,7 @@ A newcomer [stays one after a takeover](bug-a-newcomer-keeps-its-copies-after-a-
 But clients need only the owner, so it now passes the ownership of its tablets to their backups, which copies nothing, and gets it back if it is reached. That takes two dials in a row that fail while it is heard, since one may have begun during a cut.
 That also mends a wrong address among only three servers, which was not noticed at all. `gimbal init` counts that server, since there is no other. It is then shown as unreachable, and is only a backup.
 The tests are `Planning.AServerThatWasOnceReachedKeepsItsCopiesAfterATakeoverButOwnsNone` and `Planning.TheThirdOfThreeServersOwnsNothingIfItCannotBeDialled`.
+A tester found that a pause of 0.5 s gave such a server its slots back for 3 s, because a silence cleared its count of failures. A count that has reached two now stays (`Planning.ABlipGivesAnUnreachableServerNoSlotsBack`).
 
 **What is left.** If a third or more of the servers cannot be dialled, that cannot be told from a firewall, and nobody is blamed. The check cannot tell what clients can reach.
 And a dial only connects, so a `--host` that is another name for a second server's host passes. The dial would have to ask who answers, which needs the peers' handshake and TLS, and was not built.

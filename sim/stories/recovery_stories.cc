@@ -95,6 +95,24 @@ void AShutdownAwaitsTheDonors(Story& s) {
   s.See("GET k", "kept");
 }
 
+void DonorsDisksDoNotPassForThoseOfMembersWhoAreAway(Story& s) {
+  const Nodes donors = SetSlotApart(s);
+  auto bulk = s.Lose<SlotPull>();
+  MoveSlotAlone(s);
+  s.See("SET k new", "+OK");
+  LetTheDisksCatchUp(s);
+  CrashEveryServer(s);
+  for (const NodeId donor : donors) s.cluster.StartServer(NumberOf(donor));
+  s.RunFor(2 * kRecoveryBound);
+  for (const TabletStatus& one : s.cluster.ActiveCoordinator()->admin()->Status().tablets) {
+    Expect(one.slots != s.tablet().slots || (!one.disks.empty() && !one.all_on_disks),
+           "the donors' old copies pass for all of the slot");
+  }
+  bulk.Lift();
+  Recover(s);
+  s.See("GET k", "new");
+}
+
 void AShutdownAwaitsTheEndOfARecovery(Story& s) {
   s.See("SET k kept", "+OK");
   LetTheDisksCatchUp(s);
@@ -449,6 +467,8 @@ void NoMapIsWrittenBackPastASeal(Story& s) {
 std::vector<Script> RecoveryStories() {
   return {{"recover-awaits-the-donors", RecoverAwaitsTheDonors, kDisks},
           {"a-shutdown-awaits-the-donors", AShutdownAwaitsTheDonors, kDisks},
+          {"donors-disks-do-not-pass-for-those-of-members-who-are-away",
+           DonorsDisksDoNotPassForThoseOfMembersWhoAreAway, kDisks},
           {"a-shutdown-awaits-the-end-of-a-recovery", AShutdownAwaitsTheEndOfARecovery, kDisks},
           {"recover-takes-no-replaced-servers-disk", RecoverTakesNoReplacedServersDisk, kDisks},
           {"recover-takes-no-donors-disk-alone", RecoverTakesNoDonorsDiskAlone, kDisks},

@@ -60,14 +60,15 @@ size_t CountRecovered(const Context& context, const Tablet& tablet) {
 }
 
 // A disk may lack an epoch that began just before the cut. But if all the members of the last one
-// that started are back without their files, it may have served for hours.
+// that started are away, or back without their files, it may have served for hours.
 bool HasAnEpochVanished(const Context& context, const Tablet& tablet,
                         const std::vector<Holder>& holders) {
   const Membership started = tablet.history.empty()
                                  ? Membership{tablet.slots, tablet.epoch, tablet.members}
                                  : tablet.history.back();
-  const auto is_back_empty = [&](NodeId member) {
+  const auto brings_nothing = [&](NodeId member) {
     const ServerId now = context.FindByName(context.Server(member.server).name)->id;
+    if (!context.reports.Hears(now)) return true;
     const Reports::Server* server = context.reports.Find(now);
     return now != member.server && server != nullptr &&
            std::ranges::none_of(server->shards, [&](const Reports::Shard& shard) {
@@ -75,7 +76,7 @@ bool HasAnEpochVanished(const Context& context, const Tablet& tablet,
            });
   };
   return started.epoch > tablet.settled && !tablet.HasGivenUp(started) &&
-         std::ranges::all_of(started.members, is_back_empty) &&
+         std::ranges::all_of(started.members, brings_nothing) &&
          std::ranges::none_of(
              holders, [&](const Holder& one) { return one.holding.epoch >= started.epoch; }) &&
          !Planted("recover.forgets_a_started_epoch");

@@ -225,6 +225,19 @@ TEST_F(Planning, TheThirdOfThreeServersOwnsNothingIfItCannotBeDialled) {
   }
 }
 
+TEST_F(Planning, ABlipGivesAnUnreachableServerNoSlotsBack) {
+  Form(3);
+  Dial({"s3"});
+  Dial({"s3"});
+  Run(5s);
+  ASSERT_EQ(StatusOf("s3").slots_owned, 0);
+  server("s3").running = false;
+  Run(500ms);
+  server("s3").running = true;
+  Run(5s);
+  EXPECT_EQ(StatusOf("s3").slots_owned, 0);
+}
+
 TEST_F(Planning, ANewcomerThatRestartsWithItsWrongAddressIsStillOne) {
   Form(3);
   Kill("s1");

@@ -37,9 +37,9 @@ auto AddressOf(const ServerInfo& server) { return std::tie(server.port, server.h
 
 void Addresses::TakeDial(ServerId id, bool reached) {
   dialled_[id] = reached;
-  if (reached || !reports_.Hears(id)) {
+  if (reached) {
     failures_.erase(id);
-  } else {
+  } else if (reports_.Hears(id)) {
     ++failures_[id];
   }
 }
@@ -55,7 +55,10 @@ void Addresses::Review(const ClusterMap& map) {
     return reports_.Find(id) == nullptr && !map.IsLive(id);
   };
   std::erase_if(dialled_, [&](const auto& entry) { return is_forgotten(entry.first); });
-  std::erase_if(failures_, [&](const auto& entry) { return !reports_.Hears(entry.first); });
+  // A silence may explain one failure, but does not mend an address that has kept failing.
+  std::erase_if(failures_, [&](const auto& entry) {
+    return KeepsFailing(entry.first) ? is_forgotten(entry.first) : !reports_.Hears(entry.first);
+  });
   for (auto* ids : {&judged_, &impostors_}) std::erase_if(*ids, is_forgotten);
   // While it is listed, even as down, its host must not pass for a known one.
   std::erase_if(newcomers_,
