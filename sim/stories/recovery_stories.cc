@@ -96,18 +96,21 @@ void AShutdownAwaitsTheDonors(Story& s) {
 }
 
 void DonorsDisksDoNotPassForThoseOfMembersWhoAreAway(Story& s) {
-  const Nodes donors = SetSlotApart(s);
+  SetSlotApart(s);
   auto bulk = s.Lose<SlotPull>();
   MoveSlotAlone(s);
   s.See("SET k new", "+OK");
   LetTheDisksCatchUp(s);
   CrashEveryServer(s);
-  for (const NodeId donor : donors) s.cluster.StartServer(NumberOf(donor));
-  s.RunFor(2 * kRecoveryBound);
-  for (const TabletStatus& one : s.cluster.ActiveCoordinator()->admin()->Status().tablets) {
-    Expect(one.slots != s.tablet().slots || (!one.disks.empty() && !one.all_on_disks),
-           "the donors' old copies pass for all of the slot");
+  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
+    if (!std::ranges::count(s.tablet().members, server, NumberOf)) s.cluster.StartServer(server);
   }
+  const auto status = [&] {
+    const auto tablets = s.cluster.ActiveCoordinator()->admin()->Status().tablets;
+    return *std::ranges::find(tablets, s.tablet().slots, &TabletStatus::slots);
+  };
+  s.Await("the donors' disks to be listed", [&] { return status().disks.size() >= kCopies; });
+  Expect(!status().all_on_disks, "the donors' old copies pass for all of the slot");
   bulk.Lift();
   Recover(s);
   s.See("GET k", "new");
