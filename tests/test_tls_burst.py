@@ -85,6 +85,7 @@ def test_a_burst_of_handshakes_is_served_and_delays_nobody_for_2_s(new_cluster):
                 one.socket.close()
     writing.result()
     print(f"{served} were served in time, and the slowest of {len(waits)} writes took {max(waits):.3f} s")
-    assert served > 0 and max(waits) < 2
+    # How many get in within a stranger's time depends on the speed of this test. None did when all queued alike.
+    assert served > 1 and max(waits) < 2
     assert cluster.connect(owner).call("AUTH", password) == "OK"
     assert cluster.tablet(0)["owner"] == owner and cluster.tablet(0)["epoch"] == epoch
