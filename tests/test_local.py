@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import os
 import resource
+import shutil
 import signal
 import socket
 import ssl
@@ -109,6 +110,23 @@ def test_up_after_a_crash_leaves_the_recovery_to_the_operator(tmp_path, port):
     assert result.returncode == 1 and "gimbal recover" in result.stderr
 
 
+def test_up_keeps_the_data_if_the_shape_or_etcd_is_lost(tmp_path, port):
+    assert up(tmp_path, port).returncode == 0
+    with contextlib.closing(Client(port)) as client:
+        assert client.call("SET", "k", "kept") == "OK"
+    assert run_gimbal("local", "down", "--dir", tmp_path).returncode == 0
+    (tmp_path / "cluster.json").rename(tmp_path / "elsewhere")
+    assert "may hold data" in up(tmp_path, port).stderr
+    (tmp_path / "elsewhere").rename(tmp_path / "cluster.json")
+
+    shutil.rmtree(tmp_path / "etcd1/data")
+    result = up(tmp_path, port)
+    assert result.returncode == 1 and "running now" in result.stderr, result.stderr
+    wait_until(lambda: run_gimbal("recover", "--at", f"127.0.0.1:{port + 400}").returncode == 0, "the recovery")
+    with contextlib.closing(Client(port)) as client:
+        wait_until(lambda: client.call("GET", "k") == "kept", "the key")
+
+
 def test_up_fails_cleanly_if_a_port_is_taken(tmp_path, port):
     with socket.create_server(("127.0.0.1", port + 402)):
         result = up(tmp_path, port)
@@ -120,6 +138,7 @@ def test_up_stops_the_rest_if_a_process_cannot_start(tmp_path, port):
     result = run_gimbal("local", "up", "--dir", tmp_path, "--port", port, "--memory", "1K")
     assert result.returncode == 1 and "--memory must be" in result.stderr
     assert_ports_free(port, port + 499)
+    assert up(tmp_path, port).returncode == 0
 
 
 def test_down_stops_restarted_processes_but_no_stranger(tmp_path, port):

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <csignal>
 #include <fstream>
 
@@ -13,6 +14,7 @@
 #include "cli/local/local_process.h"
 #include "cli/local/local_secrets.h"
 #include "cli/subcommand.h"
+#include "io/file/disk_folder.h"
 #include "io/net/socket.h"
 #include "io/system_clock.h"
 #include "node/server/cpus.h"
@@ -65,6 +67,32 @@ std::optional<LocalOptions> ReadShape(const fs::path& dir) try {
   return std::nullopt;
 }
 
+// A loss of power leaves all of it or none.
+absl::Status WriteShape(const fs::path& dir, const LocalOptions& options) {
+  const std::string draft = std::string(kShapeFile) + ".new";
+  const std::string text = nlohmann::json(options).dump();
+  DiskFolder folder(dir);
+  absl::Status status = folder.Create(draft);
+  if (status.ok()) status = folder.Append(std::array<std::string_view, 1>{text});
+  if (status.ok()) status = folder.Sync();
+  if (!status.ok()) return status;
+  std::error_code error;
+  fs::rename(dir / draft, dir / kShapeFile, error);
+  return error ? absl::ErrnoToStatus(error.value(), (dir / draft).string()) : SyncDirectory(dir);
+}
+
+// Where the folder's servers keep their data.
+std::vector<fs::path> DataFoldersIn(const fs::path& dir) {
+  std::vector<fs::path> folders;
+  std::error_code error;
+  for (const LocalProcess& process : LocalProcess::In(dir)) {
+    const fs::path data = process.folder() / "data";
+    const bool is_server = process.folder().filename().string().starts_with('s');
+    if (is_server && fs::exists(data, error)) folders.push_back(data);
+  }
+  return folders;
+}
+
 // The folder's, with any new --memory.
 absl::StatusOr<LocalOptions> ShapeToResume(const fs::path& dir, const CLI::App& up,
                                            const LocalOptions& given) {
@@ -93,6 +121,12 @@ absl::StatusOr<LocalOptions> ShapeToResume(const fs::path& dir, const CLI::App& 
 
 // Its data went with its servers, so its map would describe only losses.
 absl::Status ClearEarlierCluster(const fs::path& dir, const LocalPlan& plan) {
+  if (const std::vector<fs::path> data = DataFoldersIn(dir); !data.empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} may hold data, but {} is missing. Put that back, or start each process "
+                    "with its script; or remove the folder to start a new cluster",
+                    data.front().string(), (dir / kShapeFile).string()));
+  }
   std::error_code error;
   for (const LocalProcess& process : LocalProcess::In(dir)) fs::remove_all(process.folder(), error);
   for (const LocalPlan::Process& process : plan.processes) {
@@ -154,6 +188,12 @@ absl::Status StartAndInit(const fs::path& dir, const LocalPlan& plan, const Loca
           "`gimbal recover --at {}`",
           plan.coordinator_list));
     }
+    if (absl::StrContains(serving.message(), "`gimbal recover`")) {
+      return absl::DataLossError(fmt::format(
+          "etcd has lost the cluster's map. The cluster is running now, but its slots wait for "
+          "`gimbal recover --at {}`",
+          plan.coordinator_list));
+    }
     if (!absl::IsUnavailable(serving) || SystemClock().Now() >= deadline) return serving;
   }
 }
@@ -202,11 +242,16 @@ absl::Status Up(Flags flags, const CLI::App& up) {
 
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
   absl::Status serving = StartAndInit(dir, *plan, flags.options);
+  const bool has_new_shape = resumes ? up.count("--memory") > 0 : !flags.options.no_disk;
+  if (serving.ok() && has_new_shape) serving = WriteShape(dir, flags.options);
   if (serving.ok()) {
-    if (!flags.options.no_disk) std::ofstream(dir / kShapeFile) << nlohmann::json(flags.options);
     PrintWelcome(flags, *plan);
   } else if (!absl::IsDataLoss(serving)) {
     LocalProcess::Stop(LocalProcess::In(dir));
+    // This attempt made them, and they would be in the way of the next.
+    if (!resumes && !fs::exists(dir / kShapeFile, error)) {
+      for (const fs::path& data : DataFoldersIn(dir)) fs::remove_all(data, error);
+    }
   }
   return serving;
 }
