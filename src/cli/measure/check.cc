@@ -1,7 +1,9 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <csignal>
+#include <cstdlib>
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
@@ -124,8 +126,11 @@ absl::Status Run(Flags flags) {
   if (!flags.recorder.workload.slots.Valid()) return absl::InvalidArgumentError("bad --slots");
   const bool temporary = flags.record_to.empty();
   if (temporary) {
-    flags.record_to =
-        std::filesystem::temp_directory_path() / (flags.recorder.workload.prefix + ".history");
+    // Another user must not be able to put a link there first.
+    flags.record_to = std::filesystem::temp_directory_path() / "gimbal-check-XXXXXX";
+    if (!Descriptor(mkstemp(flags.record_to.data())).valid()) {
+      return absl::ErrnoToStatus(errno, "cannot make " + flags.record_to);
+    }
   }
   flags.recordings = {flags.record_to};
   absl::Status status = RecordTo(flags.record_to, flags.recorder);
