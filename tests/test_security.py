@@ -317,6 +317,12 @@ def test_the_token_is_not_sent_to_a_certificate_for_another_host(new_cluster, fo
     assert result.returncode == 1 and "does not name that host" in result.stderr
 
 
+@pytest.mark.parametrize("host, name", [("LocalHost", "localhost"), ("localhost", "LocalHost")])
+def test_a_host_name_is_the_same_in_any_case(new_cluster, foreign, host, name):
+    result = ask_lone_coordinator(new_cluster, foreign, host, "/O=node", f"DNS:{name}")
+    assert result.returncode == 0, result.stderr
+
+
 @pytest.mark.parametrize("host, token", [("127.0.0.1", "a%41%%2-legal+token"), ("[::ffff:7f00:1]", "an-ordinary-long-token")])
 def test_any_token_and_any_address_reach_the_admin_api(new_cluster, foreign, host, token):
     if host.startswith("[") and not os.path.exists("/proc/net/if_inet6"):

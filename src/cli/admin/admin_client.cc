@@ -76,8 +76,8 @@ absl::StatusOr<Json> AdminClient::Attempt(const std::string& path, const Json* b
   if (addresses.Direct(http, std::min(timeout, kQueryTimeout))) {
     result = body != nullptr ? http.Post(path, TextOf(*body), "application/json") : http.Get(path);
   }
-  if (result.error() == httplib::Error::SSLServerVerification) {
-    last_refusal_ = fmt::format("{}: {}", at.ToString(), WhyNoAnswer(result.error()));
+  if (WasCertificateRefused(result.error())) {
+    last_refusal_ = fmt::format("{}: {}", at.ToString(), kCertificateRefused);
   }
   Json reply = Json::parse(result ? result->body : "", nullptr, /*allow_exceptions=*/false);
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <httplib.h>
+#include <openssl/err.h>
 
 #include <memory>
 #include <optional>
@@ -18,11 +19,14 @@ inline std::unique_ptr<httplib::ClientImpl> MakeHttpsClient(const Endpoint& to,
   auto client = std::make_unique<httplib::SSLClient>(to.host, to.port, tls.certificate, tls.key);
   SSL_CTX* context = client->ssl_context();
   if (context == nullptr) return client;  // Its requests fail.
-  // The library's own check would also take a common name that fits.
+  // OpenSSL checks the certificate, in the handshake. The library's own check would take a common
+  // name that fits, and refuse a name that differs only in its capitals.
   CHECK(ExpectHost(context, to.host));
-  if (!tls.ca.empty()) {
-    client->set_ca_cert_path(tls.ca);
-    // The library reads it at the first connection, and by then the file may have been spoilt.
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+  client->enable_server_certificate_verification(false);
+  if (tls.ca.empty()) {
+    SSL_CTX_set_default_verify_paths(context);
+  } else {
     SSL_CTX_load_verify_file(context, tls.ca.c_str());
   }
   return client;
@@ -36,10 +40,21 @@ inline std::unique_ptr<httplib::ClientImpl> MakeHttpClient(const Endpoint& to,
   return client;
 }
 
-inline const char* WhyNoAnswer(httplib::Error error) {
-  if (error == httplib::Error::SSLServerVerification) {
-    return "its certificate is not from the CA, or does not name that host";
+inline constexpr const char* kCertificateRefused =
+    "its certificate is not from the CA, or does not name that host";
+
+// These two take OpenSSL's errors, so call one of them once, just after the request.
+inline bool WasCertificateRefused(httplib::Error error) {
+  if (error != httplib::Error::SSLConnection) return false;
+  bool refused = false;
+  while (const auto code = ERR_get_error()) {
+    refused |= ERR_GET_REASON(code) == SSL_R_CERTIFICATE_VERIFY_FAILED;
   }
+  return refused;
+}
+
+inline const char* WhyNoAnswer(httplib::Error error) {
+  if (WasCertificateRefused(error)) return kCertificateRefused;
   return error == httplib::Error::SSLConnection ? "the TLS handshake failed" : "no answer";
 }
 
