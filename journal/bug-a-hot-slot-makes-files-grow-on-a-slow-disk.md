@@ -17,3 +17,6 @@ An incomplete copy is swept whole as before, because the records that it pulls a
 A second tester showed what is left. A sweep gets only the part of the disk's speed that the writes leave. With 34 MB/s of writes to a disk of 36 MB/s, 43 MiB of data had 962 MiB of files after 40 s, and there was no alarm.
 Sweeping ahead of the entries would keep the files short, but the disk would then fall behind and lack recent writes, which is worse. The only other cure is to slow the writes down, and a write never waits for a disk.
 `tests/known/scripts/files_grow_when_writes_take_most_of_the_disk.py` shows it.
+
+The growth is no longer silent. A shard raises an alarm once its stream is over four times its share of `--memory`, or of its data if that is more, plus 32 MiB.
+`FilesThatOutgrowWhatIsAllowedForRaiseAnAlarm` tests that. The files still grow.

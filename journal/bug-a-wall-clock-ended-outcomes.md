@@ -24,3 +24,6 @@ note, as one of an older program has none. The tests `OutcomesOnDisk` cover a st
 
 The stories `a-backups-wall-clock-ends-no-outcome` and `an-owners-wall-clock-ends-no-outcome`, and the unit tests
 `AnOutcomeIsForgottenWhenBothClocksSaySo` and `APausedShardForgetsNoOutcome`, were seen to fail with the old rules.
+
+A tester saw by reading that a clock which is set back at the start made the loader take every outcome in the files, old ones too, which might not fit.
+An old outcome is now also left out if it had expired when the stream ended. `ThoseThatWereForgottenAreNotLoadedThoughTheClockIsBehind` fails without that.

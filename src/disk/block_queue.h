@@ -16,6 +16,8 @@ struct LogBlock {
   StreamPosition needed_from = 0;
   // The encoded head, then the items.
   std::string payload;
+  // After a failure, this block is not written until the disk has so much free space.
+  size_t room_to_catch_up = 0;
 
   StreamPosition End() const { return head.position + payload.size(); }
 };

@@ -31,6 +31,8 @@ class Folder {
   // Until this returns, a loss of power may take any of what was appended to that file.
   virtual absl::Status Sync() = 0;
 
+  // How much more may be written; as much as can be counted if that is not known.
+  virtual size_t FreeBytes() = 0;
   virtual absl::Status Remove(const std::string& name) = 0;
   // Keeps the file for the operator, where List() no longer sees it.
   virtual absl::Status SetAside(const std::string& name) = 0;

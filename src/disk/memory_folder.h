@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <map>
@@ -21,6 +22,8 @@ class MemoryFolder : public Folder {
   std::map<std::string, File> files;
   // Counts down with each change; at 0 they all fail.
   uint64_t changes_left = kNever;
+  // An append fails if all the files would be longer than this.
+  size_t capacity = kNever;
 
   std::string PathOf(const std::string& name) const override { return "memory/" + name; }
 
@@ -41,11 +44,20 @@ class MemoryFolder : public Folder {
   }
   absl::Status Append(std::span<const std::string_view> pieces) override {
     absl::Status status;
-    for (const auto piece : pieces) status.Update(Change([&] { files[open_].bytes += piece; }));
+    for (const auto piece : pieces) {
+      if (piece.size() > FreeBytes()) return Full();
+      status.Update(Change([&] { files[open_].bytes += piece; }));
+    }
     return status;
   }
   absl::Status Sync() override {
     return Change([&] { files[open_].synced = files[open_].bytes.size(); });
+  }
+  size_t FreeBytes() override {
+    if (capacity == kNever) return capacity;
+    size_t left = capacity;
+    for (const auto& [name, file] : files) left -= std::min(left, file.bytes.size());
+    return left;
   }
   absl::Status Remove(const std::string& name) override {
     return Change([&] { files.erase(name); });
@@ -53,9 +65,11 @@ class MemoryFolder : public Folder {
   absl::Status SetAside(const std::string& name) override { return Remove(name); }
 
  private:
+  absl::Status Full() const { return absl::UnavailableError(PathOf(open_) + ": no space left"); }
+
   template <typename Effect>
   absl::Status Change(Effect effect) {
-    if (changes_left == 0) return absl::UnavailableError(PathOf(open_) + ": no space left");
+    if (changes_left == 0) return Full();
     --changes_left;
     effect();
     return absl::OkStatus();

@@ -130,9 +130,12 @@ void Replay::Finish(std::unique_ptr<Copy> copy) {
 }
 
 bool Replay::LeavesOut(const Record& record, Slot slot, bool in_an_image) {
-  if (record.key.space != KeySpace::kOnce || !record.ExpiredAt(now_)) return false;
-  if (knows_what_is_old_) return record.version <= old_through_[slot];
-  if (!SeemsOld(record, in_an_image)) return false;
+  if (record.key.space != KeySpace::kOnce) return false;
+  if (knows_what_is_old_) {
+    // The shard had forgotten it when the stream ended, even if the clock has been set back since.
+    return record.version <= old_through_[slot] && record.ExpiredAt(std::max(now_, ended_at_));
+  }
+  if (!record.ExpiredAt(now_) || !SeemsOld(record, in_an_image)) return false;
   old_through_[slot] = std::max(old_through_[slot], record.version);
   return true;
 }

@@ -10,6 +10,8 @@ namespace gimbal {
 namespace {
 
 constexpr size_t kSliceBytes = 32 * 1024;
+// What docs/disk.md asks operators to allow for.
+constexpr size_t kAllowedTimesMemory = 4;
 constexpr size_t kImageBytes = 64;
 constexpr size_t kOverdueTimesHeld = 3;
 constexpr int64_t kCreditMax = 4 * 1024 * 1024;
@@ -203,6 +205,10 @@ size_t Saver::ExcessBytes() const {
 
 bool Saver::IsOverdue() const { return ExcessBytes() > kOverdueTimesHeld * HeldBytes(); }
 
+bool Saver::IsLongerThanAllowed(size_t memory_bytes) const {
+  return ExcessBytes() > kAllowedTimesMemory * std::max(HeldBytes(), memory_bytes);
+}
+
 // Sweeps leave most of the backlog for entries.
 bool Saver::HasWork() const {
   return (allowance_ > 0 || IsOwed()) && stream_.Backlog() <= limits_.backlog_bytes / 4 &&
@@ -269,6 +275,15 @@ void Saver::ForgetReplacedImages() {
   if (!keeps_everything_) needed_from_ = images_.empty() ? stream_.position() : images_.front().at;
   history_.ForgetThrough(needed_from_);
   stream_.SetNeededFrom(keeps_everything_ ? 0 : needed_from_);
+  stream_.SetRoomToCatchUp(keeps_everything_ ? RoomForARound() : 0);
+}
+
+// The server's other shards write to the same disk. A quarter more is for the writes meanwhile.
+size_t Saver::RoomForARound() const {
+  const size_t committed = context_.pool.Committed();
+  const size_t of_server = committed - std::min(committed, context_.pool.Overhead());
+  const size_t bytes = std::max(HeldBytes(), of_server);
+  return bytes + bytes / 4;
 }
 
 void Saver::OnBlocksLost() {

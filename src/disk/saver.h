@@ -53,6 +53,8 @@ class Saver final : public CopyWatcher {
   bool IsOverdueBefore(StreamPosition position) const {
     return needed_from_ < position && !images_.empty() && IsOverdue();
   }
+  // The stream is longer than a shard with that share of the memory should ever need.
+  bool IsLongerThanAllowed(size_t memory_bytes) const;
 
   // Blocks were lost, and with them perhaps the ends of sweeps that were counted on.
   void OnBlocksLost();
@@ -110,6 +112,8 @@ class Saver final : public CopyWatcher {
   bool IsReplaced(const Image& image) const;
   void ForgetReplacedImages();
   size_t HeldBytes() const;
+  // The free space in which every copy can be swept again while no file is removed.
+  size_t RoomForARound() const;
   // The stream's length beyond the slack.
   size_t ExcessBytes() const;
   bool IsOverdue() const;

@@ -1,8 +1,11 @@
 #include "disk/scribe.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
+#include "base/bytes.h"
 #include "base/marks.h"
 #include "disk/checked_frame.h"
 
@@ -38,6 +41,10 @@ absl::Status Scribe::Write(std::span<const LogBlock> blocks) {
   const size_t at_once = (blocks.size() + kWritesPerSync - 1) / kWritesPerSync;
   for (std::span rest = blocks; !rest.empty();) {
     absl::Status status = Fits(rest.front()) ? absl::OkStatus() : BeginFile(rest.front().head);
+    // A new file comes first, since it gives back the room of one that was never synced.
+    if (status.ok() && rest.size() == blocks.size() && !progress_.failure.empty()) {
+      status = CheckRoomToCatchUp(blocks.back().room_to_catch_up);
+    }
     size_t count = 1;
     while (count < std::min(at_once, rest.size()) && Fits(rest[count])) ++count;
     if (status.ok()) status = Append(rest.first(count));
@@ -48,6 +55,15 @@ absl::Status Scribe::Write(std::span<const LogBlock> blocks) {
     if (absl::Status synced = folder_.Sync(); !synced.ok()) return synced;
   }
   return RemoveBefore(blocks.back().needed_from);
+}
+
+// After a failure no file can go until one run has swept every copy. So a run that cannot get that
+// far would take whatever room has been made, for good.
+absl::Status Scribe::CheckRoomToCatchUp(size_t needed) {
+  if (folder_.FreeBytes() >= needed) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("{}: No space left to catch up, which needs {} MiB free", folder_.PathOf(""),
+                  RoundUp(needed, kMiB) / kMiB));
 }
 
 bool Scribe::Fits(const LogBlock& block) const {

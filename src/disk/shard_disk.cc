@@ -284,6 +284,13 @@ DiskStatus ShardDisk::Status() {
   if (saver_.LongestWaitForASweep() >= kUnsweptAlarm) {
     status.complaints.emplace_back("the disk has yet to save some copies that were pulled");
   }
+  const auto server = context_.map.servers().find(context_.self.server);
+  const size_t shards = server == context_.map.servers().end() ? 1 : server->second.shards;
+  if (saver_.IsLongerThanAllowed(context_.pool.Budget() / shards)) {
+    status.complaints.emplace_back(
+        "the files are over four times the memory: the writes leave too little of the disk's "
+        "speed for shortening them");
+  }
   return status;
 }
 

@@ -5,6 +5,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "disk/memory_folder.h"
 #include "disk/scribe.h"
 
@@ -126,6 +128,67 @@ size_t BytesIn(const MemoryFolder& folder) {
   size_t bytes = 0;
   for (const auto& [name, file] : folder.files) bytes += file.bytes.size();
   return bytes;
+}
+
+TEST(ShardDisk, CatchesUpOnAFullDiskWhereRoomIsMadeBitByBit) {
+  constexpr size_t kKeys = 400;
+  MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
+  std::array<MemoryFolder, 2> folders;
+  SavingShard shard(pool, folders[0], /*slots=*/8);
+  SavingShard neighbour(pool, folders[1]);
+  shard.Write(0, kKeys, kValueBytes);
+  shard.Idle(300ms);
+  const size_t data_bytes = folders[0].capacity = BytesIn(folders[0]);
+  neighbour.Write(0, kKeys, kValueBytes);
+  shard.Write(0, 1, kValueBytes);
+  shard.Idle(300ms);
+  // The neighbour has as much data, and would need its part of the same disk.
+  for (int bit = 0; bit < 4; ++bit) {
+    folders[0].capacity += data_bytes / 2;
+    shard.Idle(3s);
+    ASSERT_NE(shard.disk.Status().trouble, "");
+    ASSERT_EQ(BytesIn(folders[0]), data_bytes);
+  }
+  folders[0].capacity += data_bytes;
+  shard.Idle(3s);
+  EXPECT_EQ(shard.disk.Status().trouble, "");
+  EXPECT_LT(BytesIn(folders[0]), 2 * data_bytes);
+}
+
+// See journal/bug-room-made-bit-by-bit-was-eaten.md.
+TEST(ShardDisk, KnownIssueCatchesUpThoughHeavyWritesTakeEachBitOfRoom) {
+  constexpr size_t kKeys = 400;
+  MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
+  MemoryFolder folder;
+  SavingShard shard(pool, folder, /*slots=*/8);
+  shard.Write(0, kKeys, kValueBytes);
+  shard.Idle(300ms);
+  const size_t data_bytes = folder.capacity = BytesIn(folder);
+  for (int bit = 0; bit < 3; ++bit) {
+    for (int turn = 0; turn < 600; ++turn) {
+      if (turn == 10) folder.capacity += 2 * data_bytes;
+      shard.Write(0, kKeys / 4, kValueBytes);
+      shard.Idle(2ms);
+    }
+  }
+  shard.Idle(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shard.disk.Status().trouble, ""), "");
+}
+
+TEST(ShardDisk, FilesThatOutgrowWhatIsAllowedForRaiseAnAlarm) {
+  constexpr size_t kKeys = 100;
+  MemoryPool pool(8 * kMiB, MemoryPool::Backing::kHeap);
+  MemoryFolder folder;
+  SavingShard shard(pool, folder);
+  const auto write_without_sweeps = [&](int rounds) {
+    for (; rounds > 0; --rounds) shard.Write(0, kKeys, kValueBytes);
+  };
+  write_without_sweeps(30);
+  EXPECT_EQ(shard.disk.Status().complaints.size(), 0);
+  write_without_sweeps(10);
+  EXPECT_EQ(shard.disk.Status().complaints.size(), 1);
+  shard.Idle(3s);
+  EXPECT_EQ(shard.disk.Status().complaints.size(), 0);
 }
 
 // One shard has deleted most of its data, and the other has then taken the room.
@@ -363,6 +426,15 @@ TEST_P(OutcomesOnDisk, AnIdleShardWritesDownThatTheyAreOld) {
   shard_.Idle(1s);
   shard_.disk.NoteOld({0, 0}, last);
   EXPECT_EQ(OutcomesLoadedAt(kHour), 0);
+}
+
+TEST_P(OutcomesOnDisk, ThoseThatWereForgottenAreNotLoadedThoughTheClockIsBehind) {
+  const Version last = shard_.WriteOutcomes(kMany);
+  shard_.Idle(200ms);
+  shard_.wall += kHour;
+  shard_.disk.NoteOld({0, 0}, last);
+  shard_.WriteOutcomes(10);
+  EXPECT_EQ(OutcomesLoadedAt(1), 10);
 }
 
 TEST_P(OutcomesOnDisk, ThoseThatAnOlderProgramForgotStayForgotten) {

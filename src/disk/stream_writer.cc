@@ -48,7 +48,7 @@ void StreamWriter::BeginBlock() {
 void StreamWriter::Flush() {
   if (payload_.empty()) return;
   const StreamPosition end = position();
-  payload_ = queue_.Push({next_, needed_from_, std::move(payload_)});
+  payload_ = queue_.Push({next_, needed_from_, std::move(payload_), room_to_catch_up_});
   payload_.reserve(limits_.block_bytes + limits_.block_bytes / 4);
   handed_.push_back({end, context_.clock.Now()});
   next_.position = end;

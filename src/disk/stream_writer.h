@@ -52,6 +52,8 @@ class StreamWriter {
   void AddClosed(item::Closed closed, std::vector<item::Closed> notes = {});
   // Lets the scribe remove what is before that, once all that was added so far is safe.
   void SetNeededFrom(StreamPosition position) { needed_from_ = position; }
+  // A disk that has failed is left alone until it has so much free space.
+  void SetRoomToCatchUp(size_t bytes) { room_to_catch_up_ = bytes; }
   void Flush();
 
   // Learns how the scribe is doing. Returns true if blocks that were handed over have been lost.
@@ -87,6 +89,7 @@ class StreamWriter {
   bool keeps_time_ = false;
   std::string payload_;
   StreamPosition needed_from_ = 0;
+  size_t room_to_catch_up_ = 0;
 
   uint64_t ids_made_ = 0;
   uint64_t run_;

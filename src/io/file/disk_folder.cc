@@ -77,6 +77,13 @@ absl::Status DiskFolder::Sync() {
   return absl::OkStatus();
 }
 
+size_t DiskFolder::FreeBytes() {
+  std::error_code error;
+  const fs::space_info space = fs::space(path_, error);
+  // Some file systems report no size.
+  return error || space.capacity == 0 ? SIZE_MAX : space.available;
+}
+
 absl::Status DiskFolder::Remove(const std::string& name) {
   return unlink(PathOf(name).c_str()) == 0 || errno == ENOENT ? absl::OkStatus() : Failure(name);
 }

@@ -18,6 +18,7 @@ class DiskFolder final : public Folder {
   absl::Status Create(const std::string& name) override;
   absl::Status Append(std::span<const std::string_view> pieces) override;
   absl::Status Sync() override;
+  size_t FreeBytes() override;
   absl::Status Remove(const std::string& name) override;
   absl::Status SetAside(const std::string& name) override;
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Steady writes that take most of the disk's speed make the files grow far past their bound, with no alarm: 43 MiB of data, 34 MB/s of writes, a disk of 36 MB/s.
+"""Steady writes that take most of the disk's speed make the files grow far past their bound: 43 MiB of data, 34 MB/s of writes, a disk of 36 MB/s.
 
 docs/disk.md: "Allow four times --memory, plus 50 MiB a shard", and a sweep "always keeps up with what is logged". Cause: Saver::HasWork (src/disk/saver.cc) gives
-sweeps only what the entries leave of the disk, and so holds the backlog under the level of the alarm. CONTROL=1 writes half as much.
+sweeps only what the entries leave of the disk. CONTROL=1 writes half as much.
 """
 from rig_disk import *
 

@@ -1,0 +1,17 @@
+# Room that was made bit by bit on a full disk went to the server's own files
+
+- Row: none
+- State: partly fixed
+- Found by: an independent tester
+- Cost: availability. After a failed write a disk stays stale until it has free space for 1.25 times the memory that the server's data takes, though somewhat less might have done
+
+Other files filled a disk, and were then removed, 25 MiB every 2.5 s. The server ended with 561 MiB of files for 48 MiB of data, and never caught up, not even after a restart.
+
+After a failed write no file may go until one run has swept every copy. A new run began each second, took whatever room there was, failed, and left its files.
+
+The scribe now writes nothing after a failure until the folder has room for a whole round, of all the server's shards, and a quarter more. The alarm names that amount. No more files are removed than before.
+The tester's case ends with 48 MiB of files. `CatchesUpOnAFullDiskWhereRoomIsMadeBitByBit` in `src/disk/shard_disk_test.cc` fails without the fix.
+
+A round can still fail, and its files then stay: if the writes meanwhile take more than that quarter, or if something else takes the room, such as another server on the same disk.
+`KnownIssueCatchesUpThoughHeavyWritesTakeEachBitOfRoom` shows the first. By reading, a restarted server also tries once without looking, and a disk that fails again and again for another reason still collects such files.
+We did not try to remove the files of a failed round. They can hold the only image of a copy that was pulled meanwhile, which its donors have let go of.
