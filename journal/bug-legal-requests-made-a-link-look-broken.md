@@ -3,21 +3,23 @@
 - Row: P9
 - State: partly fixed
 - Found by: the outside review of 3e19b13
-- Cost: a link between servers that has been quiet sends 128 KiB in a round trip, and that grows at most fourfold in 75 ms; throughput on real networks is unmeasured. Before Linux 5.14 a link is also held to twice `net.core.wmem_max` in a round trip
+- Cost: none
 
 Costly reads at a backup, together with large writes, got tablets re-formed for a broken link. The shard read 64 KiB of a link in a turn,
 and a turn can hold a costly request, so pings waited behind entries in its own socket. A turn [now reads up to 1
 MiB](bug-pings-starved-the-failover-of-many-tablets.md) of an urgent link. `OneTurnReadsMoreThanOneBufferOfAnUrgentLink` fails without that.
 
-The other half was that TCP put megabytes of entries in the queue of a slow link, and pings waited behind them. With values of 1 MB written far faster than links of 50 Mbit/s could carry them, tablets were re-formed 82 times, and
-writes failed until 36 s after the load had ended. Now `io/net/flight_limit` sets each link's send buffer to what the link delivers in 70 ms and two round trips. In two runs no tablet was re-formed, and writes worked 3 s after the load.
-`ALinkThatDeliversLittleMayHaveLittleInFlight` and `flight_limit_test.cc` test it. The second has a model of a long fat link, which is filled within 750 ms.
+The other half is open. When clients write values of 1 MB far faster than links of 50 Mbit/s can carry them, a ping waits behind what TCP
+has in flight, and the link is called broken. The remedy would be to [pace entries](long-messages.md#limits) by the delay that they cause.
+`tests/known/scripts/large_writes_break_links.py` shows it.
 
-We tried three other limits first.
+In one run of that script on a crowded machine, tablets were re-formed 169 times, and writes failed until 35 s after the load had ended.
 
-- A fixed buffer of 256 KiB helped at 50 Mbit/s, but holds every link to that much in a round trip.
-- A limit of what was delivered in the last 20 ms also kept links of 20 and 10 Mbit/s whole, with packets of 1,500 bytes. But on starved cores one run of an overloaded cluster then had an outage of 28 s. We did not keep its logs.
-  By reading, that limit takes a thread with long turns for a slow link. So now only the time counts in which the kernel had output and the peer had room for it.
-- With that and 20 ms, the same overload had outages of 2.1 s. A busy reader's kernel may keep an acknowledgement for 40 ms, so the time must be longer than that. With 70 ms the longest was 1.74 s, and with no limit 1.77 s. These were single runs on a crowded machine.
+We tried a simpler bound: a kernel send buffer of 256 KiB on urgent links, by `ReserveSendBuffer(128 KiB)` in `PeerLink::Introduce`. In one run each, on a crowded machine, the re-formings at 50 Mbit/s fell from 124 to none.
+There were still 62 at 20 Mbit/s, and 694 at 10 Mbit/s. Writes of 1 MB over loopback were no slower. Two crashes in the largest map took 1.25 s to survive with it and 1.3 s without in the one quiet pair of runs, and 4 to 7 s either way in the others.
+It is not in the program. It only narrows the bug, it limits every link to 256 KiB a round trip, and the fault tests have not been run with it.
 
-**At 20 Mbit/s links are still called broken** under that load: tablets were re-formed 36 times in one run, and writes still failed a minute later. `tests/known/scripts/large_writes_break_links.py` shows it.
+We then built a limit that adapts: each link's send buffer was set to what the link had delivered in 70 ms and two of its shortest round trips. At 50 Mbit/s the re-formings fell from 82 to none, in two runs; at 20 Mbit/s there were still 36.
+**It is undone, because it was worse than the bug.** A tester let the round trip between servers rise to 80 or 120 ms, with bandwidth to spare. The limit took that for its own queue and fell to its floor,
+and 65 to 100% of 10,000 small writes a second failed, where with Reno none had failed before. On links that were long from the start, each burst had to climb again, and most of a pipeline of 1 MB writes was refused.
+A limit from only the last 20 ms had earlier caused an outage of 28 s on starved cores. What is left to try is a limit that stops falling when a cut has not shortened the round trip.

@@ -46,4 +46,4 @@ of 1 MB before the change, 4.1 to 4.5 ms with pieces of 128 KiB, and 3.5 to 3.7 
 
 A ping still waits behind what TCP has in flight. At 100 Mbit/s the shaper held up to 1 MB of that for one port, and the round trip was
 up to 144 ms. At 50 Mbit/s links are still called broken under this load. A separate connection would wait in the same queue, so the
-remedy would be to pace entries by the delay that they cause, as bulk data is paced. A [limit on what is in flight](bug-legal-requests-made-a-link-look-broken.md) has since done that.
+remedy would be to pace entries by the delay that they cause, as bulk data is paced.

@@ -16,7 +16,7 @@ from harness import GIMBAL
 
 SCRIPTS = sorted(path for path in (Path(__file__).parent / "scripts").glob("*.py") if not path.name.startswith("rig"))
 # These show their bug only with a setting.
-SETTINGS = {"large_writes_break_links": {"RATE": "20mbit"}}
+SETTINGS = {"large_writes_break_links": {"RATE": "50mbit"}}
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a known issue")

@@ -2,11 +2,8 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-#include <netinet/in.h>
 #include <sys/resource.h>
-#include <sys/socket.h>
 
-#include <climits>
 #include <thread>
 
 namespace gimbal {
@@ -32,7 +29,6 @@ class TestNode final : public Mesh::Node {
   std::optional<Address> Locate(NodeId /*peer*/) override { return dials; }
 
   const NodeId id;
-  const uint16_t port;
   const Address address;
   Mesh mesh;
   std::optional<Address> dials;
@@ -47,8 +43,7 @@ class TestNode final : public Mesh::Node {
  private:
   TestNode(EventLoop& loop, NodeId self, Socket listener)
       : id(self),
-        port(listener.LocalPort()),
-        address(*Address::FromNumeric({"127.0.0.1", port})),
+        address(*Address::FromNumeric({"127.0.0.1", listener.LocalPort()})),
         mesh(loop, self, std::move(listener), *this, {}) {}
 };
 
@@ -247,26 +242,6 @@ TEST_F(LongMessageTest, APingWaitsBehindLittleInTheKernel) {
     return received.find(ping) != std::string::npos;
   });
   EXPECT_LT(received.find(ping), 512 * 1024);
-}
-
-int SendBufferTo(uint16_t port) {
-  int bytes = INT_MAX;
-  for (int fd = 0; fd < 1024; ++fd) {
-    sockaddr_in peer{};
-    socklen_t size = sizeof peer;
-    if (getpeername(fd, reinterpret_cast<sockaddr*>(&peer), &size) != 0) continue;
-    if (peer.sin_family != AF_INET || ntohs(peer.sin_port) != port) continue;
-    size = sizeof bytes;
-    getsockopt(fd, SOL_SOCKET, SO_SNDBUF, &bytes, &size);
-  }
-  return bytes;
-}
-
-// Loopback has no queue in which to see it, so this asks the kernel how much it would allow.
-TEST_F(LongMessageTest, ALinkThatDeliversLittleMayHaveLittleInFlight) {
-  a_.mesh.Send(b_->id, Entries(Records(15)));
-  AwaitAllThatWasSent();
-  RunUntil([&] { return SendBufferTo(b_->port) <= 128 * 1024; });
 }
 
 TEST_F(LongMessageTest, TheLogsOfAMergeMayExceedAFrame) {

@@ -70,7 +70,7 @@ PeerLink::PeerLink(EventLoop& loop, Socket socket, Owner& owner, const PeerSecur
       open_by_(loop.Now() + (hello ? kConnectMax + SilenceMax(hello->lane) : kHelloWaitMax)),
       connecting_(hello.has_value()) {
   if (!hello) return;
-  Introduce(hello->to, *hello);
+  Introduce(hello->to, hello->lane);
   AskForFlush();
 }
 
@@ -83,17 +83,14 @@ PeerLink::PeerLink(EventLoop& loop, Stream stream, Owner& owner, const PeerSecur
   stream_.PassTo(*this, kSpareBytes);
 }
 
-void PeerLink::Introduce(NodeId peer, const Hello& hello) {
+void PeerLink::Introduce(NodeId peer, Lane lane) {
   introduced_ = true;
   peer_ = peer;
-  lane_ = hello.lane;
-  stream_.socket().GiveUpAfter(SilenceMax(lane_));
-  if (lane_ != Lane::kUrgent) return;
+  lane_ = lane;
+  stream_.socket().GiveUpAfter(SilenceMax(lane));
+  if (lane != Lane::kUrgent) return;
   loop_.SetPriority(stream_.socket().fd(), Priority::kUrgent);
   stream_.socket().LimitUnsent(2 * SendQueue::kPieceBytes);
-  // A coordinator may be far away, and gets no entries.
-  if (!hello.to.IsCoordinator())
-    flight_limit_.emplace().Review(stream_.socket(), /*backlogged=*/false, loop_.Now());
 }
 
 bool PeerLink::MaySkipQueue(const Message& message) const {
@@ -127,7 +124,6 @@ void PeerLink::Flush() {
     queue_.PopFrames(stream_.Output());
     if (!stream_.Flush()) return Close();
   }
-  if (flight_limit_ && stream_.Blocked()) flight_limit_->NoteReached();
 }
 
 void PeerLink::OnReady(Readiness ready) {
@@ -202,7 +198,7 @@ bool PeerLink::TakeHandshake(std::string_view payload) {
   if (!handshake_.done() || introduced_) return true;
   const Hello& hello = handshake_.hello();
   owner_.OnHello(*this, hello);
-  Introduce(hello.from, hello);
+  Introduce(hello.from, hello.lane);
   return true;
 }
 
@@ -220,7 +216,6 @@ bool PeerLink::IsOverdue(Instant now) const {
 }
 
 void PeerLink::CheckProgress(Instant now) {
-  if (flight_limit_) flight_limit_->Review(stream_.socket(), stream_.Blocked(), now);
   if (!IsOpen() && now > open_by_) Close();
   if (connecting_ && now > connect_by_) {
     Flush();  // It may have connected while this thread was kept from running.

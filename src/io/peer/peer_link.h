@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "io/net/flight_limit.h"
 #include "io/net/stream.h"
 #include "io/net/tcp_counts.h"
 #include "io/peer/frame.h"
@@ -20,9 +19,8 @@ struct PeerSecurity {
 // One connection to a peer, on one lane. Once closed it does nothing, and waits to be destroyed.
 //
 // Messages leave in order, except that pings, pongs and acks overtake those that are queued. On the
-// urgent lane, the stream and the kernel each hold only a few pieces that are not sent yet, and
-// between servers little is in flight. So a ping waits for no more than that, however long the
-// entries.
+// urgent lane, the stream and the kernel each hold only a few pieces that are not sent yet, so a
+// ping waits for no more than that, however slow the link and however long the entries.
 class PeerLink final : private Watcher {
  public:
   class Owner {
@@ -49,8 +47,7 @@ class PeerLink final : private Watcher {
   void Flush();
   // It has only a few log entries to send, and has just sent, so more could join them.
   bool MayGather(Instant now) const;
-  // Closes it if it has taken too long to connect, or to shake hands. It also reviews how much may
-  // be in flight.
+  // Closes it if it has taken too long to connect, or to shake hands.
   void CheckProgress(Instant now);
   bool IsOverdue(Instant now) const;
   // Gives a dial that has just begun the time to reach a distant peer.
@@ -69,7 +66,7 @@ class PeerLink final : private Watcher {
 
  private:
   void OnReady(Readiness ready) override;
-  void Introduce(NodeId peer, const Hello& hello);
+  void Introduce(NodeId peer, Lane lane);
   void Read(size_t bytes_max);
   size_t TakeFrames(std::string_view input);
   bool TakePayload(std::string_view payload);
@@ -88,7 +85,6 @@ class PeerLink final : private Watcher {
   SendQueue queue_;
   // The pieces that have come of a long message.
   std::string joined_;
-  std::optional<FlightLimit> flight_limit_;
   TcpCounts counted_;
   Instant connect_by_;
   Instant open_by_;
