@@ -1,7 +1,7 @@
 # HMGET indexed a whole hash, which the meter undercharged
 
 - Row: none
-- State: fixed
+- State: partly fixed
 - Found by: the outside review of 3e19b13, as a suspicion
 - Cost: a transaction may hold about half as many `HMGET`s or `HSET`s of many names on a very large hash; any single one still fits
 
@@ -17,3 +17,5 @@ That left the meter about twofold too low. A transaction of six `HMGET`s of seve
 
 Each field is now also charged 7 ns for each name that it is compared with, up to eight, and the list of fields is allocated once. Three such `HMGET`s are accepted. They took 30 to 34 ms with the charge alone, and 22 ms with both changes, in a run beside
 one of 54 ms with neither. The meter is an estimate, so starved cores can still take longer. `FurtherNamesAreChargedButOneCommandOnTheLargestHashFits` tests the charge.
+
+A tester then saw 34 and 35 ms in two runs of three, on a machine with three times as much work as cores. So `tests/known/scripts/reads_of_a_large_hash_outlast_the_limit.py` stays an expected failure, though a quiet machine may pass it.

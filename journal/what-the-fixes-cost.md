@@ -18,3 +18,22 @@ Saturation had 256 connections. The p99 is at 50,000 requests a second, half of 
 | the outage in ms | 461, 450, 450 | 440, 451, 451 | none |
 
 Writes at saturation were slower in every pair, by about a tenth. We did not look for the fix that costs it. All the ranges overlap, and the newer program waited somewhat longer for the host's CPUs, so the other differences show little.
+
+## Again, at 0582276
+
+This was the same comparison on another quiet machine, with six generator threads, so its absolute figures do not compare with those above. That commit still had a limit on what is in flight between servers, which was undone soon after.
+
+| | 3e19b13 | 0582276 | change of the median |
+|---|---|---|---|
+| thousands of `GET`s a second, stock client | 892, 932, 832 | 854, 785, 842 | -6% |
+| the same, Gimbal's client | 1,609, 1,563, 1,613 | 1,521, 1,496, 1,524 | **-5%** |
+| thousands of `SET`s a second, stock client | 501, 519, 468 | 455, 444, 480 | -9% |
+| the same, Gimbal's client | 385, 396, 417 | 378, 376, 378 | **-5%** |
+| p99 of `GET` in µs, stock client | 260, 242, 257 | 309, 299, 308 | **+20%** |
+| the same, Gimbal's client | 283, 273, 252 | 265, 302, 275 | +1% |
+| p99 of `SET` in µs, stock client | 588, 514, 596 | 696, 701, 707 | **+19%** |
+| the same, Gimbal's client | 735, 711, 652 | 734, 807, 740 | +4% |
+| the outage in ms | 384, 419, 403 | 387, 415, 412 | +2% |
+| thousands of `SET`s of 100 KB a second, on the four servers left | 17.2, 14.8, 19.4 | 18.6, 17.7, 19.5 | +8% |
+
+The ranges of the rows in bold do not overlap. A stock client's p99 is about a fifth higher, which the first comparison did not show. We did not look for the fix that costs it. No request failed, and no answer was wrong.

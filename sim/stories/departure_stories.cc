@@ -233,10 +233,35 @@ void RollingByTheProbeLosesNothing(Story& s) {
   s.See("GET k", "precious");
 }
 
+void AShutdownAwaitsTheEndOfARecovery(Story& s) {
+  s.See("SET k kept", "+OK");
+  LetTheDisksCatchUp(s);
+  CrashEveryServer(s);
+  auto bulk = s.Lose<SlotPull>();
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  s.Recover();
+  // At first the disks are still catching up, which is a reason of its own to refuse.
+  for (const Duration wait : {500ms, 4500ms}) {
+    s.RunFor(wait);
+    const absl::Status told =
+        s.Insist([](Admin& admin, auto done) { admin.ShutDown(false, done); });
+    Expect(told.message().find("has not ended") != std::string::npos, "the shutdown said {}",
+           told.ToString());
+  }
+  bulk.Lift();
+  ShutDown(s);
+  s.faults.EndAll();
+  s.See("GET k", "kept");
+}
+
 }  // namespace
 
 std::vector<Script> DepartureStories() {
   return {
+      {"a-shutdown-awaits-the-end-of-a-recovery",
+       AShutdownAwaitsTheEndOfARecovery,
+       {.disks = true}},
       {"leavers-stay-until-their-copies-are-made", LeaversStayUntilTheirCopiesAreMade},
       {"a-leaver-that-is-down-keeps-the-last-copy", ALeaverThatIsDownKeepsTheLastCopy},
       {"without-disks-no-server-leaves-a-stopping-cluster",

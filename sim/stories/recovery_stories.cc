@@ -116,24 +116,6 @@ void DonorsDisksDoNotPassForThoseOfMembersWhoAreAway(Story& s) {
   s.See("GET k", "new");
 }
 
-void AShutdownAwaitsTheEndOfARecovery(Story& s) {
-  s.See("SET k kept", "+OK");
-  LetTheDisksCatchUp(s);
-  CrashEveryServer(s);
-  auto bulk = s.Lose<SlotPull>();
-  s.faults.EndAll();
-  s.RunFor(kRecoveryBound);
-  s.Recover();
-  s.RunFor(5s);
-  const absl::Status told = s.Insist([](Admin& admin, auto done) { admin.ShutDown(false, done); });
-  Expect(told.message().find("has not ended") != std::string::npos, "the shutdown said {}",
-         told.ToString());
-  bulk.Lift();
-  ShutDown(s);
-  s.faults.EndAll();
-  s.See("GET k", "kept");
-}
-
 void RecoverTakesNoReplacedServersDisk(Story& s) {
   ReplaceAMember(s);
   for (const NodeId member : Nodes(s.tablet().members)) {
@@ -472,7 +454,6 @@ std::vector<Script> RecoveryStories() {
           {"a-shutdown-awaits-the-donors", AShutdownAwaitsTheDonors, kDisks},
           {"donors-disks-do-not-pass-for-those-of-members-who-are-away",
            DonorsDisksDoNotPassForThoseOfMembersWhoAreAway, kDisks},
-          {"a-shutdown-awaits-the-end-of-a-recovery", AShutdownAwaitsTheEndOfARecovery, kDisks},
           {"recover-takes-no-replaced-servers-disk", RecoverTakesNoReplacedServersDisk, kDisks},
           {"recover-takes-no-donors-disk-alone", RecoverTakesNoDonorsDiskAlone, kDisks},
           {"an-interrupted-recovery-is-run-again", AnInterruptedRecoveryIsRunAgain, kDisks},

@@ -450,7 +450,7 @@ TEST_P(OutcomesOnDisk, ThoseThatAnOlderProgramForgotStayForgotten) {
   folder_.files.rbegin()->second.bytes += FrameHead(FileKind::kLog, block) + block;
 
   const Loaded loaded = LoadFolder(folder_, {"s1"}, store, kHour);
-  EXPECT_EQ(loaded.copies.back()->records->IndexSize(), 0);
+  EXPECT_EQ(loaded.copies.at(0)->records->IndexSize(), 0);
   EXPECT_EQ(OldThroughIn(ToNote(loaded.old_through))[0], loaded.copies[0]->through);
 }
 
