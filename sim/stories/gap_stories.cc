@@ -1,4 +1,4 @@
-// What a recovery makes of copies that do not join up.
+// What a recovery makes of copies that do not join up, and of epochs that a merge has skipped.
 
 #include "sim/stories/disk_steps.h"
 
@@ -176,6 +176,51 @@ void AGapThatWasAcceptedCostsNothingInTheNextRecovery(Story& s) {
   s.See("GET later", "kept");
 }
 
+// The slots gain six epochs on their neighbours, and end on the same shards as those.
+void MoveAwayAndBack(Story& s) {
+  const Nodes members = s.tablet().members;
+  for (int move = 0; move < 6; ++move) {
+    s.MoveTo(NumberOf(members[1 - move % 2]));
+    s.AwaitSettled();
+  }
+}
+
+void AwaitAMerge(Story& s) {
+  s.Await(
+      "a merge", [&] { return s.tablet().slots.first < Story::kSlot; }, 20s);
+}
+
+bool PassesForSavedAfterAPowerCut(Story& s) {
+  s.RunFor(500ms);
+  CutPower(s);
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  const auto tablets = s.cluster.ActiveCoordinator()->admin()->Status().tablets;
+  return std::ranges::find(tablets, s.tablet().slots, &TabletStatus::slots)->all_on_disks;
+}
+
+// No disk has the merge, and none has raised an alarm.
+void SoundDisksPassJustAfterAMerge(Story& s) {
+  s.See("SET k kept", "+OK");
+  MoveAwayAndBack(s);
+  LetTheDisksCatchUp(s);
+  AwaitAMerge(s);
+  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
+  Expect(PassesForSavedAfterAPowerCut(s), "sound disks pass for old ones");
+  Recover(s);
+  s.See("GET k", "kept");
+}
+
+void OldDisksDoNotPassJustAfterAMerge(Story& s) {
+  LetTheDisksCatchUp(s);
+  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
+  MoveAwayAndBack(s);
+  AwaitAMerge(s);
+  Expect(!PassesForSavedAfterAPowerCut(s), "old disks pass for sound ones");
+  s.AcceptLoss();
+  s.AwaitSettled();
+}
+
 }  // namespace
 
 void WriteAcrossAGap(Story& s, Gap gap) {
@@ -204,7 +249,9 @@ std::vector<Script> GapStories() {
       {"a-gap-does-not-cost-a-sound-disks-writes", ASoundDisksWritesAboveAGapAreKept, kDisks},
       {"a-gap-is-not-seen-in-a-missed-commit", ADonorThatMissedTheLastCommitShowsNoGap, kDisks},
       {"a-gap-that-was-accepted-costs-nothing-more",
-       AGapThatWasAcceptedCostsNothingInTheNextRecovery, kDisks}};
+       AGapThatWasAcceptedCostsNothingInTheNextRecovery, kDisks},
+      {"sound-disks-pass-just-after-a-merge", SoundDisksPassJustAfterAMerge, kDisks},
+      {"old-disks-do-not-pass-just-after-a-merge", OldDisksDoNotPassJustAfterAMerge, kDisks}};
 }
 
 }  // namespace gimbal::sim

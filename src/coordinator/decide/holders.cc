@@ -9,9 +9,6 @@
 namespace gimbal::coordination {
 namespace {
 
-// Epochs can settle within milliseconds, so a crash may keep the last few from every disk.
-constexpr uint32_t kEpochsUnsavedMax = 4;
-
 void AddHolders(const Context& context, ServerId id, SlotRange slots,
                 std::vector<Holder>& holders) {
   const Reports::Server* server = context.reports.Find(id);

@@ -9,6 +9,9 @@
 
 namespace gimbal::coordination {
 
+// Epochs can settle within milliseconds, so a crash may keep the last few from every disk.
+inline constexpr uint32_t kEpochsUnsavedMax = 4;
+
 struct Holder {
   NodeId node;
   // Cut down to the slots that were asked about.

@@ -3,10 +3,14 @@
 #include <algorithm>
 
 #include "base/marks.h"
+#include "coordinator/decide/holders.h"
 #include "coordinator/decide/proposal.h"
 
 namespace gimbal::coordination {
 namespace {
+
+// A disk that lacks an epoch for this long has raised an alarm.
+constexpr Duration kEpochIsSavedWithin = 2s;
 
 // Null unless the shard is heard and has a disk.
 const DiskStatus* DiskOf(const Context& context, NodeId node) {
@@ -61,10 +65,21 @@ bool AwaitsADisk(const Context& context, const Tablet& tablet) {
          !Planted("coordinator.settles_before_saved");
 }
 
+// A merge takes the highest epoch of its parts, so the others may skip any number. A recovery
+// judges a disk by how far it is behind the settled epoch, and would take a sound one for old.
+// Disks that are all in trouble are not waited for, since those do grow old.
+bool WouldOutdateSoundDisks(const Context& context, const Tablet& tablet) {
+  const uint32_t step = static_cast<uint32_t>(tablet.epoch) - static_cast<uint32_t>(tablet.settled);
+  return step > kEpochsUnsavedMax / 2 && tablet.donors.empty() &&
+         (!tablet.started || context.draft.Age(tablet) < kEpochIsSavedWithin) &&
+         AnyMemberReports(context, tablet, OnDisk::kYes) &&
+         !Planted("coordinator.settles_a_merge_before_saved");
+}
+
 // Donors free their copies on the strength of this, so a member that may be dead does not count.
 bool MaySettle(const Context& context, const Tablet& tablet) {
   if (Planted("coordinator.settles_before_complete")) return true;
-  if (AwaitsADisk(context, tablet)) return false;
+  if (AwaitsADisk(context, tablet) || WouldOutdateSoundDisks(context, tablet)) return false;
   return std::ranges::all_of(tablet.members, [&](NodeId member) {
     return ReportsComplete(context, member, tablet) && context.map().IsLive(member.server) &&
            context.reports.Hears(member.server);
