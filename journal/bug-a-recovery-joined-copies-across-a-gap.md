@@ -36,5 +36,11 @@ If every disk that had the whole slot is lost or had raised an alarm, and the fi
 To keep those can break a transaction, and to drop them loses saved writes without limit. The decider keeps them, and reports the slot as torn: `gimbal recover` names it,
 `gimbal status` shows it for ten minutes, and the coordinator logs it. `sim.known.a-long-gap-leaves-a-state-that-was` shows the state, and `a-gap-that-stays-is-named` the report.
 
-The name is kept only in the decider's memory, so another power cut can take it. What a recovery chose is not recorded either. If it is interrupted and the disk that it chose from
-is then lost, the next one puts its writes on an older state, and does not name the slot unless no older copy is left at all. That is by reading, and has no test.
+The name is kept only in the memory of the decider and the coordinator, so another power cut can take it: `sim.known.a-torn-slot-is-still-named-after-a-second-power-cut`.
+A `gimbal recover` that such a failure ends used to drop the names that it had seen. It now prints them with its error, which `tests/test_recover_command.py` checks.
+
+What a recovery chose is not recorded either. If it is interrupted and the disk that it chose from is then lost, the next one puts its writes on an older state,
+and does not name the slot unless no older copy is left at all: `sim.known.a-slot-is-named-if-a-recovery-loses-the-disk-that-it-chose`.
+
+No fix for these two has been tried. The first needs the name in the decider's files or in the map. The second needs each backup's files to say which write the decider chose,
+and the decider would have to tell them before it serves the slot.

@@ -52,6 +52,8 @@ else()
                 "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced"
                 "an-accepted-loss-keeps-a-transaction-whole:half of an MSET is left"
                 "a-long-gap-leaves-a-state-that-was:a write is kept without the one before"
+                "a-torn-slot-is-still-named-after-a-second-power-cut:neither whole nor named"
+                "a-slot-is-named-if-a-recovery-loses-the-disk-that-it-chose:neither whole nor named"
                 "a-second-recovery-ends-after-many-writes:waited in vain for the second decider")
     string(REPLACE ":" ";" known ${known})
     list(GET known 0 story)

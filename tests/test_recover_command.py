@@ -53,3 +53,13 @@ def test_recover_names_the_slots_that_are_not_whole(request, new_cluster):
     done = recover_at_a_stand_in(request, status)
     assert done.returncode == 0
     assert "these are not whole: 7-9,100-100\n" in done.stdout
+
+
+def test_a_recovery_that_is_cut_short_names_the_slots_that_are_not_whole(request, new_cluster):
+    status = new_cluster(servers=3).status()
+    status.update(healthy=False, replicated=False, torn_slots=[[7, 9]])
+    status["tablets"][0]["state"] = "unavailable"
+    done = recover_at_a_stand_in(request, status)
+    assert done.returncode == 1
+    assert "unavailable again" in done.stderr
+    assert "may not be named again: 7-9\n" in done.stderr

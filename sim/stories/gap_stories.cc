@@ -29,6 +29,11 @@ void SeeTheFirstState(Story& s) {
   Expect(!IsNamedAsTorn(s, Story::kSlot), "a whole slot is named as torn");
 }
 
+void ExpectWholeOrNamed(Story& s) {
+  const bool is_whole = s.Do("EXISTS c") == ":0\r\n" || s.Do("INCR b") == ":3\r\n";
+  Expect(is_whole || IsNamedAsTorn(s, Story::kSlot), "the slot is neither whole nor named");
+}
+
 Obstacle LoseTheSlotsRecords(Story& s) {
   return s.Lose<SlotChunk>([](const Envelope& e) {
     return std::ranges::any_of(e.As<SlotChunk>()->parts, [](const SlotPart& part) {
@@ -233,6 +238,47 @@ void WriteAcrossAGap(Story& s, Gap gap) {
   SetBoth(s, "a", "c", "3");
   s.RunFor(gap.move_lasts);
   CutPower(s);
+}
+
+void ATornSlotIsStillNamedAfterASecondPowerCut(Story& s) {
+  WriteAcrossAGap(s, {.move_lasts = 3s});
+  auto backups = s.Lose<SlotPull>([&](const Envelope& e) { return e.from != s.tablet().Owner(); });
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  s.Recover();
+  s.Await("the slot to be named", [&] { return IsNamedAsTorn(s, Story::kSlot); });
+  s.RunFor(3s);
+  Expect(!s.tablet().IsSettled(), "the recovery has ended");
+  s.faults.CrashEveryCoordinator();
+  CutPower(s);
+  backups.Lift();
+  Recover(s);
+  ExpectWholeOrNamed(s);
+}
+
+// Only the owner's disk has the second write. The first recovery serves a third on top of it.
+void ASlotIsNamedIfARecoveryLosesTheDiskThatItChose(Story& s) {
+  SetBoth(s, "a", "b", "1");
+  LetTheDisksCatchUp(s);
+  const ServerNumber best = NumberOf(s.tablet().Owner());
+  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
+  SetHealth(s.cluster.disk(best), FakeFolder::Health::kSound);
+  SetBoth(s, "a", "b", "2");
+  s.RunFor(1s);
+  CutPower(s);
+  auto records = LoseTheSlotsRecords(s);
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  s.Recover();
+  s.RunFor(2 * kRecoveryBound);
+  s.See("GET b", "2");
+  SetBoth(s, "a", "c", "3");
+  s.RunFor(3s);
+  CutPower(s);
+  s.cluster.disk(best) = Disk(1);
+  records.Lift();
+  Recover(s);
+  ExpectWholeOrNamed(s);
 }
 
 std::vector<Script> GapStories() {

@@ -32,6 +32,14 @@ std::vector<SlotRange> AsRanges(const std::set<Slot>& slots) {
   return ranges;
 }
 
+// The failure that ends the command may also make the cluster forget them.
+absl::Status WithTornSlots(const absl::Status& failure, const std::set<Slot>& torn) {
+  if (torn.empty()) return failure;
+  return {failure.code(),
+          fmt::format("{}\nNote these slots, which are not whole and may not be named again: {}",
+                      std::string(failure.message()), ShowRanges(Json(AsRanges(torn)), ","))};
+}
+
 absl::StatusOr<Json> Recover(AdminClient& client) {
   auto begun = client.Post("/v1/recover", Json::object());
   if (!begun.ok()) return begun;
@@ -59,7 +67,7 @@ absl::StatusOr<Json> Recover(AdminClient& client) {
     // The third machine may never come back. A coordinator of format 3 says only `healthy`.
     return now.value("replicated", false) || now["healthy"] || lost_again || !stuck.empty();
   });
-  if (!status.ok()) return status;
+  if (!status.ok()) return WithTornSlots(status.status(), torn);
   if (!stuck.empty()) {
     return absl::FailedPreconditionError(fmt::format(
         "the rebuilt map has not been taken by {}. A server of format 3 takes it only after a "
@@ -67,7 +75,8 @@ absl::StatusOr<Json> Recover(AdminClient& client) {
         fmt::join(stuck, ", ")));
   }
   if (lost_again) {
-    return absl::AbortedError("some slots are unavailable again; see `gimbal status`");
+    return WithTornSlots(
+        absl::AbortedError("some slots are unavailable again; see `gimbal status`"), torn);
   }
   (*begun)["torn_slots"] = AsRanges(torn);
   return begun;
