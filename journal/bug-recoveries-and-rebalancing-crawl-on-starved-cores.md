@@ -1,15 +1,33 @@
 # Recoveries and rebalancing crawl on starved cores
 
 - Row: none
-- State: open
+- State: partly fixed
 - Found by: an independent tester
-- Cost: none
+- Cost: between throttled servers a move now builds a queue on a slow link, which in the unit test's model peaks at up to 0.2 s; the effect on requests is unmeasured
 
-Both were seen under load at f372464, on a virtual machine whose cores were saturated and whose host took 14% to 38% of their time away.
+These were seen under load, on a virtual machine whose cores were saturated and whose host took up to 38% of their time away. Moves and cancellations copied 15 to 150 kB/s. In four of seven recoveries of a few megabytes, at most a fifth of the tablets had three copies after 60 s.
+Twice `gimbal rebalance` did not end in time on a healthy cluster, since the balancer kept planning new moves for the share of the requests.
 
-In four of seven recoveries of a few megabytes, at most a fifth of the tablets had three copies after 60 s. In the one that was examined, all were complete about 6 s after the clients stopped. The slots served meanwhile.
-The fills may stay at their floor while requests are late, and a recovery pays for each slot, empty or not.
+## Moves
 
-Twice `gimbal rebalance` did not end in time on a healthy cluster, since the balancer kept planning new moves for the share of the requests. Uneven CPU time makes those rates noisy.
+On servers that ran for a quarter of the time, a trace showed five to nine probes a second being given up after 100 ms, and the window at 4 KiB. The floor stood at 1 MiB, but only repairs used it.
 
-Neither cause is established, and no fix has been tried. There is no test; `tools/promises/run.py recover-cuts` and `roll` showed them on such cores.
+Moves now use the floor too, under the same limits on their rate. Its rule is stricter, because a move is not worth a suspicion. It compares waits with the usual wait under a narrow window, and no longer with the longest. It rises by half of the bytes that come,
+and no longer with each pull. It falls when two probes in a row take over 150 ms. Under the floor a pull is a quarter of the window, since a starved shard may send only one in a turn. A pause also ends with a period that has outlasted it; that has no test of its own.
+
+The tests are `KeepsAUsefulPaceBetweenThrottledShards` and `BuildsNoLongQueueOnASlowLinkBetweenThrottledShards`. The story `throttled-servers-move-at-a-useful-rate` passes without the fix too, and is the control for the one below.
+A floor that rose by all of the bytes, or by a fifth with each pull, built queues of 270 ms in the model.
+
+## What stays open
+
+**Long stops.** A move between servers that stop for 135 ms in every 160 does not end within the 15 s of `known/servers-that-stop-for-long-move-at-a-useful-rate`. The cause is not established; it fails in the same way without the rule about slow probes.
+
+**Recoveries** crawl for another reason, which a trace of `tools/promises/run.py recover-cuts` on two cores showed. Pulls waited for 0.1 to 1 s, and most brought only refusals. The story is `known/a-recovery-under-load-needs-few-round-trips`.
+
+- A pull ends at the first slot that its donor has already refused. Requests bring their slots forward, which mixes up the queue, so many pulls ask for a single slot.
+- Three pulls in four come from members that follow a decider. Those whose decider has not finished go first, since their tablets have the fewest copies.
+
+We tried letting `StartPull` pass over refused slots, and `ChooseNextFills` put such followers last among the repairs. The story then passed. But seed 7 of `swarm-of-power-cuts` then read an older value than a client had seen before the last cut.
+We did not find out whether the change causes that or only uncovers it, and left the change out.
+
+**`gimbal rebalance`.** Nothing was tried, and it has no test. Uneven CPU time probably makes the rates of requests noisy; `tools/promises/run.py roll` showed it.

@@ -93,12 +93,21 @@ void AServerThatIsCutOffNamesNoReplacedOwner(Story& s) {
 
 }  // namespace
 
+void ARecoveryUnderLoadNeedsFewRoundTrips(Story& s);
+void ServersThatStopForLongMoveAtAUsefulRate(Story& s);
+
 std::vector<Script> KnownStories() {
   const Shape small{.chunk_bytes = 32 * 1024, .memory_budget = kBudget};
   return {
       {"a-second-recovery-ends-after-many-writes",
        ASecondRecoveryEndsAfterManyWrites,
        {.memory_budget = kTight.memory_budget, .disks = true}},
+      {"a-recovery-under-load-needs-few-round-trips",
+       ARecoveryUnderLoadNeedsFewRoundTrips,
+       {.tablets_per_shard = 4, .chunk_bytes = 1024 * 1024, .disks = true}},
+      {"servers-that-stop-for-long-move-at-a-useful-rate",
+       ServersThatStopForLongMoveAtAUsefulRate,
+       {.chunk_bytes = 1024 * 1024}},
       {"an-accepted-loss-keeps-a-transaction-whole", AnAcceptedLossKeepsATransactionWhole},
       {"a-server-that-is-cut-off-names-no-replaced-owner", AServerThatIsCutOffNamesNoReplacedOwner},
       {"a-long-gap-leaves-a-state-that-was", ALongGapLeavesAStateThatWas, {.disks = true}},

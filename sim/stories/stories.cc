@@ -14,14 +14,16 @@ Case CaseOf(std::string_view group, const Script& script) {
 }  // namespace
 
 std::vector<Script> GapStories();
+std::vector<Script> PaceStories();
 
 std::vector<Case> Stories() {
   std::vector<Case> cases;
   for (const auto& scripts :
-       {FillingStories(), HandoverStories(), CoordinatorStories(), LossStories(), DiskStories(),
-        RebuildStories(), RewriteStories(), RecoveryStories(), MemoryStories(), ProgressStories(),
-        RoomStories(), ReturnStories(), CompoundStories(), CostStories(), WayStories(),
-        LimpStories(), DepartureStories(), RepeatStories(), GapStories()}) {
+       {FillingStories(),   HandoverStories(), CoordinatorStories(), LossStories(),
+        DiskStories(),      RebuildStories(),  RewriteStories(),     RecoveryStories(),
+        MemoryStories(),    ProgressStories(), RoomStories(),        ReturnStories(),
+        CompoundStories(),  CostStories(),     WayStories(),         LimpStories(),
+        DepartureStories(), RepeatStories(),   GapStories(),         PaceStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
   for (const Script& script : KnownStories()) cases.push_back(CaseOf("known", script));

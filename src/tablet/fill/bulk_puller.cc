@@ -207,15 +207,17 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
   Pull& pull = found->second;
   Fill* fill = fills_.Find(pull.tablet);
   bool sound = fill != nullptr && chunk.index == pull.chunks_received;
+  size_t bytes = 0;
   for (const SlotPart& part : chunk.parts) {
     sound = sound && !pull.tasks.empty() && Merge(*fill, pull, part, chunk.spans);
-    pull.bytes_due -= std::ssize(part.records);
+    bytes += part.records.size();
   }
+  pull.bytes_due -= static_cast<int64_t>(bytes);
   const Duration wait = now - std::exchange(pull.heard_at, now);
   patience.OnWaited(wait, pull.chunks_received == 0);
   if (pull.chunks_received == 0) flow_.OnPullWaited(wait, now);
   ++pull.chunks_received;
-  flow_.NoteReceived();
+  flow_.NoteReceived(bytes);
 
   if (sound && !chunk.last) return;
   excess_bytes_ = std::max<int64_t>(-pull.bytes_due, 0);

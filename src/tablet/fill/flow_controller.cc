@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "wire/timing.h"
 
 namespace gimbal {
 namespace {
@@ -62,7 +63,11 @@ constexpr Duration kPullWaitMax = 250ms;
 constexpr double kBoundGrowth = 1.2;
 constexpr double kBoundCut = 0.75;
 // Some megabytes a second, if a round trip takes those two periods.
-constexpr double kRepairWindowFloorMax = 1024 * 1024;
+constexpr double kWindowFloorMax = 1024 * 1024;
+// Under the floor, pulls may wait a quarter longer than they usually do without it, and this much.
+constexpr Duration kFloorWaitMargin = 10ms;
+constexpr Duration kSlowEcho = kSuspicion * 3 / 4;
+constexpr int kSlowEchoesToBelieve = 2;
 
 // A shard is throttled if it loses more than a tenth of its time, in stops that are no mere noise.
 // One long stop does not show that.
@@ -131,6 +136,8 @@ void FlowController::EndPeriod(Instant now, std::optional<Duration> p99) {
   if (flowed_) flowed_at_ = now;
   if (pause_periods_left_ > 0) {
     const bool is_first = pause_periods_left_-- == kPausePeriodsMax;
+    // On a shard that waits for its CPU, one period can outlast a whole pause.
+    if (now - period_began_at_ > kPausePeriodsMax * kPeriodMs * 1ms) pause_periods_left_ = 0;
     if (flowed_ || is_first) return;
     pause_periods_left_ = 0;
     if (p99 && !overloaded_) EndPause(*p99);
@@ -213,15 +220,24 @@ void FlowController::Spend(int64_t bytes) {
   flowed_ |= bytes > 0;
 }
 
+// The floor rises by half of what has come, so it overshoots little in a round trip, and pulls of
+// empty slots cannot open it on a link that they have not tried.
+void FlowController::NoteReceived(size_t bytes) {
+  flowed_ = true;
+  if (!floor_may_rise_) return;
+  window_floor_ = std::min(window_floor_ + static_cast<double>(bytes) / 2, kWindowFloorMax);
+}
+
 size_t FlowController::NextPullBytes(Purpose purpose, size_t bytes_in_flight) {
-  const bool has_floor = purpose == Purpose::kRepair && repair_window_floor_ > window_;
-  // Quiet probes would take most of a throttled repair's time.
+  const bool has_floor = window_floor_ > window_;
+  // Quiet probes would take most of a throttled fill's time.
   if (quiet_probes_due_ > 0 && !has_floor) return 0;
-  const auto window = static_cast<size_t>(has_floor ? repair_window_floor_ : window_);
+  const auto window = static_cast<size_t>(has_floor ? window_floor_ : window_);
   const size_t piece = window / kPullsPerWindow;
   const auto by_rate =
       static_cast<size_t>(std::max(RateFor(purpose) * Seconds(kRateBurst), kPullBytesMinForRate));
-  const size_t bytes = std::min(piece, by_rate);
+  // A throttled shard may get only one pull out in a turn. The bucket still holds it to the rate.
+  const size_t bytes = has_floor ? piece : std::min(piece, by_rate);
   const bool fits = bytes_in_flight + bytes <= window;
   // Pieces that are too small for the rate cost needless packets, so they count as a limit too.
   window_was_full_ |= !fits || piece < by_rate;
@@ -233,19 +249,26 @@ void FlowController::OnPullWaited(Duration wait, Instant now) {
   window_ceiling_ = std::clamp(is_late ? window_ * kBoundCut : window_ceiling_ * kBoundGrowth,
                                kWindowMin, kWindowMax);
   window_ = std::min(window_, window_ceiling_);
-  if (now < saw_throttling_at_ + kThrottlingMemory) return SteerRepairFloor(wait);
-  repair_window_floor_ = 0;
-  wait_without_floor_ = {};
+  if (now < saw_throttling_at_ + kThrottlingMemory) return SteerFloor(wait, now);
+  ForgetFloor();
 }
 
-// The floor rises only while that makes pulls wait no longer, so it builds no queue on a slow link.
-void FlowController::SteerRepairFloor(Duration wait) {
-  if (repair_window_floor_ <= std::max(window_, kWindowTrickle)) {
-    wait_without_floor_ = std::max(wait_without_floor_, wait);
-  }
-  const bool is_late = wait > std::min(wait_without_floor_ * 5 / 4, kPullWaitMax);
-  repair_window_floor_ = std::clamp(repair_window_floor_ * (is_late ? kBoundCut : kBoundGrowth),
-                                    kWindowMin, kRepairWindowFloorMax);
+// The floor rises only while that makes pulls wait little longer, so it builds no long queue on a
+// slow link. What is usual may have been measured in worse times, so the echoes have a say too.
+void FlowController::SteerFloor(Duration wait, Instant now) {
+  if (window_floor_ > std::max(window_, kWindowTrickle) || window_ > kWindowInitial) wide_at_ = now;
+  // A pull that was sent while the window was wide may have stood in the fill's own queue.
+  if (now - wait > wide_at_) wait_without_floor_.Add(wait);
+  if (wait_without_floor_.size() == 0) return;
+  floor_may_rise_ = wait <= wait_without_floor_.Usual() * 5 / 4 + kFloorWaitMargin &&
+                    slow_echoes_ < kSlowEchoesToBelieve;
+  if (!floor_may_rise_) window_floor_ *= kBoundCut;
+}
+
+void FlowController::ForgetFloor() {
+  window_floor_ = 0;
+  floor_may_rise_ = false;
+  wait_without_floor_ = {};
 }
 
 bool FlowController::TakeProbe(Instant now, size_t bytes_in_flight) {
@@ -263,6 +286,7 @@ bool FlowController::TakeProbe(Instant now, size_t bytes_in_flight) {
 }
 
 void FlowController::OnEcho(Instant sent_at, bool peer_overloaded, Instant now) {
+  slow_echoes_ = now - sent_at > kSlowEcho ? slow_echoes_ + 1 : 0;
   if (sent_at != probe_sent_at_) return;
   probe_sent_at_.reset();
   if (probe_is_quiet_ && quiet_probes_due_ > 0) --quiet_probes_due_;
@@ -300,8 +324,8 @@ void FlowController::SteerWindow(Duration round_trip) {
 void FlowController::ForgetLinks() {
   window_ = kWindowInitial;
   window_ceiling_ = kWindowMax;
-  repair_window_floor_ = 0;
-  wait_without_floor_ = {};
+  ForgetFloor();
+  slow_echoes_ = 0;
   window_is_starting_ = true;
   normal_round_trip_ = {};
   last_round_trip_ = {};

@@ -25,7 +25,7 @@ namespace gimbal {
 //   the connections that writes use, and the window shrinks when their round trips grow.
 //   Probes do not see a queue that only bulk data stands in, so the time that pulls wait sets a
 //   ceiling. And they mistake a shard that is kept off its CPU for a full link, so there that time
-//   also sets a floor for repairs.
+//   also sets a floor.
 //
 // What is normal is measured, before the data flows and in short pauses while it does. All shards
 // pause at the same wall-clock moments, so that none takes the harm of another's data for normal.
@@ -54,7 +54,7 @@ class FlowController {
   // Bytes have been asked for or sent. A negative number gives back what did not come.
   void Spend(int64_t bytes);
   // Bytes that were paid for earlier have been received.
-  void NoteReceived() { flowed_ = true; }
+  void NoteReceived(size_t bytes);
 
   // How much the next pull may ask for. 0 means to wait for a pull to end, or for an echo.
   size_t NextPullBytes(Purpose purpose, size_t bytes_in_flight);
@@ -106,7 +106,8 @@ class FlowController {
   void BeginPeriod(Instant now);
   void LearnRoundTrip(Duration round_trip);
   void SteerWindow(Duration round_trip);
-  void SteerRepairFloor(Duration wait);
+  void SteerFloor(Duration wait, Instant now);
+  void ForgetFloor();
 
   const Clock& clock_;
 
@@ -144,9 +145,13 @@ class FlowController {
 
   double window_ = 0;
   double window_ceiling_ = 0;
-  double repair_window_floor_ = 0;
-  // The longest since the throttling began.
-  Duration wait_without_floor_{};
+  double window_floor_ = 0;
+  bool floor_may_rise_ = false;
+  Baseline<8> wait_without_floor_;
+  // When the window, or its floor, was last seen to be wide.
+  Instant wide_at_ = Instant::min();
+  // How many echoes in a row have taken nearly as long as makes a peer a suspect.
+  int slow_echoes_ = 0;
   Baseline<32> normal_round_trip_;
   Duration round_trip_target_{};
   // While this is positive nothing is asked for.

@@ -6,6 +6,9 @@
 #include <deque>
 #include <functional>
 #include <random>
+#include <utility>
+
+#include "wire/timing.h"
 
 namespace gimbal {
 namespace {
@@ -117,6 +120,116 @@ TEST(FlowController, DoesNotTakeAnOverloadedPeersDelayForTheLinks) {
   Link link;
   link.peer_overloaded = true;
   EXPECT_LT(link.Run(10s, 200e6).mean_queue, Link::kRoundTrip / 2);
+}
+
+// A filler and a donor that are each kept off their CPU for part of every cycle, and a link between
+// them. Their cycles differ a little, so they run now together and now in turn.
+class Throttled : public Clock {
+ public:
+  explicit Throttled(double bytes_per_second) : link_rate_(bytes_per_second) {}
+
+  Instant Now() const override { return now_; }
+  WallMs WallNow() const override { return now_.time_since_epoch() / 1ms; }
+
+  struct Result {
+    double bytes_per_second = 0;
+    Duration longest_queue{};
+  };
+
+  Result Run(Duration time, Duration stopped, Duration running) {
+    Result result;
+    const auto runs = [&](Duration off) {
+      return now_.time_since_epoch() % (off + running) >= off;
+    };
+    for (const Instant end = now_ + time; now_ < end; now_ += 100us) {
+      if (runs(stopped)) result.bytes_per_second += Fill() / Seconds(time);
+      if (runs(stopped + stopped / 16)) Donate();
+      result.longest_queue = std::max(result.longest_queue, link_free_at_ - now_);
+    }
+    return result;
+  }
+
+  Purpose purpose = Purpose::kMove;
+  bool is_overloaded = false;
+
+ private:
+  // A probe asks for nothing.
+  struct Exchange {
+    Instant sent_at;
+    int64_t asked = 0;
+    Instant arrives_at;
+  };
+
+  double Fill() {
+    if (is_overloaded) requests_.Record(50ms);
+    flow_.Advance(now_, requests_, is_overloaded);
+    int64_t bytes = 0;
+    for (; !answers_.empty() && answers_.front().arrives_at <= now_; answers_.pop_front()) {
+      const Exchange& answer = answers_.front();
+      if (answer.asked == 0) {
+        flow_.NoteThrottledPeer(now_);
+        flow_.OnEcho(answer.sent_at, false, now_);
+        continue;
+      }
+      flow_.OnPullWaited(now_ - answer.sent_at, now_);
+      flow_.NoteReceived(answer.asked);
+      in_flight_ -= answer.asked;
+      bytes += answer.asked;
+    }
+    if (flow_.TakeProbe(now_, in_flight_)) questions_.push_back({now_});
+    while (flow_.ReadyAt(purpose, now_) <= now_) {
+      const auto asked = static_cast<int64_t>(flow_.NextPullBytes(purpose, in_flight_));
+      if (asked == 0) break;
+      flow_.Spend(asked);
+      in_flight_ += asked;
+      questions_.push_back({now_, asked});
+    }
+    return static_cast<double>(bytes);
+  }
+
+  void Donate() {
+    for (Exchange& answer : std::exchange(questions_, {})) {
+      const std::chrono::duration<double> on_the_link(static_cast<double>(answer.asked) /
+                                                      link_rate_);
+      link_free_at_ = std::max(link_free_at_, now_) + std::chrono::round<Duration>(on_the_link);
+      answer.arrives_at = link_free_at_ + 200us;
+      answers_.push_back(answer);
+    }
+  }
+
+  const double link_rate_;
+  Instant now_;
+  FlowController flow_{*this};
+  LatencyWindow requests_;
+  std::deque<Exchange> questions_;
+  std::deque<Exchange> answers_;
+  int64_t in_flight_ = 0;
+  Instant link_free_at_;
+};
+
+TEST(FlowController, KeepsAUsefulPaceBetweenThrottledShards) {
+  for (const Purpose purpose : {Purpose::kMove, Purpose::kRepair}) {
+    for (const bool is_overloaded : {false, true}) {
+      for (const Duration running : {25ms, 5ms}) {
+        Throttled shards(1e9);
+        shards.purpose = purpose;
+        shards.is_overloaded = is_overloaded;
+        const double rate = shards.Run(12s, 104ms - running, running).bytes_per_second;
+        EXPECT_GT(rate, 1.2e6) << is_overloaded << " with " << Seconds(running);
+        // The floor of the window lifts no limit on the rate.
+        EXPECT_TRUE(rate < 8e6 || purpose == Purpose::kRepair || !is_overloaded) << rate;
+      }
+    }
+  }
+}
+
+TEST(FlowController, BuildsNoLongQueueOnASlowLinkBetweenThrottledShards) {
+  for (const double link_rate : {1e6, 2.5e6, 10e6}) {
+    for (const Duration stopped : {15ms, 40ms, 75ms}) {
+      EXPECT_LT(Throttled(link_rate).Run(30s, stopped, 25ms).longest_queue, kSuspicion)
+          << link_rate << " with " << Seconds(stopped);
+    }
+  }
 }
 
 // Shards on one machine, whose requests are slowed by the bulk data of them all.

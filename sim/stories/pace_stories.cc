@@ -1,0 +1,63 @@
+// Moves and recoveries on servers that wait for a CPU.
+
+#include "sim/stories/disk_steps.h"
+
+namespace gimbal::sim {
+namespace {
+
+// Each server runs for 25 ms at a time, and not all at the same time.
+void MoveBetweenThrottledServers(Story& s, Duration stopped) {
+  std::vector<Slot> slots;
+  for (int slot = Story::kSlots.last + 1; slots.size() < 200; ++slot) slots.push_back(slot);
+  Ballast ballast(s, slots, 32'000);
+  ballast.FillTo(0.002);
+  s.world.network.weather.straggle = 0;
+  for (ServerProcess& server : s.cluster.servers()) {
+    s.faults.Starve(server, stopped, 25ms);
+    s.RunFor(25ms);
+  }
+  s.RunFor(1s);
+  const ServerNumber target = s.Outsider();
+  s.Move({.slots = s.tablet().slots, .to = NameOf(target)});
+  s.Await(
+      "the move", [&] { return s.tablet().IsSettled() && NumberOf(s.tablet().Owner()) == target; },
+      15s);
+}
+
+void ThrottledServersMoveAtAUsefulRate(Story& s) { MoveBetweenThrottledServers(s, 75ms); }
+
+}  // namespace
+
+// Pulls wait as they do at donors that lack CPU time, and most of a recovery's pulls are refused.
+// Requests meanwhile bring their slots forward, which mixes up the slots that each donor refused.
+void ARecoveryUnderLoadNeedsFewRoundTrips(Story& s) {
+  LetTheDisksCatchUp(s);
+  CrashEveryServer(s);
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  const auto slow = s.Hold<SlotPull>(300ms);
+  s.Recover();
+  s.Await("a map", [&] { return s.cluster.IsRunning(s.tablet().Owner()); });
+  const auto is_whole = [&] {
+    for (size_t slot = 0; slot < kSlotCount; slot += 64) {
+      if (!s.cluster.TabletOf(slot).IsSettled()) return false;
+    }
+    return true;
+  };
+  const Instant deadline = s.world.now() + 24s;
+  for (int i = 0; !is_whole(); ++i) {
+    Expect(s.world.now() < deadline, "the recovery has not ended");
+    s.console.Send({"GET", fmt::format("key-{}", i)});
+    s.RunFor(20ms);
+  }
+}
+
+void ServersThatStopForLongMoveAtAUsefulRate(Story& s) { MoveBetweenThrottledServers(s, 135ms); }
+
+std::vector<Script> PaceStories() {
+  return {{"throttled-servers-move-at-a-useful-rate",
+           ThrottledServersMoveAtAUsefulRate,
+           {.chunk_bytes = 1024 * 1024}}};
+}
+
+}  // namespace gimbal::sim
