@@ -17,6 +17,10 @@ The stories are `a-member-catches-up-a-large-slot-in-place`, the same with a dis
 If the others had given up their horizon, a slot that fitted neither beside its old copy nor on another server stayed at two complete copies. But the member's replacement has just what it missed, with every tombstone,
 and [now sends that](bug-a-large-slot-does-not-come-back-from-new-backups.md). `a-member-that-missed-many-deletions-gets-them-from-its-replacement` fails without it.
 
+A tester found that a member that was paused again while it caught up still pulled the whole slot. The interrupted fill had left an unfinished copy above the complete one, and only the very next copy was looked at.
+The complete one is now used, and gives the slot's size, whatever such copies lie in between. The new copy has all their writes by then, so a fold frees them. The four stories `an-interrupted-catch-up-*` fail without that.
+Unfinished copies that were loaded from a disk are not passed over.
+
 Seed 10477 of `swarm-memory` did not heal: two returning members of a full cluster never finished 15 slots. It passes since this change and those that came with it. We did not check which of them mended it.
 
 **What is left.** The slot still stays at two complete copies, until data is deleted or a server is added, if the changes alone do not fit beside its old copy and no other server has room.

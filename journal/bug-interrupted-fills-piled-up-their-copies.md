@@ -15,3 +15,6 @@ Those records are now erased as the next fill goes on, if the server is over hal
 [a slot that is rewritten again and again](bug-catching-up-a-large-slot-fills-the-server.md) can still lack room.
 
 `an-interrupted-fill-makes-way-for-the-next` fails without the fix.
+
+A tester then found that the first version began each search at the start of the old copy's log, and looked at about a megabyte. If that much had come by the log before any pull, nothing was ever erased.
+The copy now remembers how far the search has got. `an-interrupted-fill-that-began-with-writes-makes-way` fails without that.

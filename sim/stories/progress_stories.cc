@@ -109,6 +109,49 @@ void AMemberCatchesUpALargeSlotInPlace(Story& s) {
   s.See(s.BeginAt(away, "STRLEN record-90"), ":100000");
 }
 
+// It is taken out again while it catches up, which leaves an unfinished copy above its old one.
+void CatchUpTwice(Story& s, int missed) {
+  WriteRecords(s, 0, kLargeRecords, kLargeBytes);
+  const NodeId away = s.tablet().members[1];
+  const auto others_stalled = s.Lose<SlotChunk>([&](const Envelope& to) { return to.to != away; });
+  auto stalled = s.Lose<SlotChunk>();
+  s.Pause(away);
+  s.AwaitEpochAfter(s.tablet().epoch);
+  WriteRecords(s, 10, missed, kLargeBytes - 1, 'y');
+  s.See("DEL record-0", ":1");
+  s.faults.EndAll();
+  s.Await(
+      "the member to return",
+      [&] { return s.tablet().started && Includes(s.tablet().members, away); }, 10s);
+  s.See("DEL record-1", ":1");
+  s.See("SET record-2 seen", "+OK");
+  s.Pause(away);
+  s.AwaitEpochAfter(s.tablet().epoch);
+  s.See("SET record-3 missed", "+OK");
+  s.faults.EndAll();
+  s.RunFor(1s);
+  // It is not recalled twice, but is the best choice when its replacement fails.
+  s.Crash(s.tablet().filling.front());
+  stalled.Lift();
+  AwaitSettledWithRoom(s, away);
+  s.See(s.BeginAt(away, "STRLEN record-0"), ":0");
+  s.See(s.BeginAt(away, "STRLEN record-1"), ":0");
+  s.See(s.BeginAt(away, "STRLEN record-2"), ":4");
+  s.See(s.BeginAt(away, "STRLEN record-3"), ":6");
+  s.See(s.BeginAt(away, "STRLEN record-10"), ":99999");
+  s.See(s.BeginAt(away, "STRLEN record-90"), ":100000");
+}
+
+void AnInterruptedCatchUpEndsInAFold(Story& s) {
+  CatchUpTwice(s, 3);
+  s.Saw("copy.folded_into_an_older_one");
+}
+
+void AnInterruptedCatchUpEndsInPlace(Story& s) {
+  CatchUpTwice(s, 30);
+  s.Saw("copy.absorbed_an_older_one");
+}
+
 // It has the only copy that is left, and hardly gets to run, so its records are still moving when
 // the loss is accepted.
 void ALossSkipsNothingThatIsBeingCaughtUp(Story& s) {
@@ -375,6 +418,12 @@ std::vector<Script> ProgressStories() {
   three_machines.servers_per_machine = 4;
   return {
       {"a-member-catches-up-a-large-slot-in-place", AMemberCatchesUpALargeSlotInPlace, small},
+      {"an-interrupted-catch-up-ends-in-a-fold", AnInterruptedCatchUpEndsInAFold, small},
+      {"an-interrupted-catch-up-with-disks-ends-in-a-fold", AnInterruptedCatchUpEndsInAFold,
+       small_with_disks},
+      {"an-interrupted-catch-up-ends-in-place", AnInterruptedCatchUpEndsInPlace, small},
+      {"an-interrupted-catch-up-with-disks-ends-in-place", AnInterruptedCatchUpEndsInPlace,
+       small_with_disks},
       {"a-machines-last-server-gives-up-its-room-to-keep-copies-apart",
        AMachinesLastServerGivesUpItsRoomToKeepCopiesApart, three_machines},
       {"a-machine-that-cannot-hold-every-copy-keeps-its-room-to-serve",

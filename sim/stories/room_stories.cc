@@ -100,18 +100,24 @@ void AFullServerFinishesTheCopyThatReleasesADonor(Story& s) {
 }
 
 // The target is taken out of the tablet when it has most of the slot, and is then chosen again.
-void AnInterruptedFillMakesWayForTheNext(Story& s) {
+// Before it pulls anything, it gets `early_writes` by the log.
+void InterruptAFill(Story& s, int early_writes) {
   constexpr int kRecords = 300;
-  constexpr size_t kBytes = 8000;
+  const size_t bytes = s.cluster.shape().memory_budget / 524;
   for (int i = 0; i < kRecords; ++i) {
-    s.See(fmt::format("SET record-{} {}", i, std::string(kBytes, 'x')), "+OK");
+    s.See(fmt::format("SET record-{} {}", i, std::string(bytes, 'x')), "+OK");
   }
   const ServerNumber target = s.Outsider();
   const MemoryPool& pool = s.cluster.server(target).pool();
   auto stalled = s.Lose<SlotPull>([&](const Envelope& pull) {
-    return NumberOf(pull.from) != target || pool.Used() > kRecords * kBytes * 8 / 10;
+    return NumberOf(pull.from) != target || pool.Used() > kRecords * bytes * 8 / 10;
   });
+  auto held_back = s.Lose<SlotPull>();
   const NodeId filler = s.MoveTo(target);
+  for (int i = kRecords - early_writes; i < kRecords; ++i) {
+    s.See(fmt::format("SET record-{} {}", i, std::string(bytes, 'y')), "+OK");
+  }
+  held_back.Lift();
   s.RunFor(1s);
   s.See("SET record-0 kept", "+OK");
   s.See("DEL record-1", ":1");
@@ -130,10 +136,35 @@ void AnInterruptedFillMakesWayForTheNext(Story& s) {
   s.See("GET record-2", "missed");
 }
 
+void AnInterruptedFillMakesWayForTheNext(Story& s) { InterruptAFill(s, 0); }
+
+// Its log begins with more that must stay than is looked at in one turn.
+void AnInterruptedFillThatBeganWithWritesMakesWay(Story& s) { InterruptAFill(s, 80); }
+
 Ballast BallastIn(Story& s, SlotRange range) {
   std::vector<Slot> slots;
   for (size_t slot = range.first; slot <= range.last; slot += 40) slots.push_back(slot);
   return {s, slots, kBudget / 512};
+}
+
+// All servers are over half full, so a filler waits a while for its size, and then goes on without.
+void AFillerThatOnlyAwaitsItsSizeIsNotReplaced(Story& s) {
+  Ballast ballast = BallastIn(s, kAllSlots);
+  ballast.FillTo(0.6);
+  s.RunFor(2s);
+  auto unmeasured = s.Lose<SizeReply>();
+  bool complained = false;
+  auto watched = s.Lose<Report>([&](const Envelope& envelope) {
+    const Report& report = *envelope.As<Report>();
+    complained |= std::ranges::any_of(report.copy_sizes, &CopySize::lacks_memory);
+    return false;
+  });
+  const Tablet before = s.tablet();
+  s.Crash(before.members[1]);
+  s.AwaitEpochAfter(before.epoch);
+  s.AwaitSettled();
+  Expect(!complained, "a server with room has said that it lacks memory");
+  Expect(!s.HasReached("coordinator.replaced_a_full_member"), "a filler was replaced");
 }
 
 // Eight servers cannot hold what ten did. Keys are then deleted from what one of them waits for,
@@ -177,6 +208,11 @@ std::vector<Script> RoomStories() {
   const Shape small{.chunk_bytes = 32 * 1024, .memory_budget = kBudget};
   return {
       {"an-interrupted-fill-makes-way-for-the-next", AnInterruptedFillMakesWayForTheNext, small},
+      {"an-interrupted-fill-that-began-with-writes-makes-way",
+       AnInterruptedFillThatBeganWithWritesMakesWay,
+       {.chunk_bytes = 32 * 1024, .memory_budget = 4 * kBudget}},
+      {"a-filler-that-only-awaits-its-size-is-not-replaced",
+       AFillerThatOnlyAwaitsItsSizeIsNotReplaced, small},
       {"a-full-server-finishes-the-copy-that-releases-a-donor",
        AFullServerFinishesTheCopyThatReleasesADonor, small},
       {"a-repair-that-cannot-end-leaves-every-server-room",

@@ -49,7 +49,7 @@ void DropWhatEarlierFillsPulled(const Context& context, Copy& copy, size_t bytes
   for (Copy* old = copy.older.get(); old != nullptr; old = old->older.get()) {
     if (!old->MayLackKeys()) continue;
     std::string pulled;
-    LogCursor cursor{};
+    LogCursor& cursor = old->dropped_through;
     for (size_t step = 0; step < kDroppingStepsMax && pulled.size() < bytes; ++step) {
       if (old->records->Export(cursor, kDroppingStepBytes, {Version{}, old->since}, pulled)) break;
     }
@@ -69,7 +69,10 @@ size_t BulkPuller::BytesUntilReplaced(Slot slot) const {
   if (copy == nullptr || !copy->MayLackKeys() || copy->older == nullptr || copy->older->loaded)
     return 0;
   const auto told = sizes_.find(slot);
+  // The next may be only what an interrupted fill has left.
+  const Copy* complete = copy->CompleteOlder();
   size_t whole = copy->older->NeededBytes();
+  if (complete != nullptr && !complete->loaded) whole = std::max(whole, complete->NeededBytes());
   if (told != sizes_.end()) whole = told->second.bytes.value_or(whole);
   return whole - std::min(whole, copy->NeededBytes());
 }

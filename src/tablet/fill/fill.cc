@@ -141,8 +141,8 @@ const Tablet* Fills::Lineage(const Fill& fill) const {
 }
 
 Version Fills::KeptThrough(const Fill& fill, Slot slot) const {
-  const Copy* older = slots_[slot].copy->older.get();
-  if (older == nullptr || !older->IsComplete()) return {};
+  const Copy* older = slots_[slot].copy->CompleteOlder();
+  if (older == nullptr) return {};
   // Any other may hold writes that the cluster has since given up for lost.
   const Tablet* lineage = Lineage(fill);
   const bool in_lineage = lineage != nullptr && Includes(lineage->donors, context_.self) &&
@@ -165,7 +165,7 @@ bool Fills::MayAbsorb(const Fill& fill) const {
 bool Fills::CompleteFromOwnCopy(const Fill& fill, Slot slot) {
   const Copy& copy = *slots_[slot].copy;
   if (copy.since <= KeptThrough(fill, slot)) {
-    const bool is_the_only_way = !FitsTwice(*copy.older) && !MayAbsorb(fill);
+    const bool is_the_only_way = !FitsTwice(*copy.CompleteOlder()) && !MayAbsorb(fill);
     return slots_.FoldIntoOlder(slot, /*after_loss=*/false, is_the_only_way);
   }
   // After a loss an older copy will do only for the decider, and only where pulling from this shard
@@ -178,7 +178,9 @@ bool Fills::CompleteFromOwnCopy(const Fill& fill, Slot slot) {
 bool Fills::TryToAbsorbOwnCopy(Fill& fill, Slot slot) {
   const Copy& copy = *slots_[slot].copy;
   if (copy.since > KeptThrough(fill, slot)) return false;
-  if (FitsTwice(*copy.older) || !MayAbsorb(fill) || !slots_.BeginToAbsorbOlder(slot)) return false;
+  if (FitsTwice(*copy.CompleteOlder()) || !MayAbsorb(fill) || !slots_.BeginToAbsorbOlder(slot)) {
+    return false;
+  }
   SetLost(fill, slot, false);
   context_.events.OnChanged({slot, slot});
   return true;

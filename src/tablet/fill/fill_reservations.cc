@@ -212,10 +212,13 @@ std::vector<CopySize> FillReservations::CopySizes() const {
   for (const auto& [ref, fill] : fills_.all()) {
     if (fill.slots_incomplete == 0) continue;
     const uint64_t whole = fill.bytes_whole.value_or(0);
+    // One that waits only to hear its size is not short of memory. Replacing it would begin that
+    // wait again for every filler of the tablet.
+    const bool was_refused = fill.waits_for_memory && fill.bytes_whole;
     sizes.push_back({.tablet = ref,
                      .bytes_held = whole - fill.reservation->bytes(),
                      .bytes_whole = whole,
-                     .lacks_memory = fill.waits_for_memory || hit_the_limit});
+                     .lacks_memory = was_refused || hit_the_limit});
   }
   return sizes;
 }

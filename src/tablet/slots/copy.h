@@ -93,6 +93,8 @@ struct Copy {
   // a slice at a time. When all have been, this copy is complete.
   std::unique_ptr<SlotStore> absorbed;
   LogCursor absorbed_through{};
+  // For an unfinished copy that a newer one replaces: what it had pulled is erased up to here.
+  LogCursor dropped_through{};
 
   bool IsComplete() const { return since == Version{}; }
   // An older copy that ends here or later has every write that this one lacks.
@@ -105,6 +107,13 @@ struct Copy {
   }
   size_t NeededBytes() const {
     return records->NeededBytes() + (absorbed == nullptr ? 0 : absorbed->NeededBytes());
+  }
+
+  // The complete copy that comes next, but for those that interrupted fills have left in between.
+  Copy* CompleteOlder() const {
+    Copy* copy = older.get();
+    while (copy != nullptr && copy->MayLackKeys() && !copy->loaded) copy = copy->older.get();
+    return copy != nullptr && copy->IsComplete() ? copy : nullptr;
   }
 
   // The latest commit point that CatchUp() can take a sealed copy to.

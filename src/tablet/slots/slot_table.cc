@@ -101,8 +101,9 @@ bool SlotTable::FoldIntoOlder(Slot slot, bool after_loss, bool is_the_only_way) 
   while (is_tight && *link != nullptr && (*link)->loaded && !(*link)->IsComplete()) {
     link = &(*link)->older;
   }
-  if (*link == nullptr || !(*link)->IsComplete()) return false;
-  Copy& older = **link;
+  Copy* found = after_loss ? link->get() : newer.CompleteOlder();
+  if (found == nullptr || !found->IsComplete()) return false;
+  Copy& older = *found;
   // A map that a coordinator of format 3 has rebuilt has another order of keys.
   if (!older.records->HashesLike(*newer.records)) return false;
   const size_t bytes_max = after_loss || is_the_only_way ? kFoldedInNeedBytesMax : kFoldedBytesMax;
@@ -136,6 +137,10 @@ bool SlotTable::FoldIntoOlder(Slot slot, bool after_loss, bool is_the_only_way) 
   older.pending = {};
   older.promises = nullptr;
   NoteAdopted(older);
+  // It now has the writes of the fills that were interrupted in between, and so has the disk.
+  while (newer.older.get() != &older) {
+    FreeIf(newer.older, [id = newer.older->id](const Copy& copy) { return copy.id == id; });
+  }
   FreeIf(slots_[slot].copy, [id = newer.id](const Copy& copy) { return copy.id == id; });
   if (watcher_ != nullptr) watcher_->OnCompleted(older, /*by_pulling=*/false);
   return true;
@@ -143,7 +148,7 @@ bool SlotTable::FoldIntoOlder(Slot slot, bool after_loss, bool is_the_only_way) 
 
 bool SlotTable::BeginToAbsorbOlder(Slot slot) {
   Copy& newer = *slots_[slot].copy;
-  Copy& older = *newer.older;
+  Copy& older = *newer.CompleteOlder();
   if (!older.CatchUp(newer.since, context_.events)) return false;
   Mark("copy.absorbed_an_older_one");
   newer.absorbed = std::move(older.records);
