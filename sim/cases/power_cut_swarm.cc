@@ -20,6 +20,8 @@ constexpr size_t kBallastBytes = 100'000;
 
 // What a client has written or read must outlast every later cut, once the disks have had their
 // time. So a write that got no answer may not take effect after its key was seen without it.
+// The disks have not had their time if every member's had an alarm from then until the cut, without
+// a break. That is less than the promise excuses, which asks only about alarms at the cut.
 class PowerCutSwarm {
  public:
   explicit PowerCutSwarm(World& world)
@@ -29,6 +31,7 @@ class PowerCutSwarm {
         cluster_(scenario_.cluster) {}
 
   Tally Run() {
+    WatchAlarms();
     for (size_t i = 0; i < kBallastKeys && is_tight_; ++i) {
       Write(Key(kKeys + i), kBallastBytes);
       scenario_.RunFor(20ms);
@@ -64,6 +67,17 @@ class PowerCutSwarm {
                 .chunk_bytes = is_tight_ ? 65536 : random_.OneOf<size_t>({256, 2048})};
     if (is_tight_) shape.memory_budget = 16 << 20;
     return shape;
+  }
+
+  // It draws no random number and sends nothing, so it leaves the course of a seed alone.
+  void WatchAlarms() {
+    const auto has_none = [&](NodeId member) {
+      ServerProcess& server = scenario_.ServerOf(member);
+      return server.alive() && server.loop(member.shard).shard().disk()->Status().trouble.empty();
+    };
+    if (std::ranges::any_of(cluster_.TabletOf(kSlots.first).members, has_none))
+      without_alarm_at_ = scenario_.world.now();
+    scenario_.world.scheduler.After(5ms, [this] { WatchAlarms(); });
   }
 
   static std::string Key(size_t number) {
@@ -137,10 +151,10 @@ class PowerCutSwarm {
 
   void CutPower() {
     scenario_.CutPower();
+    const Instant saved_through = std::min(scenario_.world.now() - kDiskLag, without_alarm_at_);
     for (auto& [key, past] : pasts_) {
       for (Past& one : past) {
-        if (one.seen_at > std::max(cut_at_, scenario_.world.now() - kDiskLag))
-          one.seen_at = Instant::max();
+        if (one.seen_at > std::max(cut_at_, saved_through)) one.seen_at = Instant::max();
       }
     }
     cut_at_ = scenario_.world.now();
@@ -178,6 +192,8 @@ class PowerCutSwarm {
   std::map<std::string, std::vector<Past>> pasts_;
   uint64_t writes_ = 0;
   Instant cut_at_{};
+  // When the disk of some member was last free of alarms.
+  Instant without_alarm_at_{};
 };
 
 }  // namespace

@@ -226,6 +226,38 @@ void OldDisksDoNotPassJustAfterAMerge(Story& s) {
   s.AwaitSettled();
 }
 
+// The new copies of a recovery overrun the small backlog of a simulated disk, and then it takes
+// seconds to sweep the large slots again. Until then some of the deletions are on no disk.
+void AnAlarmLastsUntilARecoverysWritesAreSaved(Story& s) {
+  const auto has_an_alarm = [&](NodeId member) {
+    return !s.ServerOf(member).loop(member.shard).shard().disk()->Status().trouble.empty();
+  };
+  constexpr SlotRange kLarge{Story::kSlot, Story::kSlot + 7};
+  s.traffic.Hush();
+  for (const Slot slot : kLarge.Each())
+    s.See(s.console.Send({"SET", KeyIn(slot, "k"), "x"}), "+OK");
+  for (size_t i = 0; i < 100; ++i) {
+    const std::string key = KeyIn(kLarge.first + i % kLarge.Size(), fmt::format("ballast{}", i));
+    s.See(s.console.Send({"SET", key, std::string(100'000, '.')}), "+OK");
+    s.RunFor(40ms);
+  }
+  s.Await("the disks", [&] { return std::ranges::none_of(s.tablet().members, has_an_alarm); });
+  LetTheDisksCatchUp(s);
+  CutPower(s);
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  s.Recover();
+  for (const Slot slot : kLarge.Each()) {
+    s.Await("a deletion", [&] { return s.Ask({"DEL", KeyIn(slot, "k")}).starts_with(':'); });
+  }
+  s.RunFor(1s);
+  s.Await("one disk", [&] { return !std::ranges::all_of(s.tablet().members, has_an_alarm); });
+  CutPower(s);
+  Recover(s);
+  for (const Slot slot : kLarge.Each())
+    s.See(s.console.Send({"GET", KeyIn(slot, "k")}), Story::kNil);
+}
+
 }  // namespace
 
 void WriteAcrossAGap(Story& s, Gap gap) {
@@ -297,7 +329,9 @@ std::vector<Script> GapStories() {
       {"a-gap-that-was-accepted-costs-nothing-more",
        AGapThatWasAcceptedCostsNothingInTheNextRecovery, kDisks},
       {"sound-disks-pass-just-after-a-merge", SoundDisksPassJustAfterAMerge, kDisks},
-      {"old-disks-do-not-pass-just-after-a-merge", OldDisksDoNotPassJustAfterAMerge, kDisks}};
+      {"old-disks-do-not-pass-just-after-a-merge", OldDisksDoNotPassJustAfterAMerge, kDisks},
+      {"an-alarm-lasts-until-a-recoverys-writes-are-saved",
+       AnAlarmLastsUntilARecoverysWritesAreSaved, kDisks}};
 }
 
 }  // namespace gimbal::sim
