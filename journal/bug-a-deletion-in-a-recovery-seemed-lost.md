@@ -13,6 +13,7 @@ so in seed 9 each member stopped logging 0.45 s before the deletion, and raised 
 
 Nothing in the server has changed. The judge now excuses a write that is older than a second only if every member's disk had an alarm, without a break, from when the write was seen until the cut.
 That excuses less than the promise does. Seed 9 at 166ff87 takes the same course as before, and passes.
+It is blind where the old judge was right by luck: with the writes to unfinished copies left out of the log by hand, the old judge failed seeds 14, 15, 21 and 40, and the new one all of those but 14.
 
 The judge now relies on the alarm, so `story/an-alarm-lasts-until-a-recoverys-writes-are-saved` tests that. It deletes keys in such a recovery, and cuts the power once a second has passed and one alarm has ended.
 With the alarm for catching up taken out by hand, deleted keys came back in each of four seeds.
