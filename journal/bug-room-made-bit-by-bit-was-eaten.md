@@ -12,6 +12,9 @@ After a failed write no file may go until one run has swept every copy. A new ru
 The scribe now writes nothing after a failure until the folder has room for a whole round, of all the server's shards, and a quarter more. The alarm names that amount. No more files are removed than before.
 The tester's case ends with 48 MiB of files. `CatchesUpOnAFullDiskWhereRoomIsMadeBitByBit` in `src/disk/shard_disk_test.cc` fails without the fix.
 
+A tester found that this left shards behind for good: the first to try took its part of the room, and the others still demanded room for all. Once one shard has found the room, each of the others now tries once without looking.
+`AShardCatchesUpInWhatAnotherHasLeftOfTheRoomForBoth` tests that.
+
 A round can still fail, and its files then stay: if the writes meanwhile take more than that quarter, or if something else takes the room, such as another server on the same disk.
 `KnownIssueCatchesUpThoughHeavyWritesTakeEachBitOfRoom` shows the first. By reading, a restarted server also tries once without looking, and a disk that fails again and again for another reason still collects such files.
 We did not try to remove the files of a failed round. They can hold the only image of a copy that was pulled meanwhile, which its donors have let go of.

@@ -23,7 +23,7 @@ ShardLoop::ShardLoop(Process& process, const ShardOptions& options, MemoryPool& 
   }
   const ShardDisk::Setup setup{*folder, blocks_, kDiskLimits};
   shard_ = std::make_unique<Shard>(options, process, *this, pool, &setup);
-  scribe_.emplace(*folder, blocks_, kFileBytes);
+  scribe_.emplace(*folder, blocks_, rooms_found_, kFileBytes);
   WriteNowAndThen();
 }
 

@@ -41,6 +41,8 @@ class ShardLoop : public Loop {
 
   FakeFolder* const folder_;
   BlockQueue blocks_;
+  // A simulated shard has a disk to itself.
+  Scribe::RoomsFound rooms_found_;
   std::optional<Scribe> scribe_;
   std::unique_ptr<Shard> shard_;
   std::vector<std::shared_ptr<Socket>> sockets_;

@@ -25,6 +25,7 @@ void Scribe::WriteQueued() {
   std::erase_if(blocks,
                 [&](const LogBlock& block) { return block.head.run == progress_.failed_run; });
   if (!blocks.empty()) {
+    if (progress_.failure.empty()) rooms_seen_ = rooms_found_;
     const absl::Status written = Write(blocks);
     progress_.failure = std::string(written.message());
     if (!written.ok()) {
@@ -60,7 +61,10 @@ absl::Status Scribe::Write(std::span<const LogBlock> blocks) {
 // After a failure no file can go until one run has swept every copy. So a run that cannot get that
 // far would take whatever room has been made, for good.
 absl::Status Scribe::CheckRoomToCatchUp(size_t needed) {
-  if (folder_.FreeBytes() >= needed) return absl::OkStatus();
+  if (folder_.FreeBytes() >= needed) ++rooms_found_;
+  // The first to find the room takes its own part, and the rest is for the others.
+  const uint64_t found = rooms_found_;
+  if (std::exchange(rooms_seen_, found) != found) return absl::OkStatus();
   return absl::UnavailableError(
       fmt::format("{}: No space left to catch up, which needs {} MiB free", folder_.PathOf(""),
                   RoundUp(needed, kMiB) / kMiB));

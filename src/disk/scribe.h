@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <span>
 
@@ -15,8 +16,11 @@ class Scribe {
   // Space comes back a file at a time, and loading holds two in memory.
   static constexpr size_t kFileBytes = 16 * 1024 * 1024;
 
-  Scribe(Folder& folder, BlockQueue& queue, size_t file_bytes = kFileBytes)
-      : folder_(folder), queue_(queue), file_bytes_(file_bytes) {}
+  // How often one of a server's scribes has found room for all of them to catch up.
+  using RoomsFound = std::atomic<uint64_t>;
+
+  Scribe(Folder& folder, BlockQueue& queue, RoomsFound& rooms_found, size_t file_bytes = kFileBytes)
+      : folder_(folder), queue_(queue), rooms_found_(rooms_found), file_bytes_(file_bytes) {}
 
   void WriteQueued();
 
@@ -33,6 +37,9 @@ class Scribe {
 
   Folder& folder_;
   BlockQueue& queue_;
+  RoomsFound& rooms_found_;
+  // Its value at the last write that did not follow a failure, or the last look for room.
+  uint64_t rooms_seen_ = 0;
   const size_t file_bytes_;
   BlockQueue::Progress progress_;
   // Oldest first.

@@ -22,7 +22,7 @@ class SavingShard final : Clock, Outbox, TabletEvents {
       : slots_(slots),
         store_(pool),
         context_{{ServerId{1}}, *this, *this, pool, store_, map_, *this},
-        scribe_(folder, queue_, kMiB),
+        scribe_(folder, queue_, rooms_found_, kMiB),
         disk(context_, tablets_, "s1", {folder, queue_, {.slack_bytes = kMiB}}) {}
 
   // A value of no bytes deletes the keys.
@@ -118,6 +118,7 @@ class SavingShard final : Clock, Outbox, TabletEvents {
   Context context_;
   Tablets tablets_{context_, 1, 64 * kKiB};
   BlockQueue queue_;
+  static inline Scribe::RoomsFound rooms_found_;
   Scribe scribe_;
 
  public:
@@ -153,6 +154,29 @@ TEST(ShardDisk, CatchesUpOnAFullDiskWhereRoomIsMadeBitByBit) {
   shard.Idle(3s);
   EXPECT_EQ(shard.disk.Status().trouble, "");
   EXPECT_LT(BytesIn(folders[0]), 2 * data_bytes);
+}
+
+TEST(ShardDisk, AShardCatchesUpInWhatAnotherHasLeftOfTheRoomForBoth) {
+  constexpr size_t kKeys = 400;
+  MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
+  std::array<MemoryFolder, 2> folders;
+  SavingShard first(pool, folders[0], /*slots=*/8);
+  SavingShard second(pool, folders[1], /*slots=*/8);
+  for (const auto& [shard, folder] : {std::pair(&first, &folders[0]), {&second, &folders[1]}}) {
+    shard->Write(0, kKeys, kValueBytes);
+    shard->Idle(300ms);
+    folder->capacity = BytesIn(*folder);
+    shard->Write(0, 1, kValueBytes);
+    shard->Idle(3s);
+    ASSERT_NE(shard->disk.Status().trouble, "");
+  }
+  const size_t data_bytes = BytesIn(folders[0]);
+  folders[0].capacity += 3 * data_bytes;
+  first.Idle(3s);
+  EXPECT_EQ(first.disk.Status().trouble, "");
+  folders[1].capacity += 2 * data_bytes;
+  second.Idle(3s);
+  EXPECT_EQ(second.disk.Status().trouble, "");
 }
 
 // See journal/bug-room-made-bit-by-bit-was-eaten.md.

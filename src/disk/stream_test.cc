@@ -108,7 +108,8 @@ class StreamTest : public testing::Test {
   SlotTable slots_{context_};
   MemoryFolder folder_;
   BlockQueue queue_;
-  Scribe scribe_{folder_, queue_, 600};
+  Scribe::RoomsFound rooms_found_;
+  Scribe scribe_{folder_, queue_, rooms_found_, 600};
   StreamWriter stream_{context_, queue_, kLimits, {.owner = {"s1"}}};
   Saver saver_{context_, slots_, stream_, kLimits, {}};
   Version version_{};

@@ -20,7 +20,9 @@ void DiskThread::Run(const std::stop_token& stop) {
   const sched_param none{};
   pthread_setschedparam(pthread_self(), SCHED_BATCH, &none);
 
-  Scribe scribe(folder_, queue_);
+  // A process runs one server.
+  static Scribe::RoomsFound rooms_found;
+  Scribe scribe(folder_, queue_, rooms_found);
   std::string failure;
   while (!stop.stop_requested()) {
     queue_.Await(kSyncInterval);
