@@ -17,3 +17,4 @@ A tablet of which the disks lack any slot is still called lost as a whole. With 
 
 A tester broke the first version. If all the members of a move's new epoch stayed away, it took the donors' old copies for the whole slot, and gave the time of their disks. Such a slot is now called lost again.
 The story `donors-disks-do-not-pass-for-those-of-members-who-are-away` shows that.
+Another tester did the same with two members away, and a third whose disk had hung. So while any member of an unsettled epoch is away, the slot is called lost, as it was before (`donors-disks-do-not-pass-beside-one-that-had-hung`).

@@ -1,7 +1,7 @@
 # Sound disks passed for old ones after a merge
 
 - Row: none
-- State: fixed
+- State: partly fixed
 - Found by: an independent tester
 - Cost: with disks, a merged tablet whose parts were several epochs apart shows as moving for 2 s. It serves meanwhile, but the balancer leaves it alone. For those 2 s, disks are judged by the lowest epoch of its parts.
 
@@ -16,7 +16,10 @@ The rule by which disks are judged has not changed. Disks that are all in troubl
 
 `sound-disks-pass-just-after-a-merge` fails without the wait, and `old-disks-do-not-pass-just-after-a-merge` shows that disks which hung before the moves are still refused.
 
-Two narrow cases remain, both by reading. The wait counts from the proposal, so a merge that takes 2 s to start gets none.
+A tester then moved the slots during the wait, and cut the power at once. The move settled without a wait, since the tablet had a donor, and the old fault came back in three runs of four.
+`tests/known/scripts/recover_refuses_after_a_merge_and_a_move.py` shows that. To wait with donors too, outside a recovery, is left to try; it would slow moves and repairs that have changed members three times.
+
+Two more narrow cases remain, both by reading. The wait counts from the proposal, so a merge that takes 2 s to start gets none.
 And if the power fails during the wait, and every member's folder is then exchanged for an old copy of itself, only the times in `gimbal status` show that.
 
 To judge each disk by its highest epoch in the tablet would need no wait. That was not done, because a disk that is catching up has some slots new and others very old.

@@ -95,15 +95,21 @@ void AShutdownAwaitsTheDonors(Story& s) {
   s.See("GET k", "kept");
 }
 
+// Those that do come back have disks that had hung.
+template <size_t kAway>
 void DonorsDisksDoNotPassForThoseOfMembersWhoAreAway(Story& s) {
   SetSlotApart(s);
   auto bulk = s.Lose<SlotPull>();
   MoveSlotAlone(s);
+  Nodes away = s.tablet().members;
+  for (; away.size() > kAway; away.pop_back())
+    SetHealth(s.cluster.disk(NumberOf(away.back())), FakeFolder::Health::kHung);
   s.See("SET k new", "+OK");
   LetTheDisksCatchUp(s);
   CrashEveryServer(s);
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
   for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
-    if (!std::ranges::count(s.tablet().members, server, NumberOf)) s.cluster.StartServer(server);
+    if (!std::ranges::count(away, server, NumberOf)) s.cluster.StartServer(server);
   }
   const auto status = [&] {
     const auto tablets = s.cluster.ActiveCoordinator()->admin()->Status().tablets;
@@ -453,7 +459,9 @@ std::vector<Script> RecoveryStories() {
   return {{"recover-awaits-the-donors", RecoverAwaitsTheDonors, kDisks},
           {"a-shutdown-awaits-the-donors", AShutdownAwaitsTheDonors, kDisks},
           {"donors-disks-do-not-pass-for-those-of-members-who-are-away",
-           DonorsDisksDoNotPassForThoseOfMembersWhoAreAway, kDisks},
+           DonorsDisksDoNotPassForThoseOfMembersWhoAreAway<3>, kDisks},
+          {"donors-disks-do-not-pass-beside-one-that-had-hung",
+           DonorsDisksDoNotPassForThoseOfMembersWhoAreAway<2>, kDisks},
           {"recover-takes-no-replaced-servers-disk", RecoverTakesNoReplacedServersDisk, kDisks},
           {"recover-takes-no-donors-disk-alone", RecoverTakesNoDonorsDiskAlone, kDisks},
           {"an-interrupted-recovery-is-run-again", AnInterruptedRecoveryIsRunAgain, kDisks},

@@ -60,23 +60,27 @@ size_t CountRecovered(const Context& context, const Tablet& tablet) {
 }
 
 // A disk may lack an epoch that began just before the cut. But if all the members of the last one
-// that started are away, or back without their files, it may have served for hours.
+// that started are back without their files, or one is away, it may have served for hours.
 bool HasAnEpochVanished(const Context& context, const Tablet& tablet,
                         const std::vector<Holder>& holders) {
   const Membership started = tablet.history.empty()
                                  ? Membership{tablet.slots, tablet.epoch, tablet.members}
                                  : tablet.history.back();
-  const auto brings_nothing = [&](NodeId member) {
-    const ServerId now = context.FindByName(context.Server(member.server).name)->id;
-    if (!context.reports.Hears(now)) return true;
+  const auto successor = [&](NodeId member) {
+    return context.FindByName(context.Server(member.server).name)->id;
+  };
+  const auto is_away = [&](NodeId member) { return !context.reports.Hears(successor(member)); };
+  const auto is_back_empty = [&](NodeId member) {
+    const ServerId now = successor(member);
     const Reports::Server* server = context.reports.Find(now);
     return now != member.server && server != nullptr &&
            std::ranges::none_of(server->shards, [&](const Reports::Shard& shard) {
              return shard.report.disk.cluster == context.map().cluster();
            });
   };
-  return started.epoch > tablet.settled && !tablet.HasGivenUp(started) &&
-         std::ranges::all_of(started.members, brings_nothing) &&
+  if (started.epoch <= tablet.settled || tablet.HasGivenUp(started)) return false;
+  if (std::ranges::any_of(started.members, is_away)) return true;
+  return std::ranges::all_of(started.members, is_back_empty) &&
          std::ranges::none_of(
              holders, [&](const Holder& one) { return one.holding.epoch >= started.epoch; }) &&
          !Planted("recover.forgets_a_started_epoch");
