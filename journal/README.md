@@ -30,40 +30,42 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | W18 | [FLUSHALL and SCAN missed a slot that moved between two primaries' turns](bug-sweeps-missed-slots-that-moved.md) | partly fixed | for ten minutes after some moves and faults, each node that lost slots fails one sweep, and one on each older connection; `Seal` has two more flags. While the cluster is scanned those ten minutes do not end, and the coordinator answers each report with a new message |
 | H2 | [Clients that fetched the map prolonged a failover](bug-map-reloads-prolonged-a-failover.md) | partly fixed | `GIMBAL MAP <known>` may be answered with `TRYAGAIN`. A client with a large map learns of a change later, and meanwhile some of its requests take one more round trip. While thousands of tablets are unsettled, the coordinator learns of their progress up to 0.7 s later, and repeats a lost update up to 0.6 s later. Reports have one more field, in format 4. None of these costs was measured |
 | H3, P2 | [Lost machines and zones passed for congestion](bug-lost-machines-passed-for-congestion.md) | partly fixed | a machine or a zone that is silent for over 0.7 s is now replaced, where ten servers used to get 3.1 s or more, so a long blip causes a repair, and [a blip of two machines changes the layout](bug-a-blip-of-two-machines-changes-the-layout.md); unmeasured on a congested network and with 1,000 servers |
-| H8 | [Donors hold the memory that their own fills wait for](bug-donors-hold-what-their-fills-need.md) | open | none |
-| H9 | [Cancelling a move of a large slot to three new servers is overtaken for lack of memory](bug-a-large-slot-does-not-come-back-from-new-backups.md) | open | none |
+| H8 | [Donors hold the memory that their own fills wait for](bug-donors-hold-what-their-fills-need.md) | partly fixed | a server that is 97% full may give up its last room for writes to a copy that releases a donor. |
+| H9 | [Cancelling a move of a large slot to three new servers is overtaken for lack of memory](bug-a-large-slot-does-not-come-back-from-new-backups.md) | partly fixed | with a disk and no room for a second copy, a shard merges up to 16 MiB of changes in one turn. A slot that does not fit is asked of every donor before it is put off. Neither was measured. |
 | H9 | [Catching up a large slot filled the server for good](bug-catching-up-a-large-slot-fills-the-server.md) | partly fixed | with a disk, a slot that is caught up in place is on two disks until it has been saved again; while its records move, the server cannot be a donor of its older keys |
 | H16 | [A server refused to start on the files of its clean stop](bug-a-clean-stop-did-not-load-again.md) | partly fixed | a shard rewrites its files when the server's files might no longer load, and a stop waits for that, at up to 200 MB/s for each shard |
-| H17 | [Deletions take a filler that has no room past its memory](bug-tombstones-outgrow-a-waiting-filler.md) | open | none |
+| H17 | [Deletions take a filler that has no room past its memory](bug-tombstones-outgrow-a-waiting-filler.md) | partly fixed | a move keeps more memory reserved while its keys are deleted. A full server may pull a 32nd of its budget beyond its limit, to finish a copy that is mostly tombstones. |
 | H20 | [A hot slot made the files grow on a disk that was under twice as fast as its writes](bug-a-hot-slot-makes-files-grow-on-a-slow-disk.md) | partly fixed | none; the disk has less to write |
-| H25 | [A server that nobody could dial was given slots](bug-an-unreachable-server-was-given-slots.md) | partly fixed | coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets; `gimbal init` waits for the dials, which behind a firewall take 1.5 s for every 32 servers |
+| H25 | [A server that nobody could dial was given slots](bug-an-unreachable-server-was-given-slots.md) | partly fixed | coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets and own none; `gimbal init` waits for the dials, which behind a firewall take 1.5 s for every 32 servers |
 | H26 | [An emptied etcd ended all failover, though the coordinator still had the map](bug-an-emptied-etcd-ended-failover.md) | partly fixed | format 4 adds one byte to a report; a coordinator keeps the notes of its last term in memory |
 | P1 | [p99 in a move can exceed 1.5 times its steady value](bug-p99-rises-in-a-move.md) | partly fixed | under load a move of 546 MB to a server of two shards runs at 26 to 51 MB/s, where it ran at 134 to 487; drains and the balancer have the same ceiling, and were not measured |
-| P5 | [A server whose link is nearly silent answers after more than 2 s](bug-answers-are-late-on-a-slow-link.md) | open | none |
+| P5 | [A server whose link is nearly silent answers after more than 2 s](bug-answers-are-late-on-a-slow-link.md) | partly fixed | once most of a shard's peers have been silent for 1.4 s, it holds a new request for only 100 ms, so its clients see more refusals in a long outage |
 | P6 | [A full cluster refuses a deletion under the caller's own `ONCE`](bug-a-deletion-under-the-callers-name-needs-room.md) | open | none |
-| P8 | [Hoarders of watched keys got an innocent client closed](bug-hoarders-got-an-innocent-client-closed.md) | partly fixed | none |
+| P8 | [Hoarders of watched keys got an innocent client closed](bug-hoarders-got-an-innocent-client-closed.md) | partly fixed | one system call for each stalled connection, when connections have to be closed |
 | P9 | [Legal requests made a sound link look broken](bug-legal-requests-made-a-link-look-broken.md) | partly fixed | none |
-| P26 | [An overloaded server refuses pipelined requests after more than 2 s](bug-an-overloaded-server-answers-late.md) | partly fixed | while requests are timing out, a turn can take 200 µs longer; otherwise unmeasured |
-| P27 | [A server that no fault has hit is now and then declared down](bug-a-sound-server-is-declared-down.md) | open | none |
+| P26 | [An overloaded server refuses pipelined requests after more than 2 s](bug-an-overloaded-server-answers-late.md) | partly fixed | while requests are timing out, a turn can take 200 µs longer; a request that has waited in its socket, as in a pause of the server, is held that much less, down to 100 ms; otherwise unmeasured |
+| P27 | [A server that no fault has hit is now and then declared down](bug-a-sound-server-is-declared-down.md) | partly fixed | a server of which only some shards are stuck is replaced after 0.7 s, not 0.3 s |
 |  | [A blip of two machines changes the layout](bug-a-blip-of-two-machines-changes-the-layout.md) | open | none |
 |  | [The proxy refused a busy connection's fresh writes as too old](bug-a-busy-connections-fresh-writes-were-too-old.md) | partly fixed | a connection that sends its own `ONCE` writes, and has been ahead of the proxy for a second, may take about 1 MiB more of the clients' memory; the effect on speed is unmeasured |
+|  | [A failed WATCH aborts a later transaction on its connection](bug-a-failed-watch-aborts-a-later-transaction.md) | open | none |
+|  | [A proxy that was frozen with its clock applied a write twice](bug-a-frozen-proxy-applied-a-write-twice.md) | partly fixed | if another machine, which has been up for longer, takes over a server's address, a write that may have been applied elsewhere and is repeated there just then ends as uncertain |
+|  | [A limp near the limit is found late on a crowded machine](bug-a-limp-near-the-limit-is-found-late.md) | open | none |
 |  | [A move without faults shows some requests other errors than `MOVED`](bug-a-move-shows-sweeps-other-errors-than-moved.md) | open | none |
-|  | [A new server with a wrong address keeps its copies if the coordinator changes](bug-a-newcomer-keeps-its-copies-after-a-takeover.md) | open | none |
 |  | [A proxy whose seeds are all gone does not find a cluster whose map was rebuilt](bug-a-proxy-without-a-seed-misses-a-rebuilt-map.md) | open | none |
-|  | [A recovery joins copies across a gap](bug-a-recovery-joined-copies-across-a-gap.md) | open | none |
-|  | [A server may refuse writes for a repair that cannot end](bug-a-repair-takes-the-room-to-serve.md) | open | none |
+|  | [A recovery joined copies across a gap](bug-a-recovery-joined-copies-across-a-gap.md) | partly fixed | where a write is missing, a recovery gives up the later writes of that slot, for up to 1.6 s. With disks, the answer to a seal and the install of a new member carry 8 bytes for each slot. Peers' format 4 has four more fields, and the files have two more notes, which older programs pass over. None of this was measured. |
+|  | [A server may refuse writes for a repair that cannot end](bug-a-repair-takes-the-room-to-serve.md) | partly fixed | a new message, `RepairOutlook`. While the servers are too small for three copies of everything, some tablets that could have had their third copy do not get it. |
 |  | [After a second power cut, the decider of a recovery needed a slot twice](bug-a-second-recovery-needed-a-slot-twice.md) | partly fixed | a decider that has no room for a slot twice folds up to 64 MiB in one step, and briefly holds a few times that beyond its `--memory`; unmeasured |
-|  | [A server does not start after several power cuts in a recovery](bug-a-server-does-not-start-after-cuts-in-a-recovery.md) | open | none |
+|  | [A server did not start after several power cuts in a recovery](bug-a-server-does-not-start-after-cuts-in-a-recovery.md) | partly fixed | a load that finds such an image unfinished erases what it brought; unmeasured |
 |  | [A slot can run out of epochs](bug-a-slot-runs-out-of-epochs.md) | open | none |
 |  | [An accepted loss keeps half of a transaction](bug-an-accepted-loss-keeps-half-of-a-transaction.md) | open | none |
-|  | [The outcomes of an imported file fill the cluster](bug-an-imports-outcomes-fill-the-cluster.md) | open | none |
-|  | [HMGET indexed a whole hash, which the meter undercharged](bug-hmget-indexed-a-whole-hash.md) | partly fixed | none |
+|  | [HMGET indexed a whole hash, which the meter undercharged](bug-hmget-indexed-a-whole-hash.md) | partly fixed | a transaction may hold about half as many `HMGET`s or `HSET`s of many names on a very large hash; any single one still fits |
 |  | [ioredis in cluster mode leaves its watch behind when the slot moves](bug-ioredis-leaves-its-watch-behind-in-a-move.md) | open | none |
-|  | [Parting copies can fill a machine's last server, and so stop all writes](bug-parting-fills-a-machines-last-server.md) | partly fixed | On three machines or more, a server that is 97% full passes copies to a neighbour on its machine, even with the balancer off, and whatever filled it. |
-|  | [Recoveries and rebalancing crawl on starved cores](bug-recoveries-and-rebalancing-crawl-on-starved-cores.md) | open | none |
+|  | [Parting copies can fill a machine's last server, and so stop all writes](bug-parting-fills-a-machines-last-server.md) | partly fixed | On three machines or more, a server that is 97% full passes copies to a neighbour on its machine, even with the balancer off, and whatever filled it. If no other copy can go, that moves ownership, or a tablet that an operator has just placed. |
+|  | [Recoveries and rebalancing crawl on starved cores](bug-recoveries-and-rebalancing-crawl-on-starved-cores.md) | partly fixed | between throttled servers a move now builds a queue on a slow link, which in the unit test's model peaks at up to 0.2 s; the effect on requests is unmeasured |
+|  | [Room that was made bit by bit on a full disk went to the server's own files](bug-room-made-bit-by-bit-was-eaten.md) | partly fixed | availability. After a failed write a disk stays stale until it has free space for 1.25 times the memory that the server's data takes, though somewhat less might have done |
+|  | [Sound disks passed for old ones after a merge](bug-sound-disks-passed-for-old-after-a-merge.md) | partly fixed | with disks, a merged tablet whose parts were several epochs apart shows as moving for 2 s. It serves meanwhile, but the balancer leaves it alone. For those 2 s, disks are judged by the lowest epoch of its parts. |
 |  | [After a clean restart of the cluster, a stock client's sweeps failed once for each shard](bug-sweeps-failed-once-for-each-shard-after-a-restart.md) | partly fixed | a clean stop writes one more note into the files, which older programs pass over. After a start from their files, each node still fails one sweep |
 |  | [The proxy sends one key's writes singly](bug-the-proxy-sends-one-keys-writes-singly.md) | open | none |
-|  | [A tablet was out for 2.09 s when its three members were told to stop at once](bug-three-sigterms-at-once-cost-over-2-s.md) | open | none |
 |  | [Two faults during a move cost over 2 s](bug-two-faults-in-a-move-cost-over-2-s.md) | open | none |
 | L2 | [A move with new backups put all three copies on one machine](bug-a-move-put-all-copies-on-one-machine.md) | fixed | Such a move is refused. |
 | L3 | [A move during a recovery gave a tablet two owners](bug-a-move-during-a-recovery-made-two-owners.md) | fixed | the map records each recovery (a field added in format 4); a tablet cannot be moved until its first owner after the loss has a complete copy |
@@ -121,6 +123,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | H5 | [Pulls that waited in a queue began their slots again, for ever](bug-pulls-that-wait-begin-again.md) | fixed | a slot that was begun at a donor which is cut off, but not down, waits about 1 s instead of 0.3 s before it goes to another; the effect on the speed of moves is unmeasured |
 | H6 | [A repair crawled on servers under a CPU quota](bug-repair-crawls-under-a-cpu-quota.md) | fixed | one more field in `Echo`, which format 3 does without; the effect on requests during such a repair is unmeasured |
 | H7 | [A full cluster stayed at two copies after all its servers were back](bug-full-cluster-stays-at-two-copies.md) | fixed | unmeasured; a repair may now take a server that only makes room beyond 90% |
+| H8 | [Interrupted fills piled up their copies, and the repair never ended](bug-interrupted-fills-piled-up-their-copies.md) | fixed | on a server that is over half full, a part that is pulled beside an unfinished copy also erases records of that copy, in the same turn. That was not measured. |
 | H10 | [A drain moved a tablet that the same round had already moved](bug-a-drain-moved-a-tablet-twice.md) | fixed | none |
 | H11 | [A wide move deposed every coordinator](bug-a-wide-move-deposed-every-coordinator.md) | fixed | none |
 | H12 | [A wide move made a transaction that etcd refused](bug-a-wide-move-was-too-large-for-etcd.md) | fixed | such a move may write the map in parts, which takes a few more transactions; no format changes |
@@ -158,12 +161,14 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P24 | [A name that did not resolve stalled failovers and commands](bug-a-silent-name-stalled-http-calls.md) | fixed | a name that has moved costs one more failed call |
 | P25 | [Capped moves starved a drain](bug-capped-moves-starved-a-drain.md) | fixed | a shard may take part in two of the balancer's copies beside any number of capped moves; the effect on latency is unmeasured |
 |  | [One broken link left copies on two machines](bug-a-broken-link-left-copies-on-two-machines.md) | fixed | none |
+|  | [A burst of TLS handshakes held connected users up](bug-a-burst-of-handshakes-held-users-up.md) | fixed | one more descriptor for each event loop, and a few more system calls for each TLS connection; not measured |
 |  | [A burst of writes left long files, or got a shutdown refused](bug-a-burst-of-writes-left-long-files-or-refused-a-shutdown.md) | fixed | after such a burst a clean stop takes one round of sweeps longer, at up to 200 MB/s for each shard; `gimbal shutdown` takes 10 s to refuse a disk that hangs |
 |  | [A cancelled move put two copies on one machine](bug-a-cancelled-move-put-two-copies-on-one-machine.md) | fixed | none |
 |  | [A proxy wrote to a cluster that was made from copies of its own cluster's disks](bug-a-client-followed-a-copy-of-its-cluster.md) | fixed | after a rebuild of the map, clients come back through a seed, after at least 1 s, and a `gimbal backup` that spans it fails. A coordinator of format 3 forgets what the new tag is made of (docs/upgrades.md) |
 |  | [A client that was polled seldom never connected to a name](bug-a-client-that-polled-seldom-never-connected.md) | fixed | none |
 |  | [A coordinator that slowed down by degrees kept its place](bug-a-coordinator-that-slowed-by-degrees-kept-its-place.md) | fixed | an etcd that slows down by degrees costs two or three takeovers, as a sudden slowdown does; when etcd was slow for every coordinator, a tester saw 5 to 8 claims before the elections settled |
 |  | [While no new epoch could start, a dead owner's last acknowledged writes were on no disk](bug-a-dead-owners-last-writes-are-on-no-disk.md) | fixed | entries that are pending at a seal, an install, a sweep or a stall are written more than once, and those of a seal or an install are copied during the handover's pause; not measured. No format's number changed. |
+|  | [A deletion that was acknowledged in a recovery seemed to be lost](bug-a-deletion-in-a-recovery-seemed-lost.md) | refuted | none |
 |  | [A crash or a SIGTERM in a copy-first move put two copies on one machine](bug-a-fault-in-a-move-put-two-copies-on-one-machine.md) | fixed | what the move had copied to the member that is passed over is copied again, to another machine; unmeasured |
 |  | [A fill that never heard its size took the room to serve](bug-a-fill-never-heard-its-size.md) | fixed | none |
 |  | [A firewall in front of one server hung a rolling restart](bug-a-firewall-hung-a-rolling-restart.md) | fixed | none |
@@ -177,6 +182,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [One part of a move waited for another, which waited for its memory](bug-a-move-waited-for-its-own-memory.md) | fixed | in a move that lacks memory, clients may have to load the map more than once |
 |  | [A move could be confirmed before its record was in etcd](bug-a-move-was-confirmed-before-its-record-was-written.md) | fixed | A decision with more notes than one transaction takes is confirmed a transaction or more later. |
 |  | [A new copy could be loaded with a commit point and no epoch](bug-a-new-copy-was-saved-without-an-epoch.md) | fixed | none |
+|  | [A new server with a wrong address kept its copies if the coordinator changed](bug-a-newcomer-keeps-its-copies-after-a-takeover.md) | fixed | one more note in etcd, `newcomers`, which a coordinator of format 3 ignores |
 |  | [A recovery left slots on one disk for seconds](bug-a-recovery-left-slots-on-one-disk.md) | fixed | `gimbal recover` returns only when all three copies are saved, and members that lack the room for two copies wait for each other's disks. Slots serve as early as before. It was not measured at scale |
 |  | [A recovery on slow disks left a slot on no disk at all](bug-a-recovery-on-slow-disks-left-a-slot-on-none.md) | fixed | while no member's disk has saved a tablet, `gimbal recover` waits, and members that lack the room for a second copy do not begin theirs. If the decider's disk hangs for good, that lasts until its server is stopped. Slots serve as early as before |
 |  | [A repeat behind a pipeline outlived the proxy's pause](bug-a-repeat-behind-a-pipeline-outlived-a-pause.md) | fixed | after a pause of over 8 s, a connection's own `ONCE` writes get `UNCERTAIN` until it has caught up, which takes at least a second or two |
@@ -186,24 +192,32 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A new server with a wrong address kept its copies if it was restarted](bug-a-restarted-newcomer-kept-its-copies.md) | fixed | none |
 |  | [A full member that returned asked for the room to hold each slot twice](bug-a-returning-member-asked-for-twice-the-room.md) | fixed | none |
 |  | [A cluster was not healthy while only its peers heard a server](bug-a-server-that-only-its-peers-heard-was-unhealthy.md) | fixed | `gimbal status` takes about 1.5 s longer while such a cut lasts |
+|  | [A server took a certificate that no client accepts](bug-a-server-took-a-certificate-that-clients-refuse.md) | fixed | a server whose certificate does not name its `--host` no longer starts |
 |  | [A server without a map said OK to FLUSHALL, and gave an empty scan](bug-a-server-without-a-map-said-ok-to-flushall.md) | fixed | the three commands get `TRYAGAIN` before `gimbal init`, as requests for keys do |
+|  | [A shutdown during a recovery succeeded, and the restart needed an operator](bug-a-shutdown-in-a-recovery-needed-an-operator.md) | fixed | such a shutdown is now refused without `--force` |
 |  | [A shutdown went ahead while a move's donors were out of reach](bug-a-shutdown-missed-donors-out-of-reach.md) | fixed | an unforced shutdown is also refused while three holders of a tablet are down and no member is complete, even if a live donor has all of it |
 |  | [After 5 s without a write, `WATCH` through the proxy failed for good](bug-a-stamp-was-held-to-an-old-deadline.md) | fixed | a `WATCH` or `Stamp()` on a connection that has been quiet for 25 s takes one more round trip, as a write does |
 |  | [A client that streamed requests and read its replies steadily was closed](bug-a-steady-reader-of-a-long-stream-was-closed.md) | fixed | a pipeline of over 32 MiB that is sent whole can wait a second longer |
 |  | [A stopping proxy dropped the replies to writes that stood behind large reads](bug-a-stopping-proxy-dropped-replies-behind-large-reads.md) | fixed | requests that are unfinished one timeout after SIGTERM get an error, though their time was excused |
 |  | [The story of making room for a repair missed its mark on seed 22](bug-a-story-missed-its-mark.md) | fixed | none |
+|  | [The swarm of full clusters overwrote its own ballast](bug-a-swarm-overwrote-its-own-ballast.md) | fixed | none |
 |  | [A scan or `FLUSHALL` of every primary missed slots across a rolling restart](bug-a-sweep-missed-slots-across-a-restart.md) | fixed | a server that started without slots, a new one too, fails one sweep in its first ten minutes, and one on each older connection |
 |  | [A test of freed pages ran ahead of the pager](bug-a-test-of-freed-pages-ran-ahead-of-the-pager.md) | fixed | none |
 |  | [A real loss answered `TRYAGAIN` after a server with nothing useful came back](bug-a-useless-holder-hid-a-loss.md) | fixed | one priority pull for each lost slot and live holder, whenever a holder returns |
 |  | [A watched EXEC was told to try again, and was then sent without its watches](bug-a-watched-exec-was-told-to-try-again.md) | fixed | such an `EXEC` gets nil and no reason, so the client learns of the trouble only from its next `WATCH` |
 |  | [A worn epoch was not renewed during a move](bug-a-worn-epoch-waited-for-a-move.md) | fixed | none |
 |  | [In a move, a read of very many absent keys never ended on a slow server](bug-absent-keys-aged-out-during-a-read.md) | fixed | absent keys stay in their cache until it is full, or 3 s after the last was added |
+|  | [After a power cut, accept-loss called every slot lost](bug-accept-loss-called-saved-slots-lost.md) | fixed | the status has one more field for each tablet, and the command's result two |
+|  | [accept-loss dropped its list of lost slots when a reply was lost](bug-accept-loss-dropped-its-list-with-a-lost-reply.md) | fixed | none |
 |  | [The restore that `accept-loss` printed revived deleted keys in slots that had lost nothing](bug-accept-loss-named-slots-that-were-sound.md) | fixed | `gimbal accept-loss` takes 3 s longer for a tablet with a live member, and must then reach the servers, with their password if they have one |
+|  | [Admin commands refused a certificate whose name had other capitals](bug-admin-commands-refused-a-name-with-capitals.md) | fixed | none |
 |  | [An heir that was stopped on a full disk, before it had a map, spoilt its clean stop](bug-an-heir-on-a-full-disk-spoilt-its-clean-stop.md) | fixed | such a server stays until its disk works or a second signal comes |
 |  | [A server that came back from a clean stop undid an accepted loss](bug-an-heir-undid-an-accepted-loss.md) | fixed | none |
+|  | [The outcomes of an imported file fill the cluster](bug-an-imports-outcomes-fill-the-cluster.md) | fixed | once its outcomes have taken their share, an import or a restore stops with an error if a failover leaves a write's outcome unknown; it asks each shard for `INFO` once a second |
 |  | [The incomplete target of an earlier move counted as a copy](bug-an-incomplete-donor-counted-as-a-copy.md) | fixed | If it is the incomplete donor that is lost, one copy too many is called missing until the move ends. |
 |  | [An interrupted `accept-loss` may log abandoned entries as committed](bug-an-interrupted-loss-commits-a-tail.md) | refuted | none |
 |  | [With `--allow-clusterdown`, `gimbal check` called keys durable that it could not read](bug-check-called-unread-keys-durable.md) | fixed | none |
+|  | [`gimbal check` wrote to a temporary file whose name could be guessed](bug-check-followed-a-link-in-tmp.md) | fixed | none |
 |  | [`gimbal check` passed an outage of 4.5 s of a narrow tablet](bug-check-missed-an-outage-of-held-requests.md) | fixed | none |
 |  | [The commits of many tablets were applied in one turn](bug-commits-were-applied-with-no-budget.md) | fixed | after 2 MiB of commits, a shard's other tablets wait for the next turn |
 |  | [etcd's history was no longer compacted after etcd had been emptied](bug-compaction-stopped-after-etcd-was-emptied.md) | fixed | none |
@@ -223,6 +237,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A trickle of late answers hid a broken link](bug-late-answers-hid-a-broken-link.md) | fixed | a link whose round trip exceeds 400 ms stays silent once it has been called so |
 |  | [Late reports admitted a dead server under another name, and `gimbal recover` waited for it](bug-late-reports-admitted-a-dead-server.md) | fixed | a second process with one name is admitted or refused up to one report later |
 |  | [Servers that were full of loaded copies seemed to have no room, and repairs never ended](bug-loaded-copies-looked-like-no-room.md) | fixed | a server with loaded copies lists their sizes in its reports |
+|  | [`gimbal local up` wiped a folder that lacked its `cluster.json`](bug-local-up-wiped-a-folder-without-its-shape.md) | fixed | if the first `up` of a folder is killed before it has written that file, the folder must be removed by hand |
 |  | [The tests installed npm packages without a lock file](bug-npm-packages-were-not-locked.md) | fixed | none |
 |  | [One slow read of etcd made a standby refuse requests](bug-one-slow-read-made-a-standby-refuse.md) | fixed | a standby that has lost etcd names its last known holder for up to 2 s |
 |  | [One unheard server got three others declared down](bug-one-unheard-server-got-three-declared-down.md) | fixed | none |
@@ -242,9 +257,12 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [`gimbal recover` never ended when a backup had the best disk and no room for a slot twice](bug-the-backup-with-the-best-disk-filled-up-in-a-recovery.md) | fixed | none |
 |  | [The balancer handed the same slots back and forth at a light load](bug-the-balancer-swung-at-a-light-load.md) | fixed | at a light load, slots may stay uneven where evening them would give a shard 150 requests a second |
 |  | [The client's clock stopped while its machine was suspended](bug-the-clients-clock-stopped-in-a-suspension.md) | fixed | none |
+|  | [The library and the proxy waited on a dead connection to a server that was back](bug-the-library-sat-out-tcps-backoff.md) | fixed | a connection that loses everything for about 1.5 s is dropped, so a write on it that has no name ends as uncertain even if the link would have come back within its timeout |
 |  | [The proxy held some reads to the deadline of writes](bug-the-proxy-held-reads-to-the-deadline-of-writes.md) | fixed | none |
 |  | [The simulator's scanner excused a failed scan whether or not a slot had left](bug-the-scanner-excused-every-failed-scan.md) | fixed | none |
+|  | [A tablet seemed to be out for 2.09 s when its three members were told to stop at once](bug-three-sigterms-at-once-cost-over-2-s.md) | refuted | none |
 |  | [Three tests had races of their own](bug-three-tests-had-races.md) | fixed | none |
 |  | [TSan saw a race in a process's first two HTTP requests](bug-tsan-saw-a-race-in-the-first-http-requests.md) | fixed | none |
 |  | [Two members that reached neither the coordinator nor each other were not replaced](bug-two-unheard-members-that-are-apart-are-not-replaced.md) | fixed | pings and reports each have one more list, in format 4, which is empty unless somebody is silent. One of the two servers is declared down, and so loses its other tablets too |
 |  | [WAIT had the proxy's read deadline](bug-wait-had-the-read-deadline.md) | fixed | none |
+|  | [Waiting for a size passed for a lack of memory, and a recovery never ended](bug-waiting-for-a-size-passed-for-a-lack-of-memory.md) | fixed | a filler that hears no size keeps its seat until it really runs out of memory |
