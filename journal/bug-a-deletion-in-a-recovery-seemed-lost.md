@@ -19,3 +19,6 @@ The judge now relies on the alarm, so `story/an-alarm-lasts-until-a-recoverys-wr
 With the alarm for catching up taken out by hand, deleted keys came back in each of four seeds.
 
 We did not give the simulated disks a larger backlog instead, since the swarm would then no longer cut the power while disks catch up.
+
+A reviewer agreed that the old judge asked more than the promise, and that the new one asks as much, once it also looks at the alarms just before a cut, which it now does.
+A stricter one is possible and not built: it would excuse only alarms that follow a real overrun of the backlog, so that a server which always raised one could not pass.

@@ -17,4 +17,6 @@ A tablet of which the disks lack any slot is still called lost as a whole. With 
 
 A tester broke the first version. If all the members of a move's new epoch stayed away, it took the donors' old copies for the whole slot, and gave the time of their disks. Such a slot is now called lost again.
 The story `donors-disks-do-not-pass-for-those-of-members-who-are-away` shows that.
-Another tester did the same with two members away, and a third whose disk had hung. So while any member of an unsettled epoch is away, the slot is called lost, as it was before (`donors-disks-do-not-pass-beside-one-that-had-hung`).
+Another tester did the same with two members away, and a third whose disk had hung. To call the slot lost whenever a new member was away went too far, as a third tester showed: it brought deleted keys back where nothing was lost.
+So it is called lost if no disk has its last epoch and any member of that is away or back empty. Otherwise the time is that of the disks with the newest epoch, and not of the donors'.
+The stories are `donors-disks-do-not-pass-beside-one-that-had-hung` and `a-moving-slot-is-saved-though-one-new-member-is-away`. Only the testers' scripts have checked the time, and members that are back empty.

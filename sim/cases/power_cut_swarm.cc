@@ -71,13 +71,17 @@ class PowerCutSwarm {
 
   // It draws no random number and sends nothing, so it leaves the course of a seed alone.
   void WatchAlarms() {
+    NoteAlarms();
+    scenario_.world.scheduler.After(5ms, [this] { WatchAlarms(); });
+  }
+
+  void NoteAlarms() {
     const auto has_none = [&](NodeId member) {
       ServerProcess& server = scenario_.ServerOf(member);
       return server.alive() && server.loop(member.shard).shard().disk()->Status().trouble.empty();
     };
     if (std::ranges::any_of(cluster_.TabletOf(kSlots.first).members, has_none))
       without_alarm_at_ = scenario_.world.now();
-    scenario_.world.scheduler.After(5ms, [this] { WatchAlarms(); });
   }
 
   static std::string Key(size_t number) {
@@ -150,6 +154,7 @@ class PowerCutSwarm {
   }
 
   void CutPower() {
+    NoteAlarms();
     scenario_.CutPower();
     const Instant saved_through = std::min(scenario_.world.now() - kDiskLag, without_alarm_at_);
     for (auto& [key, past] : pasts_) {

@@ -95,15 +95,16 @@ void AShutdownAwaitsTheDonors(Story& s) {
   s.See("GET k", "kept");
 }
 
-// Those that do come back have disks that had hung.
+// The members that do come back have disks that had hung, unless only one is away.
 template <size_t kAway>
 void DonorsDisksDoNotPassForThoseOfMembersWhoAreAway(Story& s) {
   SetSlotApart(s);
   auto bulk = s.Lose<SlotPull>();
   MoveSlotAlone(s);
   Nodes away = s.tablet().members;
-  for (; away.size() > kAway; away.pop_back())
-    SetHealth(s.cluster.disk(NumberOf(away.back())), FakeFolder::Health::kHung);
+  for (; away.size() > kAway; away.pop_back()) {
+    if (kAway > 1) SetHealth(s.cluster.disk(NumberOf(away.back())), FakeFolder::Health::kHung);
+  }
   s.See("SET k new", "+OK");
   LetTheDisksCatchUp(s);
   CrashEveryServer(s);
@@ -116,7 +117,8 @@ void DonorsDisksDoNotPassForThoseOfMembersWhoAreAway(Story& s) {
     return *std::ranges::find(tablets, s.tablet().slots, &TabletStatus::slots);
   };
   s.Await("the donors' disks to be listed", [&] { return status().disks.size() >= kCopies; });
-  Expect(!status().all_on_disks, "the donors' old copies pass for all of the slot");
+  s.RunFor(1s);
+  Expect(status().all_on_disks == (kAway == 1), "the status is wrong about what the disks have");
   bulk.Lift();
   Recover(s);
   s.See("GET k", "new");
@@ -460,6 +462,8 @@ std::vector<Script> RecoveryStories() {
           {"a-shutdown-awaits-the-donors", AShutdownAwaitsTheDonors, kDisks},
           {"donors-disks-do-not-pass-for-those-of-members-who-are-away",
            DonorsDisksDoNotPassForThoseOfMembersWhoAreAway<3>, kDisks},
+          {"a-moving-slot-is-saved-though-one-new-member-is-away",
+           DonorsDisksDoNotPassForThoseOfMembersWhoAreAway<1>, kDisks},
           {"donors-disks-do-not-pass-beside-one-that-had-hung",
            DonorsDisksDoNotPassForThoseOfMembersWhoAreAway<2>, kDisks},
           {"recover-takes-no-replaced-servers-disk", RecoverTakesNoReplacedServersDisk, kDisks},

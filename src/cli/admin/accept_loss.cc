@@ -75,17 +75,19 @@ struct Findings {
 
 // After a power cut every slot is unavailable, but a backup would only harm those that are saved.
 void NoteWhatIsOnDisks(const Json& tablet, Findings& found) {
-  std::map<Slot, WallMs> newest;
+  // Only the disks with a slot's newest epoch show how far its writes are saved. A donor's disk is
+  // still written for its other tablets.
+  std::map<Slot, std::pair<uint32_t, WallMs>> newest;
   for (const Json& copy : tablet["disks"]) {
-    if (copy["complete"] != true) continue;
+    const std::pair saved(copy["epoch"].get<uint32_t>(), copy["saved_at_ms"].get<WallMs>());
     for (const Slot slot : copy["slots"].get<SlotRange>().Each()) {
-      newest[slot] = std::max(newest[slot], copy["saved_at_ms"].get<WallMs>());
+      newest[slot] = std::max(newest[slot], saved);
     }
   }
-  for (const auto& [slot, saved_at] : newest) {
+  for (const auto& [slot, saved] : newest) {
     if (found.fates[slot] == Fate::kSound) continue;
     found.fates[slot] = Fate::kOnDisks;
-    found.saved_at = std::min(found.saved_at.value_or(saved_at), saved_at);
+    found.saved_at = std::min(found.saved_at.value_or(saved.second), saved.second);
   }
 }
 

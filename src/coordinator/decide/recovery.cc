@@ -59,31 +59,37 @@ size_t CountRecovered(const Context& context, const Tablet& tablet) {
   return most;
 }
 
-// A disk may lack an epoch that began just before the cut. But if all the members of the last one
-// that started are back without their files, or one is away, it may have served for hours.
+// A disk may lack an epoch that began just before the cut. But if no disk has the last one that
+// started, and so many of its members are away or back without their files, it may have served for
+// hours.
 bool HasAnEpochVanished(const Context& context, const Tablet& tablet,
-                        const std::vector<Holder>& holders) {
+                        const std::vector<Holder>& holders, ptrdiff_t without_files) {
   const Membership started = tablet.history.empty()
                                  ? Membership{tablet.slots, tablet.epoch, tablet.members}
                                  : tablet.history.back();
-  const auto successor = [&](NodeId member) {
-    return context.FindByName(context.Server(member.server).name)->id;
-  };
-  const auto is_away = [&](NodeId member) { return !context.reports.Hears(successor(member)); };
-  const auto is_back_empty = [&](NodeId member) {
-    const ServerId now = successor(member);
+  const auto brings_nothing = [&](NodeId member) {
+    const ServerId now = context.FindByName(context.Server(member.server).name)->id;
+    if (!context.reports.Hears(now)) return true;
     const Reports::Server* server = context.reports.Find(now);
     return now != member.server && server != nullptr &&
            std::ranges::none_of(server->shards, [&](const Reports::Shard& shard) {
              return shard.report.disk.cluster == context.map().cluster();
            });
   };
-  if (started.epoch <= tablet.settled || tablet.HasGivenUp(started)) return false;
-  if (std::ranges::any_of(started.members, is_away)) return true;
-  return std::ranges::all_of(started.members, is_back_empty) &&
+  return started.epoch > tablet.settled && !tablet.HasGivenUp(started) &&
+         std::ranges::count_if(started.members, brings_nothing) >=
+             std::min(without_files, std::ssize(started.members)) &&
          std::ranges::none_of(
              holders, [&](const Holder& one) { return one.holding.epoch >= started.epoch; }) &&
          !Planted("recover.forgets_a_started_epoch");
+}
+
+bool DoDisksHaveAll(const Context& context, const Tablet& tablet, ptrdiff_t without_files) {
+  std::vector<Holder> holders = HoldersOf(context, tablet.slots);
+  std::erase_if(holders,
+                [&](const Holder& one) { return IsOfAReplacedServer(context, tablet, one); });
+  return CountUnheld(holders, tablet.slots, tablet.settled) <= CountRecovered(context, tablet) &&
+         !HasAnEpochVanished(context, tablet, holders, without_files);
 }
 
 absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet) {
@@ -95,7 +101,7 @@ absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet) {
         "it by `gimbal accept-loss`",
         name, Describe(tablet.slots));
   }
-  if (IsAllOnDisks(context, tablet)) return absl::OkStatus();
+  if (DoDisksHaveAll(context, tablet, /*without_files=*/kCopies)) return absl::OkStatus();
   return Refusal(
       "the disks have only old or partial copies of {}, or none. Bring better ones, or take what "
       "there is by `gimbal accept-loss`",
@@ -199,12 +205,9 @@ absl::StatusOr<std::vector<SlotRange>> RebuildMap(const Context& context) {
 
 }  // namespace
 
+// The disks that are here may have hung, so one that is missing may be the only one with the epoch.
 bool IsAllOnDisks(const Context& context, const Tablet& tablet) {
-  std::vector<Holder> holders = HoldersOf(context, tablet.slots);
-  std::erase_if(holders,
-                [&](const Holder& one) { return IsOfAReplacedServer(context, tablet, one); });
-  return CountUnheld(holders, tablet.slots, tablet.settled) <= CountRecovered(context, tablet) &&
-         !HasAnEpochVanished(context, tablet, holders);
+  return DoDisksHaveAll(context, tablet, /*without_files=*/1);
 }
 
 bool NeedsAnAcceptance(const Context& context, const Tablet& tablet) {
