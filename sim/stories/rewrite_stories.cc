@@ -47,7 +47,11 @@ void AKeyRewrittenBehindAReplacedFillerOutlivesALossOfPower(Story& s) {
             [&] { return s.tablet().started && !Includes(s.tablet().members, filler); });
     s.See("SET k value", "+OK");
     bulk.Lift();
+    size_t pulls = 0;
+    const auto count = s.Watch<SlotPull>(
+        [&](const Envelope& envelope, const SlotPull&) { pulls += envelope.from == filler; });
     s.RunFor(4s);
+    Expect(pulls < 10'000, "the filler has asked {} times for what it cannot use", pulls);
     CrashEveryServer(s);
   }
   SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);

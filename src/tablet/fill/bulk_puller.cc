@@ -23,6 +23,9 @@ constexpr size_t kSlotsPerPullMax = 128;
 // Choosing looks at every fill, and there may be thousands. A more urgent fill that appears waits
 // for at most this many pulls.
 constexpr size_t kFillsChosenMax = 32;
+// A member whose log stays behind, as when it has been replaced unawares, must not ask in a loop.
+constexpr uint32_t kTimesBehindMax = 16;
+constexpr Duration kRestWhenBehind = 20ms;
 constexpr Duration kStuckRetryInterval = 250ms;
 
 // No member before it is still filling.
@@ -111,6 +114,7 @@ bool BulkPuller::MayPull(Fill& fill, Instant now) {
   const auto rate_max = static_cast<double>(context_.map.RateMaxOf(*tablet));
   Instant allowed = rate_max == 0 ? now : fill.rate_cap.ReadyAt(rate_max, now);
   if (tablet->AwaitsAnAbsentee()) allowed = fill.began_at + kAbsenteeWait;
+  allowed = std::max(allowed, fill.rests_until);
   if (allowed > now) wake_at_ = std::min(wake_at_, allowed);
   return allowed <= now;
 }
@@ -296,6 +300,9 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part,
     task.donor = pull.donor;
     task.cursor = part.next;
     if (ended) {
+      if (++task.times_behind > kTimesBehindMax) {
+        fill.rests_until = context_.clock.Now() + kRestWhenBehind;
+      }
       fill.ready.push_back(std::move(task));
       pull.tasks.pop_front();
     }

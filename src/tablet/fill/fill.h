@@ -21,6 +21,8 @@ namespace gimbal {
 // The bulk pull of one incomplete slot, from its present `since`.
 struct SlotTask {
   Slot slot = 0;
+  // How often the sweep has ended while this member's log was behind the donor's.
+  uint32_t times_behind = 0;
   // A sweep that has begun goes on at the same donor.
   std::optional<NodeId> donor;
   PullCursor cursor;
@@ -38,6 +40,8 @@ struct Fill {
   std::deque<SlotTask> ready;
   // Every live donor has refused. They are tried again now and then.
   std::vector<SlotTask> stuck;
+  // It asks for nothing until then.
+  Instant rests_until;
 
   uint32_t slots_incomplete = 0;
   // By offset in the tablet: stuck, with no progress since.
