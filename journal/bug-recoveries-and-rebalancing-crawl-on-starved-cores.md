@@ -3,7 +3,7 @@
 - Row: none
 - State: partly fixed
 - Found by: an independent tester
-- Cost: between throttled servers a move now builds a queue on a slow link, which in the unit test's model peaks at up to 0.2 s; the effect on requests is unmeasured
+- Cost: between throttled servers a move now builds a queue on a slow link, which a tester saw peak at 86 to 316 ms on links of 8 to 16 Mbit/s, against 8 to 214 before; the effect on requests is unmeasured
 
 These were seen under load, on a virtual machine whose cores were saturated and whose host took up to 38% of their time away. Moves and cancellations copied 15 to 150 kB/s. In four of seven recoveries of a few megabytes, at most a fifth of the tablets had three copies after 60 s.
 Twice `gimbal rebalance` did not end in time on a healthy cluster, since the balancer kept planning new moves for the share of the requests.

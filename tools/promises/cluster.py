@@ -1,5 +1,5 @@
 """Hosts in network namespaces, and the drivers that start a store on them."""
-import ctypes, http.client, json, os, pathlib, re, shutil, socket, subprocess, time
+import random, struct, ctypes, http.client, json, os, pathlib, re, shutil, socket, subprocess, time
 from client import ask, now
 
 
@@ -34,7 +34,7 @@ class Net:
 
     def __init__(self, logs, scratch):
         self.logs, self.scratch, self.ip, self.ns, self.commands, self.procs = logs, scratch, {}, {}, {}, {}
-        self.prefixes = {}
+        self.prefixes, self.before_start = {}, lambda name: None
         self.hub = self.new_namespace()
         tool("ip", "-b", "-", text="link set lo up\nlink add br0 address 02:00:00:00:00:01 type bridge\n"
                                    "addr add 10.77.0.1/24 dev br0\nlink set br0 up\n")
@@ -69,6 +69,7 @@ class Net:
                                     **{"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log, **streams})
 
     def start(self, name, *command):
+        self.before_start(name)
         self.procs[name] = self.spawn(name, [*self.prefixes.get(name, ()), *self.commands.setdefault(name, command)])
 
     def stopped(self, name):
@@ -153,6 +154,8 @@ class Gimbal:
         until(self.etcd_leader, deadline, "an etcd leader")
         if self.args.clocks:
             self.give_clocks()
+        if self.args.rates:
+            self.give_rates()
         first = os.path.abspath(self.args.older) if self.args.upgrade else self.program
         for c in self.coordinators:
             net.start(c, first, "coordinator", "--name", c, "--host", net.ip[c], "--port", 7400, "--insecure",
@@ -183,6 +186,28 @@ class Gimbal:
         for name in [*self.coordinators, *self.servers, *self.proxies]:
             (path := self.net.scratch / f"{name}.clock").write_bytes(bytes(8))
             self.net.prefixes[name] = ["env", f"LD_PRELOAD={library}", f"SECONDS_AHEAD={path}"]
+
+    def give_rates(self):
+        """Each process gets a boot clock with a rate of its own. Each start is a reboot: a new uptime, of seconds or of a year."""
+        tool("cc", "-O2", "-shared", "-fPIC", "-o", library := self.net.scratch / "rates.so", pathlib.Path(__file__).with_name("rates.c"))
+        self.pieces, rng, names = {}, random.Random(self.args.seed), [*self.coordinators, *self.servers, *self.proxies]
+        self.slow, self.fast = 1, 1 + self.args.rates
+        def boot(name):
+            if name in names:
+                self.pieces[name] = [(time.clock_gettime_ns(time.CLOCK_BOOTTIME), int(rng.choice((3, 20, 3600, 86400 * 50, 86400 * 400)) * 1e9), rng.choice((self.slow, self.fast)))]
+                (self.net.scratch / f"{name}.rates").write_bytes(struct.pack("qqqd", 1, *self.pieces[name][0]).ljust(49152, b"\0"))
+        self.net.before_start = boot
+        for name in names:
+            self.net.prefixes[name] = ["env", f"LD_PRELOAD={library}", f"CLOCK_PIECES={self.net.scratch}/{name}.rates"]
+
+    def set_rate(self, name, rate):
+        """From 0.3 s on, so that no reader sees the clock go back."""
+        real, shown, old = (pieces := self.pieces[name])[-1]
+        t = time.clock_gettime_ns(time.CLOCK_BOOTTIME) + 300_000_000
+        pieces.append((t, shown + int((t - real) * old) + 1, rate))
+        with open(self.net.scratch / f"{name}.rates", "r+b", buffering=0) as file:
+            os.pwrite(file.fileno(), struct.pack("qqd", *pieces[-1]), 8 + 24 * (len(pieces) - 1))
+            os.pwrite(file.fileno(), struct.pack("q", len(pieces)), 0)
 
     def set_clock(self, name, seconds_ahead):
         with open(self.net.scratch / f"{name}.clock", "r+b") as file:

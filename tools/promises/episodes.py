@@ -547,3 +547,92 @@ def swap(run, who, mover, which, *faults):
             run.settle()
             for text in faults:
                 run.round(text.replace("+", " "), run.rng.choice(("ownership-first", "copy-first", "through-backups")))
+
+
+def drift(run, who, mover, roles, *faults):
+    """The worst case for a lease: those who are about to be lost have the slowest clocks, and all others the fastest."""
+    store, slow = run.store, {who[r] for r in roles.split("+")}
+    for name in store.pieces:
+        store.set_rate(name, store.fast if name not in slow else 0.3 if run.args.scenario == "clock-rates-wild" else store.slow)
+    time.sleep(0.35)
+    run.strike(" ".join(faults), who, mover)
+    for name in slow:
+        store.set_rate(name, store.slow)
+
+
+def merges(run, who, mover, *faults):
+    """Regions of the hot tablet are cut up, and moved, steered and cancelled just as their pieces merge again. A long move of
+    another range is steered all the while, so that those of its pieces that have arrived merge under it."""
+    store, end, ways = run.store, now() + 62, ("ownership-first", "through-backups", "copy-first")
+    status = lambda: until(lambda: store.api("status"), now() + 30, "status")
+    at = lambda n: next(t for t in status()["tablets"] if t["slots"][0] <= n <= t["slots"][1])
+    def post(path, body):
+        answer = store.api(path, body, 3)
+        run.tally[f"{path.split('/')[-1]} {'refused' if answer is None else 'taken'}"] += 1
+        return answer
+    def wait(move, seconds):
+        limit = now() + seconds
+        while move and (state := (store.api(f"moves/{move['id']}") or {}).get("state", "running")) == "running":
+            if now() > limit:
+                return False
+            time.sleep(0.1)
+        return True
+    def cut_up(rng, first, last, count):
+        for n in sorted(rng.sample(range(first, last, 3), min(count, len(range(first, last, 3))))):
+            t = at(n)
+            for to in (t["backups"][0], t["owner"]):
+                wait(post("moves", {"slots": [n, n + 1], "to": to}), 2)
+    def steered(rng, first, last, rate, seconds, pause):
+        t, up = at(first), [s["name"] for s in status()["servers"] if s["state"] == "up"]
+        move = post("moves", {"slots": [first, last], "to": rng.choice([s for s in up if s not in (t["owner"], *t["backups"])]),
+                              "way": rng.choice(ways), "new_backups": rng.random() < 0.3, "max_rate": rate})
+        limit = now() + seconds
+        for _ in range(55 if move else 0):
+            time.sleep(rng.uniform(0, pause))
+            if now() > limit or not post(f"moves/{move['id']}/way", {"way": rng.choice(ways)}):
+                break
+        if move and (rng.random() < 0.5 or seconds > 10):
+            post(f"moves/{move['id']}/cancel", {})
+        if not wait(move, 60):
+            run.problem("move-hung", f"a steered move did not end in 60 s: {store.api('moves/%d' % move['id'])}")
+    def region(rng, first, last):
+        time.sleep(rng.uniform(0, 6))
+        while now() < end - 12:
+            before = now()
+            cut_up(rng, first, last, 5)
+            time.sleep(max(0, rng.uniform(before, now()) + 10 - now()))
+            steered(rng, rng.randint(first, first + 15), rng.randint(last - 15, last), 60_000, 2.5, 0.15)
+    def long_move(rng, first, last):
+        while now() < end - 22:
+            a, b = max(0, first - 60), min(16383, last + 60)
+            a < first - 5 and cut_up(rng, a, first - 2, 8)
+            b > last + 5 and cut_up(rng, last + 1, b - 1, 8)
+            steered(rng, a, b, 60_000, rng.uniform(12, 18), 0.6)
+    first, last, _ = run.focus[run.orders["focus"]]
+    others = [t for t in run.focus if abs(t[0] - first) > 400]
+    step = (last - first + 1) // 6
+    jobs = [(region, first + i * step, first + (i + 1) * step - 1) for i in range(6)] + [(long_move, *t[:2]) for t in others[:1]]
+    with concurrent.futures.ThreadPoolExecutor(len(jobs)) as pool:
+        work = [pool.submit(job, random.Random(run.rng.random()), a, b) for job, a, b in jobs]
+        time.sleep(10)
+        if faults == ("stutter",):  # handovers take longer, so that merges and changes of way meet half done
+            f = run.fault("stutter", list(store.servers), None, style="strain")
+            while now() < end:
+                (p := run.net.procs[run.rng.choice(list(store.servers))]).send_signal(signal.SIGSTOP)
+                time.sleep(run.rng.uniform(0.03, 0.15))
+                p.send_signal(signal.SIGCONT)
+                time.sleep(run.rng.uniform(0, 0.1))
+            f["t1"] = now()
+        elif faults:
+            for text in run.rng.sample(faults, len(faults)):
+                if now() < end:
+                    run.strike(text.replace("+", " "), roles_now(run, who)[0], None, hold=2)
+                    until(lambda: (s := store.api("status")) and all(x["state"] == "up" for x in s["servers"]) and all(t["state"] in ("ok", "moving") for t in s["tablets"]), now() + 60, "the repair", 0.2)
+                    time.sleep(run.rng.uniform(3, 8))
+        for w in work:
+            w.result()
+    run.settle()
+    logs = "".join((run.out / f"{c}.log").read_text() for c in store.coordinators)
+    run.tally["merges"] = logs.count("become one tablet")
+    if run.tally["merges"] < 10 or run.tally["way taken"] < 30:
+        run.problem("too-few", f"{dict(run.tally)}")

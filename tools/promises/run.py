@@ -614,7 +614,7 @@ class Run:
         if self.host:
             final = client.Session(self.host, "final")
             read = lambda k: {"f": "get" if client.shape(k) or not store.gimbal else "getv", "k": k}
-            final.bulk(self.keys, read, now() + 5, ("CLUSTERDOWN",) * self.lose_all)
+            final.bulk(self.keys, read, now() + self.args.final_read, ("CLUSTERDOWN",) * self.lose_all)
             final.bulk(list(self.expiring), lambda k: {"f": "setv", "k": k, "v": final.value(40)}, now() + 1, ("CLUSTERDOWN",))
             if self.lose_all and not any(o.get("err") == "CLUSTERDOWN" for o in self.host.history):
                 self.problem("clusterdown", "every copy of a tablet was lost, yet no final read got -CLUSTERDOWN")
@@ -656,6 +656,8 @@ def parse():
     p.add_argument("--probes", type=int, help="time the outages of only so many tablets, beside those that move")
     p.add_argument("--zones", type=int, default=0, help="deal the machines out to this many zones")
     p.add_argument("--clocks", action="store_true", help="give each process a wall clock that @step can set; needs cc")
+    p.add_argument("--rates", type=float, default=0, help="boot clocks of their own, whose rates differ by this share; needs cc")
+    p.add_argument("--final-read", type=float, default=5)
     p.add_argument("--node-sweeps", action="store_true", help="also SCAN and DBSIZE at each primary, as a stock client does")
     p.add_argument("--flushes", action="store_true", help="in place of the usual clients: write, FLUSHALL every primary, and read")
     p.add_argument("--upgrade", action="store_true", help="begin with the older program")
