@@ -10,4 +10,4 @@ A filler that had been replaced without knowing it never caught up, and sent abo
 
 The loop was old. A slot's task had grown, so the story took 16 s where it had taken 10, and passed its limit of 60 s under the sanitizer. That limit is unchanged.
 
-`a-key-rewritten-behind-a-replaced-filler-outlives-a-loss-of-power` now also counts that filler's pulls.
+`a-key-rewritten-behind-a-replaced-filler-outlives-a-loss-of-power` now also counts that filler's pulls, and allows 10,000. A trace from before the fix has over 40,000, and the story now takes 2 s. Nobody else has attacked this fix.

@@ -20,3 +20,7 @@ The swarm used to count all that donors hold against the cluster, and delete dat
 
 **What is left.** Those tablets can still wait for good. `gimbal-sim --cases known/donors-give-up-the-memory-that-a-move-needs` shows it, with one large slot. With a tablet of many small slots the same story settled, piece by piece.
 No donor can be released there. A fix would have to trade other tablets, piece by piece, for the parts of the slot that have been copied.
+
+**Seed 554 of `swarm-memory` fails under the narrower exception.** It passed when that was made, and a later fix to fills changed its course. The judge is right: five tablets wait for good, with the data within the limit for writes.
+In one, two fillers each lack under 300 bytes, but one is over its budget and the other full. Its donors are the fillers of the other four, and so lack the room for those.
+The judge and the seed are unchanged, and the seed runs by itself as an expected failure, `sim.known.memory_seed_554`. No fix has been tried for it yet. The one to try is to let a copy that lacks very little overdraw the budget, as a deletion may.

@@ -2,6 +2,27 @@
 
 Newest first, roughly. [promises.md](../docs/promises.md#latest-evidence) has the latest.
 
+**At `ecad9b7`, the check from outside saw no wrong answer and no lost write, but 12 of its 75 promises were broken.** It was run once, with seed 88814: 61 runs, 12,297,902 operations, 161 moves and 323 faults.
+The rows were 21, 24, 25, 27 to 30, 32, 37, 43, 45 and 53: outages of 2.0 to 4.6 s, late answers at a flooded server, requests that the proxy gave up, and sound servers declared down.
+Seven runs failed in the same half minute, perhaps because of the host, which was not recorded. One failure was [a new bug](bug-the-library-sat-out-tcps-backoff.md).
+In the run with 5,960 tablets, 16,574 keys were not read back in the check's 5 s, so a loss is not ruled out there; a further run that allowed 60 s read all of its keys rightly.
+Another 42 runs of added scenarios, on a crowded machine, had 6.6 M operations. Clocks that ran 2% apart, and merges during changes of way, gave no wrong answer. `accept-loss` in a move left five torn pairs, which is a known issue.
+
+**At `2372a99`, [the check from outside](../docs/testing.md#the-check-from-outside) saw no wrong answer and no lost write, but four of its 75 promises were broken.** It was run once, with seed 250286, by someone who wrote none of the code.
+Its 61 runs had 15,105,408 operations, 165 moves and 333 faults. Of the other promises 40 were kept, 19 were kept in part, and 12 were not checked.
+"In part" is because in the run with 5,960 tablets on slow links, 8,714 of 25,205 keys could not be read back in time: their first reads got `MOVED`, and the check's time ran out before it had followed them all. So a lost write is not ruled out for that run, though its logs show no sign of one. Its two crashes cost 1.6 s, and it had three copies after 8 s.
+The rows and scenarios that were added to the check later were not part of this run.
+
+| rows | run | what was seen |
+|---|---|---|
+| 21, 37 | an overloaded server | [688 answers took over 2 s](bug-an-overloaded-server-answers-late.md), the slowest 2.6 s. Its cores were 96% busy. |
+| 25 | random faults, with the balancer on | [Two ranges were out for 2.1 and 2.5 s](bug-two-faults-in-a-move-cost-over-2-s.md), each after two faults during a move. |
+| 43 | a full cluster | [A sound server was declared down](bug-a-sound-server-is-declared-down.md) for 0.1 s. |
+
+The run before it, at `f372464` on a machine whose host took 38% of the CPU time away, broke 26 promises, with no wrong answer or lost write.
+
+Of the 130 scripts of the outside review of `3e19b13`, 124 passed at `bd90e95`. Four showed known issues, and two gave no verdict.
+
 **At `ded14e3`, an independent check passed in all ten of its clusters, with no wrong answer, lost write or late answer.** It repeated, unchanged, the check of `3cc447b`.
 Its recorder and judge share no code with `gimbal check`, and are not in this repository. Each cluster was run once, for 130 s, and had
 seven servers, three coordinators, five members of etcd and a proxy.
