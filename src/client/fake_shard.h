@@ -104,6 +104,7 @@ class FakeShard {
   bool multiplexes = true;
   // Its clock is this far ahead of the client's. Without one, it is of an older release.
   std::optional<Duration> clock_ahead = 1000h;
+  size_t clock_readings = 0;
   // For each of `received`, the connection's deadline then, on the client's clock.
   std::vector<Instant> deadlines;
   // Data commands and ASKING, with spaces between the words.
@@ -143,8 +144,9 @@ class FakeShard {
     }
   }
 
-  std::string SetDeadline(Connection& connection, const RespValue& words) const {
+  std::string SetDeadline(Connection& connection, const RespValue& words) {
     if (!clock_ahead) return "-ERR unknown subcommand\r\n";
+    ++clock_readings;
     if (words.elements.size() > 2) {
       const int64_t ms = std::stoll(std::string(words.elements[2].text));
       connection.deadline = Instant(ms * 1ms - *clock_ahead);

@@ -1,11 +1,13 @@
 // No attempt at a write may run as a new one.
 
+#include <gtest/gtest-spi.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <atomic>
 
 #include "client/client_testing.h"
+#include "client/net/lost_time.h"
 #include "client/net/server_clock.h"
 
 namespace {
@@ -66,6 +68,105 @@ TEST_F(ClientTest, ARepeatIsOutOfTimeIfTheClientsClockHasStoodStill) {
 
   Set();
   EXPECT_GT(shards_[0].deadlines.back(), began);
+}
+
+class LostReplyTest : public ClientTest {
+ protected:
+  // The client reads the clocks of shards 0 to 2, since a write is passed from one to the next.
+  LostReplyTest() {
+    SetMembers({0, 1, 2});
+    Connect();
+    for (FakeShard& shard : shards_) shard.usual = ":5\r\n";
+    for (const int from : {0, 1}) shards_[from].script = {Redirect("MOVED", from + 1)};
+    Set();
+  }
+
+  // Shard 0 takes a write and dies.
+  void LoseAReply() {
+    shards_[0].script = {std::string(FakeShard::kHold)};
+    began_ = Reactor::Now();
+    ASSERT_TRUE(client_->Set("k", "v", Keep()));
+    RunUntil([&] { return shards_[0].script.empty(); });
+    shards_[0].Kill();
+  }
+
+  void Freeze() {
+    for (FakeShard& shard : shards_) *shard.clock_ahead += 85s;
+  }
+
+  bool IsRepeatedInTimeAt(int owner) {
+    shards_[owner].received.clear();
+    shards_[owner].deadlines.clear();
+    SetMembers({owner, 2});
+    Await(true);
+    return std::ranges::any_of(shards_[owner].deadlines, [&](Instant at) { return at > began_; });
+  }
+
+  Instant began_;
+};
+
+TEST_F(LostReplyTest, AFrozenClientRepeatsNothingAtANewServer) {
+  LoseAReply();
+  Freeze();
+  EXPECT_FALSE(IsRepeatedInTimeAt(3));
+}
+
+TEST_F(LostReplyTest, AFrozenClientRepeatsNothingAtAServerThatHasRebooted) {
+  LoseAReply();
+  Freeze();
+  shards_[1].clock_ahead = 1h;
+  shards_[1].DropConnections();
+  EXPECT_FALSE(IsRepeatedInTimeAt(1));
+}
+
+TEST_F(LostReplyTest, AnyOtherClientRepeatsAtANewServerAfterTwoCrashes) {
+  LoseAReply();
+  shards_[1].Kill();
+  EXPECT_TRUE(IsRepeatedInTimeAt(3));
+}
+
+TEST_F(LostReplyTest, TheClocksAreReadAgainWhileNothingIsWritten) {
+  for (FakeShard& shard : shards_) shard.clock_readings = 0;
+  seconds_suspended += 36'000;
+  RunUntil([&] { return shards_[1].clock_readings > 0 && shards_[2].clock_readings > 0; });
+}
+
+// A known issue, so this is expected to fail: the client has not been polled for hours.
+TEST_F(LostReplyTest, AFrozenClientWithoutWitnessesRepeatsNothingAtANewServer) {
+  seconds_suspended += 36'000;
+  LoseAReply();
+  // All that it knows reboot during the freeze, so no clock is seen to leap.
+  for (const int rebooted : {1, 2}) shards_[rebooted].clock_ahead = 1h;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsRepeatedInTimeAt(3)), "");
+}
+
+TEST(LostTime, NeedsAWitnessThatWasReadBeforeTheWriteAndAfterTheNewServer) {
+  using enum LostTime::Verdict;
+  const Instant start{1h};
+  LostTime lost;
+  const auto note = [&](uint32_t server, Duration shown, Duration at) {
+    lost.Note(server, shown / 1ms, start + at, start + at + 1ms);
+  };
+  for (const uint32_t server : {0, 0, 1}) note(server, 9h, 0s);
+  EXPECT_FALSE(lost.HasWitnesses(start + 1s));
+  note(2, 9h, 0s);
+  EXPECT_TRUE(lost.HasWitnesses(start + 1s));
+  EXPECT_FALSE(lost.HasWitnesses(start + 3min));
+
+  note(1, 9h + 2s, 2s);
+  note(3, 5h, 3s);
+  EXPECT_EQ(lost.Since(start + 1s, 1), kNone);
+  EXPECT_EQ(lost.Since(start + 1s, 3), kUnknown);
+  // One that has rebooted is no witness.
+  note(2, 10s, 4s);
+  EXPECT_EQ(lost.Since(start + 1s, 3), kUnknown);
+  note(1, 9h + 5s, 5s);
+  EXPECT_EQ(lost.Since(start + 1s, 3), kNone);
+  // Nor is one whose readings are so far apart that drift could hide a minute.
+  note(1, 10h + 1min, 1h);
+  EXPECT_EQ(lost.Since(start + 59min, 1), kUnknown);
+  note(1, 10h + 2min, 1h + 1s);
+  EXPECT_EQ(lost.Since(start + 59min, 1), kSome);
 }
 
 TEST_F(ClientTest, AStampIsNotHeldToTheDeadlineOfAnEarlierWrite) {

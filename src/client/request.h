@@ -117,6 +117,8 @@ struct Request {
     bool is_named = false;
     // It has lost its name, so no attempt may follow one that may have been applied.
     bool is_unrepeatable = false;
+    // LostTime::HasWitnesses() at its start.
+    bool has_witnesses = false;
     // Reactor::Forks() at its start.
     uint64_t forks = Reactor::Forks();
     int redirects = 0;

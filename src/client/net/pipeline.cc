@@ -31,6 +31,9 @@ constexpr std::string_view kLargeApart =
 // A server may send faster than the client reads, and must not keep it from its other connections.
 constexpr size_t kReadBytesPerPollMax = size_t{1} << 20;
 
+// However many repeats wait for a witness, the servers are asked no more often than this.
+constexpr Duration kWitnessInterval = 20ms;
+
 constexpr Duration kPathCheckInterval = 200ms;
 
 constexpr size_t kCloggedBytes = size_t{4} << 20;
@@ -117,9 +120,14 @@ void Pipeline::Send(Request& request, Instant now) {
     if (is_timed) remote_.speed().NoteReadSent(now);
     return Queue(&request, is_timed ? Kind::kRead : Kind::kOther, request.encoded, now);
   }
-  if (clock_.IsFresh(now)) return QueueWrite(request, now);
+  if (clock_.IsFresh(now) && !AwaitsAWitness(request)) return QueueWrite(request, now);
   if (!clock_asked_ || now - *clock_asked_ > kDeadlineStep) AskForClock(now);
   held_.push_back({&request, *clock_asked_});
+}
+
+void Pipeline::ReadClock(Instant now) {
+  Open();
+  if (!clock_asked_ && !lacks_clock_) AskForClock(now);
 }
 
 void Pipeline::AskForClock(Instant now) {
@@ -130,7 +138,7 @@ void Pipeline::AskForClock(Instant now) {
 void Pipeline::OnClock(Instant asked, Instant now) {
   if (reply_.type == RespValue::Type::kInteger) {
     clock_.Note(reply_.integer, asked, now);
-    remote_.clock_leaps().Note(reply_.integer, asked, now);
+    remote_.NoteClock(reply_.integer, asked, now);
   }
   lacks_clock_ = !clock_.known();
   if (clock_asked_ && *clock_asked_ <= asked) clock_asked_.reset();
@@ -139,19 +147,32 @@ void Pipeline::OnClock(Instant asked, Instant now) {
     held_.pop_front();
     if (request.progress.finished || now >= request.deadline) {
       request.owner.OnBroken(request, remote_, /*sent=*/false);
+    } else if (AwaitsAWitness(request)) {
+      remote_.all().ReadClocks(now, kWitnessInterval);
+      request.owner.OnBroken(request, remote_, /*sent=*/false);
     } else {
       QueueWrite(request, now);
     }
   }
 }
 
+LostTime::Verdict Pipeline::TimeLostBy(const Request& request) const {
+  const bool is_repeat =
+      request.progress.maybe_applied ||
+      std::ranges::any_of(request.awaited, [&](const Remote* one) { return one != &remote_; });
+  if (!is_repeat || !request.IsWrite() || !clock_.known()) return LostTime::Verdict::kNone;
+  return remote_.all().lost_time().Since(request.began, remote_.clock_id());
+}
+
+// A write that began without witnesses would wait in vain after an ordinary crash, so it goes on.
+bool Pipeline::AwaitsAWitness(const Request& request) const {
+  return request.progress.has_witnesses && TimeLostBy(request) == LostTime::Verdict::kUnknown;
+}
+
 void Pipeline::QueueWrite(Request& request, Instant now) {
   if (clock_.known()) {
     int64_t latest = clock_.ReachedBy(request.deadline + Request::kLatenessMax);
-    const bool is_repeat =
-        request.progress.maybe_applied ||
-        std::ranges::any_of(request.awaited, [&](const Remote* one) { return one != &remote_; });
-    if (is_repeat && remote_.clock_leaps().AnySince(request.began)) {
+    if (TimeLostBy(request) == LostTime::Verdict::kSome) {
       // The outcome of its earlier attempt may be forgotten, so its time is up.
       request.deadline = now;
       latest = 0;

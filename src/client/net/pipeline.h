@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "client/net/lost_time.h"
 #include "client/net/reactor.h"
 #include "client/net/send_window.h"
 #include "client/net/server_clock.h"
@@ -45,6 +46,8 @@ class Pipeline final : Reactor::Socket {
   // A command whose reply is of no interest.
   void SendAside(std::string_view encoded, Instant now);
   void SendPing(Instant now);
+  // Unless it is being read already.
+  void ReadClock(Instant now);
   void FlushSoon();
 
   // Whether megabytes are unsent behind a command that nobody waits for any more. The bytes of such
@@ -81,6 +84,9 @@ class Pipeline final : Reactor::Socket {
   void Queue(Request* request, Kind kind, std::string_view encoded, Instant now);
   void AskForClock(Instant now);
   void OnClock(Instant asked, Instant now);
+  // For a write of which another attempt may have been applied; kNone for all else.
+  LostTime::Verdict TimeLostBy(const Request& request) const;
+  bool AwaitsAWitness(const Request& request) const;
   void QueueWrite(Request& request, Instant now);
   void Release();
   void WatchPath();

@@ -59,10 +59,11 @@ size_t NextFirstChoice() {
 
 }  // namespace
 
-Remote::Remote(Reactor& reactor, const RemoteSettings& settings, Resolver& resolver, Place place,
-               uint32_t id)
+Remote::Remote(Reactor& reactor, Remotes& all, const RemoteSettings& settings, Resolver& resolver,
+               Place place, uint32_t id)
     : id_(id),
       reactor_(reactor),
+      all_(all),
       settings_(settings),
       resolver_(resolver),
       place_(std::move(place)),
@@ -135,6 +136,15 @@ void Remote::Probe(Instant now) {
   speed_.NoteProbeSent(now);
 }
 
+void Remote::ReadClock(Instant now) {
+  if (now >= down_until_ && !pipelines_.empty()) pipelines_[current_]->ReadClock(now);
+}
+
+void Remote::NoteClock(int64_t ms, Instant asked, Instant answered) {
+  // A seed is one of the servers under another name, or none of this cluster's.
+  if (!IsSeed()) all_.lost_time().Note(clock_id(), ms, asked, answered);
+}
+
 // The next one that is idle, or else the one that has waited least.
 Pipeline& Remote::PickLeastStuck() {
   const size_t start = current_;
@@ -201,7 +211,7 @@ bool Remotes::AddServer(std::optional<HostAndPort> first, int64_t shards,
 bool Remotes::AddSeed(std::optional<HostAndPort> address) {
   if (!address || address->host.empty()) return false;
   Remote::Place place{.endpoint = {std::string(address->host), address->port}, .is_seed = true};
-  seeds_.all.push_back(&all_.emplace_back(reactor_, settings_, resolver_, std::move(place),
+  seeds_.all.push_back(&all_.emplace_back(reactor_, *this, settings_, resolver_, std::move(place),
                                           static_cast<uint32_t>(all_.size())));
   return true;
 }
@@ -210,6 +220,12 @@ void Remotes::SetCluster(int64_t tag) {
   const int64_t before = std::exchange(settings_.cluster, tag);
   if (before == 0 || before == tag) return;
   for (const auto& [place, remote] : by_place_) remote->ReconnectSoon();
+}
+
+void Remotes::ReadClocks(Instant now, Duration interval) {
+  if (!settings_.sets_deadlines || now - clocks_read_at_ < interval) return;
+  clocks_read_at_ = now;
+  for (Remote* shard : current_.all) shard->Preferred().ReadClock(now);
 }
 
 void Remotes::AfterFork() {
@@ -221,7 +237,7 @@ Remote& Remotes::FindOrAdd(HostAndPort address, uint16_t ports) {
   Remote*& remote = by_place_[{address.port, ports, std::string(address.host)}];
   if (remote == nullptr) {
     Remote::Place place{{std::string(address.host), address.port}, ports, first_choice_};
-    remote = &all_.emplace_back(reactor_, settings_, resolver_, std::move(place),
+    remote = &all_.emplace_back(reactor_, *this, settings_, resolver_, std::move(place),
                                 static_cast<uint32_t>(all_.size()));
   }
   return *remote;

@@ -11,11 +11,14 @@
 #include <vector>
 
 #include "client/cluster_replies.h"
+#include "client/net/lost_time.h"
 #include "client/net/pipeline.h"
 #include "client/net/speed.h"
 #include "io/net/resolver.h"
 
 namespace gimbal::client {
+
+class Remotes;
 
 struct RemoteSettings {
   std::vector<std::string> greeting;  // Commands that start every connection.
@@ -48,8 +51,8 @@ class Remote {
     bool is_seed = false;
   };
 
-  Remote(Reactor& reactor, const RemoteSettings& settings, Resolver& resolver, Place place,
-         uint32_t id);
+  Remote(Reactor& reactor, Remotes& all, const RemoteSettings& settings, Resolver& resolver,
+         Place place, uint32_t id);
 
   // Small, and different for each remote of a client.
   uint32_t id() const { return id_; }
@@ -72,6 +75,8 @@ class Remote {
   // false if the remote has just failed or is far behind.
   bool Send(Request& request, bool asking, Instant now);
   void Probe(Instant now);
+  // Does nothing if it has never been needed, or has just failed.
+  void ReadClock(Instant now);
 
   Speed& speed() { return speed_; }
   // Whether it has just failed, or has left a read unanswered for this long.
@@ -87,7 +92,10 @@ class Remote {
   bool gathers() const { return settings_.gathers; }
   bool sets_deadlines() const { return settings_.sets_deadlines; }
   bool is_timed() const { return settings_.is_timed; }
-  ClockLeaps& clock_leaps() { return clock_leaps_; }
+  Remotes& all() { return all_; }
+  // The shards of a server share its clock.
+  uint32_t clock_id() const { return server_ != nullptr ? server_->id_ : id_; }
+  void NoteClock(int64_t ms, Instant asked, Instant answered);
   void NoteMultiplexed(bool agreed) { multiplexes_ = agreed; }
   void NoteBroken(std::string refusal);
   std::unique_ptr<TlsSession> StartTls() const { return settings_.tls.Dial(place_.endpoint.host); }
@@ -112,6 +120,7 @@ class Remote {
   Remote* server_ = nullptr;
 
   Reactor& reactor_;
+  Remotes& all_;
   const RemoteSettings& settings_;
   Resolver& resolver_;
   const Place place_;
@@ -128,7 +137,6 @@ class Remote {
   // Of the look-up that a connection is waiting for.
   std::optional<Instant> look_up_began_;
   std::string refusal_;
-  ClockLeaps clock_leaps_;
 };
 
 // Remotes that are asked for the map in turn.
@@ -166,6 +174,10 @@ class Remotes {
   // In the child of a fork(), gives up the connections and look-ups that are the parent's.
   void AfterFork();
 
+  LostTime& lost_time() { return lost_time_; }
+  // Reads the clocks of the map's servers, unless that was last begun less than `interval` ago.
+  void ReadClocks(Instant now, Duration interval);
+
   // The shards of the latest map.
   Rota& current() { return current_; }
   Rota& seeds() { return seeds_; }
@@ -181,6 +193,8 @@ class Remotes {
   const size_t first_choice_;
   Rota current_;
   Rota seeds_;
+  LostTime lost_time_;
+  Instant clocks_read_at_ = Reactor::Now();
 };
 
 }  // namespace gimbal::client

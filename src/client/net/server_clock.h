@@ -48,29 +48,4 @@ class ServerClock {
   std::optional<Reading> best_;
 };
 
-// Notices that a server's clock has run far ahead of ours between two readings, on any connections.
-// Then ours has stood still, as in a frozen virtual machine, or another machine has that address.
-class ClockLeaps {
- public:
-  void Note(int64_t ms, Instant asked, Instant answered) {
-    if (ms < 0) return;
-    if (last_ms_ && ms - *last_ms_ > ((answered - last_asked_) * 51 / 50 + kLeapMin) / 1ms) {
-      noticed_at_ = answered;
-    }
-    last_ms_ = ms;
-    last_asked_ = asked;
-  }
-
-  // If so, much more time may have passed since then than our clock shows.
-  bool AnySince(Instant when) const { return noticed_at_ && when <= *noticed_at_; }
-
- private:
-  // Far less than the time for which servers keep an outcome beyond a client's longest timeout.
-  static constexpr Duration kLeapMin = 5s;
-
-  std::optional<int64_t> last_ms_;
-  Instant last_asked_;
-  std::optional<Instant> noticed_at_;
-};
-
 }  // namespace gimbal::client

@@ -110,7 +110,7 @@ Request& Router::Start(const Operation& operation, Instant now) {
   request.deadline = now + std::min(operation.timeout.value_or(options_.timeout),
                                     may_be_a_repeat ? kTimeoutOfARepeatMax : kTimeoutMax);
   request.batch = batch_;
-  request.progress = {};
+  request.progress = {.has_witnesses = remotes_.lost_time().HasWitnesses(now)};
   request.encoded.clear();
   if (operation.verb != Verb::kLoadMap) policy_->Prepare(operation, routes_, request);
   request.is_large = options_.large_apart && request.encoded.size() > kSmallRequestBytesMax;
@@ -330,6 +330,7 @@ bool Router::TakeMap(const RespValue& reply, Remote& from) {
       from.IsSeed() && Reactor::Now() - map_asked_at_ >= kStartAfreshAfter;
   const int64_t cluster = remotes_.cluster();
   if (!policy_->LoadMap(reply, remotes_, routes_, may_start_afresh)) return false;
+  remotes_.ReadClocks(Reactor::Now(), LostTime::kReadingInterval);
   counters_.cluster_changes += cluster != 0 && cluster != remotes_.cluster();
   return true;
 }
