@@ -3,7 +3,7 @@
 - Row: H2
 - State: partly fixed
 - Found by: the outside review of 3e19b13
-- Cost: `GIMBAL MAP <known>` may be answered with `TRYAGAIN`. A client with a large map learns of a change later, and meanwhile some of its requests take one more round trip. While thousands of tablets are unsettled, the coordinator learns of their progress up to 0.7 s later, and repeats a lost update up to 0.6 s later. Reports have one more field, in format 4. None of these costs was measured
+- Cost: `GIMBAL MAP <known>` may be answered with `TRYAGAIN`. A client with a large map learns of a change later, and meanwhile some of its requests take one more round trip. While thousands of tablets are unsettled, the coordinator learns of their progress up to 0.7 s later, and repeats a lost update up to 0.6 s later. Reports have one more field, in format 4. In a large map, the first of two crashes can be acted on 0.3 s later. None of these costs was measured
 
 With 5,500 tablets and links of 100 Mbit/s, two crashes cost 6 to 66 s. A client in trouble fetched the whole map every 20 ms, and asked another server whenever one had not arrived
 after 20 ms. The maps filled the survivors' links, so the handovers starved and the trouble lasted.
@@ -47,3 +47,15 @@ A fifth run, at a load average of about 100, had an outage of 16 s and was not h
 They were back within 0.6 s when the crowd sent `PING`, with links of 10 Gbit/s, and with 100 tablets. With 450 clients and 1,980 tablets it took 1.5 s. With that map and no crash, 900 clients filled a link, but no write took over 1.2 s.
 
 On a quiet machine at 2372a99, one run of `many-tablets-slow` had an outage of 1.57 s and three copies after 7.8 s, by its logs. The check gave no verdict on it, since its final read ran out of time.
+
+## Where the time of two crashes goes
+
+The test of the largest map failed once more, at 2.08 s on a crowded machine. We traced one such failover, of 2.46 s at a load average of about 200. The verdicts took 0.4 s. The map that replaced both servers reached a shard 0.55 s later,
+and the handovers took 0.5 s more. The test's own client then needed 0.2 s to meet a dead owner, and 0.7 s to read the map again. Three parts of that were avoidable.
+
+- **Two rounds of proposals.** The two verdicts came 0.1 to 0.2 s apart, so thousands of tablets were proposed, recorded and sealed twice, many of them with the second dead server as a member.
+  Now, in a map of over 2,048 tablets, the verdict on a process that has ended waits while another has just ended too, until it has been unheard for 0.6 s at most. That can cost the first server's tablets 0.3 s.
+  A machine that has only fallen silent is never held back, since it has no time to spare. The tests are `WideCrashes` in `wide_failover_test.cc`.
+- **Ticks.** While any handover was under way, a shard looked at all its replicas every 10 ms, which took 40% of its CPU time in a profile. Those ticks now slow down with the replicas, to 50 ms, as they already did during a fill.
+  A shard with up to 1,000 replicas ticks as before. The test is `ManyTabletsTest.AHandoverDoesNotMakeEveryReplicaTickMoreOften`.
+- **Sorting.** A repair sorted its tablets by a count that it made anew for each comparison, which took about a third of the time of a round. It now counts once, and the order is the same.

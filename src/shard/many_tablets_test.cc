@@ -50,8 +50,8 @@ class ManyTabletsTest : public testing::Test, Clock, Outbox {
     return tablets;
   }
 
-  // The owner commits one large entry of the tablet with this number.
-  void Commit(size_t tablet) {
+  // The owner commits one large entry of the tablet with this number, or only sends it.
+  void Commit(size_t tablet, Version through = Next(StartOf(Epoch{1}))) {
     constexpr size_t kSize = kSlotCount / kTablets;
     const SlotRange slots{static_cast<Slot>(tablet * kSize),
                           static_cast<Slot>(tablet * kSize + kSize - 1)};
@@ -60,13 +60,15 @@ class ManyTabletsTest : public testing::Test, Clock, Outbox {
     AppendRecord({{"k"}, std::string(kMiB, 'v'), version}, record);
     shard_.OnMessage(
         kOwner,
-        Append{{slots, Epoch{1}}, version, StartOf(Epoch{1}), {{slots.first, version, record}}});
+        Append{{slots, Epoch{1}}, through, StartOf(Epoch{1}), {{slots.first, version, record}}});
   }
 
+  void Hear(NodeId from, const Message& message) { shard_.OnMessage(from, message); }
   size_t Records() const { return shard_.TakeVitals().records; }
   bool WantsATurn() const { return shard_.NextDeadline() <= now_; }
 
   std::vector<Report> reports_;
+  size_t acks_ = 0;
   uint32_t coordinators_format_ = 4;
 
  private:
@@ -76,6 +78,7 @@ class ManyTabletsTest : public testing::Test, Clock, Outbox {
     const auto* ping = std::get_if<Ping>(&message);
     if (ping != nullptr && to == kOwner) pings_.push_back(*ping);
     if (const auto* report = std::get_if<Report>(&message)) reports_.push_back(*report);
+    if (std::holds_alternative<Ack>(message)) ++acks_;
   }
   bool IsBeforeFormat(NodeId /*peer*/, uint32_t format) const override {
     return coordinators_format_ < format;
@@ -126,6 +129,23 @@ TEST_F(ManyTabletsTest, AnOlderCoordinatorGetsTheListsInEveryReport) {
     EXPECT_EQ(report.replicas.size(), kTablets);
     EXPECT_EQ(report.lists_as_of, 0);
   }
+}
+
+TEST_F(ManyTabletsTest, AHandoverDoesNotMakeEveryReplicaTickMoreOften) {
+  // Its other members never answer, so this handover goes on.
+  const SlotRange last{kSlotCount - kSlotCount / kTablets, kSlotCount - 1};
+  Hear(NodeId::Coordinator(0),
+       MapUpdate{.cluster = 1,
+                 .from = 1,
+                 .to = 2,
+                 .tablets = {{last, Epoch{2}, {{ServerId{1}}, kOwner, {ServerId{3}}}}}});
+  // A backup asks in each tick about an entry that it has not seen committed.
+  Commit(0, StartOf(Epoch{1}));
+  Run(1ms);
+  acks_ = 0;
+  Run(1s);
+  EXPECT_GE(acks_, 20);
+  EXPECT_LE(acks_, 55);
 }
 
 TEST_F(ManyTabletsTest, LargeCommitsOfManyTabletsAreAppliedOverSeveralTurns) {

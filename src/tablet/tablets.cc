@@ -11,10 +11,15 @@ namespace {
 
 // While a membership changes or fills, timeouts are part of what clients wait for.
 constexpr Duration kBusyTickInterval = 10ms;
-// A tick looks at every replica, so a shard that fills thousands ticks less often. Otherwise the
-// ticks would take the time of its requests and of the repair itself.
+// A tick looks at every replica, so a shard with thousands ticks less often. Otherwise the ticks
+// would take the time of its requests, and of the handovers and the repair themselves.
 constexpr Duration kTickIntervalPerReplica = 10us;
 constexpr Duration kWarmingTickInterval = 1ms;
+
+Duration BusyTickInterval(const Replicas& replicas) {
+  const Duration scaled = kTickIntervalPerReplica * std::ssize(replicas.All());
+  return std::clamp(scaled, kBusyTickInterval, kPingInterval);
+}
 
 bool HasReached(const ClusterMap& map, const TabletRef& proposal) {
   const Tablet* known = map.FindTablet(proposal.slots.first);
@@ -137,7 +142,7 @@ void Tablets::OnInstalled(const Replica& replica) {
   reservations_.Begin(replica.ref());
   bulk_puller_.Wake();
   peers_.PingSoon(replica.members());
-  next_tick_ = std::min(next_tick_, context_.clock.Now() + kBusyTickInterval);
+  next_tick_ = std::min(next_tick_, context_.clock.Now() + BusyTickInterval(replicas_));
   context_.events.OnNews();
 }
 
@@ -181,11 +186,9 @@ void Tablets::Tick(Instant now) {
   bulk_puller_.Tick(now);
   fills_.PutHotSlotsFirst();
   Duration interval = kPingInterval;
-  if (!std::ranges::all_of(starting_, has_started) || !handovers_.empty()) {
-    interval = kBusyTickInterval;
-  } else if (fills_.AnyIncomplete()) {
-    const Duration scaled = kTickIntervalPerReplica * std::ssize(replicas_.All());
-    interval = std::clamp(scaled, kBusyTickInterval, kPingInterval);
+  if (!std::ranges::all_of(starting_, has_started) || !handovers_.empty() ||
+      fills_.AnyIncomplete()) {
+    interval = BusyTickInterval(replicas_);
   }
   next_tick_ = now + interval;
 }

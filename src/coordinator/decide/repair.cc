@@ -1,6 +1,7 @@
 #include "coordinator/decide/repair.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <utility>
 
@@ -144,20 +145,18 @@ std::optional<NodeId> FindReturningHolder(const Context& context, const Tablet& 
 }  // namespace
 
 void Repair::Review() {
-  std::vector<std::pair<Tablet, std::string>> cases;
+  // By their complete copies, since those with the fewest get the first choice of servers.
+  std::multimap<size_t, std::pair<Tablet, std::string>> cases;
   for (const Tablet& tablet : context_.map().tablets()) {
     if (std::string why = Diagnose(context_, tablet); !why.empty()) {
-      cases.emplace_back(tablet, std::move(why));
+      cases.emplace(CountComplete(tablet, context_.Live(tablet.members)),
+                    std::pair(tablet, std::move(why)));
     }
   }
   if (cases.empty()) return;
 
-  // Those with the fewest copies get the first choice of servers.
-  std::ranges::stable_sort(cases, {}, [&](const auto& entry) {
-    return CountComplete(entry.first, context_.Live(entry.first.members));
-  });
   Placement placement(context_);
-  for (const auto& [tablet, why] : cases) {
+  for (const auto& [tablet, why] : cases | std::views::values) {
     if (const std::optional<Nodes> members = ChooseMembers(context_, placement, tablet)) {
       if (!tablet.started) Mark("coordinator.overtook_proposal");
       Replace(placement, tablet, {absentees_.ProposeAfterFault(tablet, *members)}, why);

@@ -1,6 +1,8 @@
 #include "coordinator/decide/roster.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 #include <vector>
 
 #include "base/marks.h"
@@ -18,6 +20,11 @@ constexpr Duration kRegroupTime = 500ms;
 
 // Servers take different times to load their disks, and replacing one means copying all its data.
 constexpr Duration kRestartTime = 30s;
+
+// With more tablets than this, a round of proposals takes longer than the wait for a second crash.
+constexpr size_t kTabletsOfAQuickRound = 2048;
+// It is less than a machine that falls silent may be given, so the wait adds nothing to the worst.
+constexpr Duration kCrashesAreJoinedUntil = 2 * kUnheard;
 
 constexpr Duration kRemovalInterval = 500ms;
 // Forgetting a server ends its drain, which a short pause should not.
@@ -47,6 +54,23 @@ bool MayEndALoss(const Context& context, const Reports::Server& server) {
     }
   }
   return false;
+}
+
+using Verdicts = std::map<ServerId, std::string_view>;
+
+// Whether these have only just ended, and so has another, whose verdict is a moment away. If they
+// went first, thousands of tablets would be proposed, recorded and sealed twice.
+bool AwaitsAnotherCrash(const Context& context, const Verdicts& verdicts) {
+  const auto has_just_ended = [&](ServerId id) {
+    return context.reports.HasHungUp(id, 0ms) &&
+           context.reports.Unheard(id) < kCrashesAreJoinedUntil;
+  };
+  const auto is_next = [&](ServerId id) {
+    return !verdicts.contains(id) && context.map().IsLive(id) && has_just_ended(id);
+  };
+  return context.map().tablets().size() > kTabletsOfAQuickRound &&
+         std::ranges::all_of(verdicts | std::views::keys, has_just_ended) &&
+         std::ranges::any_of(context.map().servers() | std::views::keys, is_next);
 }
 
 }  // namespace
@@ -129,10 +153,11 @@ std::string_view Roster::WhyDown(const ServerInfo& server) const {
 }
 
 void Roster::EjectTheSilent() {
-  std::vector<std::pair<ServerId, std::string_view>> verdicts;
+  Verdicts verdicts;
   for (const auto& [id, server] : context_.map().servers()) {
-    if (const std::string_view why = WhyDown(server); !why.empty()) verdicts.emplace_back(id, why);
+    if (const std::string_view why = WhyDown(server); !why.empty()) verdicts.emplace(id, why);
   }
+  if (verdicts.empty() || AwaitsAnotherCrash(context_, verdicts)) return;
   for (const auto& [id, why] : verdicts) Eject(id, why);
 }
 

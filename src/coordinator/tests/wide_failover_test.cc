@@ -2,10 +2,13 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
 #include "coordinator/ledger/publisher.h"
+#include "coordinator/ledger/schema.h"
+#include "coordinator/tests/rig.h"
 #include "coordinator/watch/reports.h"
 
 namespace gimbal::coordination {
@@ -82,6 +85,63 @@ TEST_F(WideFailover, AReportWithoutListsKeepsThoseThatItNamesAndNoOthers) {
   EXPECT_TRUE(is_known_after({.sequence = 2, .lists_as_of = 1}));
   EXPECT_TRUE(is_known_after({.sequence = 4, .lists_as_of = 1}));
   EXPECT_FALSE(is_known_after({.sequence = 6, .lists_as_of = 5}));
+}
+
+// Seven servers, whose tablets have been cut into pieces of six slots or fewer.
+class WideCrashes : public Rig {
+ protected:
+  WideCrashes() {
+    Form(7);
+    MapUpdate snapshot = map().Snapshot();
+    for (const Tablet& whole : std::exchange(snapshot.tablets, {})) {
+      for (int first = whole.slots.first; first <= whole.slots.last; first += 6) {
+        const int last = std::min<int>(first + 5, whole.slots.last);
+        snapshot.tablets.emplace_back(whole).slots = {static_cast<Slot>(first),
+                                                      static_cast<Slot>(last)};
+      }
+    }
+    Active()->running = false;
+    const Keys keys{CoordinatorConfig().key_prefix};
+    std::erase_if(stored_,
+                  [&](const auto& pair) { return pair.first.starts_with(keys.MapPrefix()); });
+    stored_[keys.MapKey(snapshot.to)] = ToStored(snapshot);
+    for (auto& [id, server] : servers_) server.map = {};
+    AddCoordinator();
+    EXPECT_TRUE(Heals());
+  }
+
+  bool IsDownWithin(const std::string& name, Duration limit) {
+    return RunUntil([&] { return !map().IsLive(server(name).info.id); }, limit);
+  }
+};
+
+TEST_F(WideCrashes, TwoThatComeCloseTogetherTakeOneRoundOfProposals) {
+  Kill("s1");
+  Run(150ms);
+  Kill("s2");
+  ASSERT_TRUE(RunUntil([&] { return ServesWithout({"s1", "s2"}); }, 450ms));
+  EXPECT_EQ(std::ranges::max(map().tablets(), {}, &Tablet::epoch).epoch, Epoch{2});
+}
+
+TEST_F(WideCrashes, OneAloneWaitsForNoOther) {
+  Kill("s1");
+  EXPECT_TRUE(IsDownWithin("s1", 350ms));
+}
+
+TEST_F(WideCrashes, AMachineThatFellSilentWaitsForNoOther) {
+  server("s1").running = false;
+  Run(190ms);
+  Kill("s2");
+  EXPECT_TRUE(IsDownWithin("s1", 160ms));
+}
+
+TEST_F(WideCrashes, ASeriesDoesNotKeepTheFirstWaiting) {
+  Kill("s1");
+  for (const char* next : {"s2", "s3"}) {
+    Run(190ms);
+    Kill(next);
+  }
+  EXPECT_TRUE(IsDownWithin("s1", 270ms));
 }
 
 }  // namespace
