@@ -15,6 +15,9 @@ The tester's case ends with 48 MiB of files. `CatchesUpOnAFullDiskWhereRoomIsMad
 A tester found that this left shards behind for good: the first to try took its part of the room, and the others still demanded room for all. Once one shard has found the room, each of the others now tries once without looking.
 `AShardCatchesUpInWhatAnotherHasLeftOfTheRoomForBoth` tests that.
 
+A failing shard that had no copies left needed no room, and so counted as having found it, each second. The others then tried without looking, and took each bit of room again. Such a shard now tries by itself, and tells the others nothing.
+`AFailingShardWithNoCopiesFindsNoRoomForTheOthers` fails without that.
+
 A round can still fail, and its files then stay: if the writes meanwhile take more than that quarter, or if something else takes the room, such as another server on the same disk.
 `KnownIssueCatchesUpThoughHeavyWritesTakeEachBitOfRoom` shows the first. By reading, a restarted server also tries once without looking, and a disk that fails again and again for another reason still collects such files.
 We did not try to remove the files of a failed round. They can hold the only image of a copy that was pulled meanwhile, which its donors have let go of.

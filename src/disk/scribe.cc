@@ -61,6 +61,8 @@ absl::Status Scribe::Write(std::span<const LogBlock> blocks) {
 // After a failure no file can go until one run has swept every copy. So a run that cannot get that
 // far would take whatever room has been made, for good.
 absl::Status Scribe::CheckRoomToCatchUp(size_t needed) {
+  // A shard with no copies has nothing to catch up, and so learns nothing about the others' room.
+  if (needed == 0) return absl::OkStatus();
   if (folder_.FreeBytes() >= needed) ++rooms_found_;
   // The first to find the room takes its own part, and the rest is for the others.
   const uint64_t found = rooms_found_;

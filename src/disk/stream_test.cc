@@ -133,6 +133,28 @@ TEST_F(StreamTest, AStreamThatEndsJustAfterACopyStartedGivesItAnEpoch) {
   EXPECT_EQ(loaded.copies.back()->installed, Epoch{4});
 }
 
+// The other shards would try to catch up without looking, and so take each bit of room.
+TEST_F(StreamTest, AFailingShardWithNoCopiesFindsNoRoomForTheOthers) {
+  for (Slot slot = 0; slot < kSlots; ++slot) {
+    Copy newest{.older = std::move(slots_[slot].copy)};
+    slots_.FreeOlderThan(newest);
+  }
+  const auto trouble_with = [&](size_t capacity) {
+    folder_.capacity = capacity;
+    for (int turn = 0; turn < 6; ++turn) {
+      around_.now += 2s;
+      if (stream_.Poll(around_.now)) saver_.OnBlocksLost();
+      stream_.RetryIfFailing();
+      stream_.Flush();
+      scribe_.WriteQueued();
+    }
+    return stream_.Trouble(around_.now);
+  };
+  EXPECT_NE(trouble_with(0), "");
+  EXPECT_EQ(rooms_found_, 0);
+  EXPECT_EQ(trouble_with(kMiB), "");
+}
+
 TEST_F(StreamTest, ASlotThatIsSweptAgainLoadsWithoutTwiceItsMemory) {
   constexpr size_t kValues = 40;
   Entry entry{0, Next(version_)};
