@@ -99,6 +99,68 @@ void AFullServerFinishesTheCopyThatReleasesADonor(Story& s) {
   undecided.Lift();
 }
 
+// The copy is granted its room, since it fits beside what the full target has committed. Some of
+// that room is garbage that the cleaner leaves alone.
+void AGrantedCopyIsNotStoppedByGarbage(Story& s) {
+  constexpr int kRecords = 56;
+  for (int i = 0; i < kRecords; ++i) {
+    s.See(fmt::format("SET record-{} {}", i, std::string(1000, 'x')), "+OK");
+  }
+  auto stalled = s.Lose<SlotPull>();
+  auto unmeasured = s.Lose<SizeReply>();
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider())});
+  s.RunFor(100ms);
+  const NodeId target = s.tablet().Owner();
+  auto undecided = s.Lose<MapUpdate>();
+  FillUp(s, target);
+  unmeasured.Lift();
+  const MemoryPool& pool = s.ServerOf(target).pool();
+  s.RunFor(5s);
+  const auto nearly_fits = [&] {
+    return pool.Incoming() > 0 && pool.Incoming() < pool.RoomForCopies() + kBudget / 1024;
+  };
+  for (int i = 0; i < kRecords && !nearly_fits(); ++i) {
+    s.See(fmt::format("DEL record-{}", i), ":1");
+    s.RunFor(1100ms);
+  }
+  Expect(pool.Incoming() > pool.RoomForCopies(), "the copy fits beside the garbage");
+  stalled.Lift();
+  const SlotTable& slots = s.cluster.ShardOf(target).tablets().slots();
+  s.Await(
+      "the copy", [&] { return slots[Story::kSlot].copy->IsComplete(); }, 7s);
+  ExpectWithinBudgets(s);
+  undecided.Lift();
+}
+
+// No member is complete, so only a donor can tell the size. The target has more than that in newer
+// writes, and one tombstone, and still lacks all that the donor has.
+void ADonorsSizeJustifiesNoOverdraft(Story& s) {
+  const auto write = [&](std::string_view name, int count) {
+    for (int i = 0; i < count; ++i) {
+      s.See(fmt::format("SET {}-{} {}", name, i, std::string(4000, 'x')), "+OK");
+    }
+  };
+  write("older", 50);
+  const ServerNumber number = s.Outsider();
+  auto others_stalled =
+      s.Lose<SlotPull>([&](const Envelope& pull) { return NumberOf(pull.from) != number; });
+  auto stalled = s.Lose<SlotPull>();
+  auto unmeasured = s.Lose<SizeReply>();
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(number), .new_backups = true});
+  s.RunFor(100ms);
+  write("newer", 60);
+  s.See("DEL older-0", ":1");
+  auto undecided = s.Lose<MapUpdate>();
+  FillUp(s, s.tablet().Owner());
+  unmeasured.Lift();
+  s.RunFor(2s);
+  stalled.Lift();
+  s.RunFor(2s);
+  ExpectWithinBudgets(s);
+  others_stalled.Lift();
+  undecided.Lift();
+}
+
 // The target is taken out of the tablet when it has most of the slot, and is then chosen again.
 // Before it pulls anything, it gets `early_writes` by the log.
 void InterruptAFill(Story& s, int early_writes) {
@@ -215,6 +277,8 @@ std::vector<Script> RoomStories() {
        AFillerThatOnlyAwaitsItsSizeIsNotReplaced, small},
       {"a-full-server-finishes-the-copy-that-releases-a-donor",
        AFullServerFinishesTheCopyThatReleasesADonor, small},
+      {"a-granted-copy-is-not-stopped-by-garbage", AGrantedCopyIsNotStoppedByGarbage, small},
+      {"a-donors-size-justifies-no-overdraft", ADonorsSizeJustifiesNoOverdraft, small},
       {"a-repair-that-cannot-end-leaves-every-server-room",
        ARepairThatCannotEndLeavesEveryServerRoom, small},
       {"a-move-keeps-the-room-for-its-tombstones", AMoveKeepsTheRoomForItsTombstones, small},

@@ -68,7 +68,10 @@ void FillReservations::OnReply(const SizeReply& reply) {
   };
   const uint64_t held = BytesHeld(reply.tablet.slots);
   const uint64_t tombstones = std::min(held, TombstoneBytes(reply.tablet.slots));
-  fill->ends_smaller = tombstones > 0 && beyond(held) == 0;
+  // Without a complete member the size is a donor's. It leaves out the later writes, which may be
+  // all that this shard holds, so then the tombstones alone must stand for half of it.
+  const bool is_sure = CountCompleteCopies(*fill) > 0 || beyond(2 * tombstones) == 0;
+  fill->ends_smaller = tombstones > 0 && beyond(held) == 0 && is_sure;
   // Tombstones make way for records only when their slot is complete. So a reservation that has
   // been granted keeps the room for all the records that are still to come, or for their
   // tombstones.
