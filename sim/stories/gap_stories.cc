@@ -195,13 +195,14 @@ void AwaitAMerge(Story& s) {
       "a merge", [&] { return s.tablet().slots.first < Story::kSlot; }, 20s);
 }
 
-bool PassesForSavedAfterAPowerCut(Story& s) {
+bool PassesForSavedAfterAPowerCut(Story& s, Slot slot = Story::kSlot) {
   s.RunFor(500ms);
   CutPower(s);
   s.faults.EndAll();
   s.RunFor(kRecoveryBound);
   const auto tablets = s.cluster.ActiveCoordinator()->admin()->Status().tablets;
-  return std::ranges::find(tablets, s.tablet().slots, &TabletStatus::slots)->all_on_disks;
+  return std::ranges::find(tablets, s.cluster.TabletOf(slot).slots, &TabletStatus::slots)
+      ->all_on_disks;
 }
 
 // No disk has the merge, and none has raised an alarm.
@@ -211,6 +212,42 @@ void SoundDisksPassJustAfterAMerge(Story& s) {
   LetTheDisksCatchUp(s);
   AwaitAMerge(s);
   SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
+  Expect(PassesForSavedAfterAPowerCut(s), "sound disks pass for old ones");
+  Recover(s);
+  s.See("GET k", "kept");
+}
+
+// A move of the slots that skip the epochs overtakes the merge. No disk has either, and none has
+// raised an alarm.
+void SoundDisksPassJustAfterAMergeAndAMove(Story& s) {
+  s.See("SET k kept", "+OK");
+  MoveAwayAndBack(s);
+  LetTheDisksCatchUp(s);
+  AwaitAMerge(s);
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kHung);
+  constexpr Slot kNeighbour = Story::kSlot - 1;
+  const ServerNumber target = s.Outsider();
+  s.OrderMove({.slots = {kNeighbour, kNeighbour}, .to = NameOf(target)});
+  s.Await("the copy", [&] {
+    const Tablet& moved = s.cluster.TabletOf(kNeighbour);
+    return NumberOf(moved.Owner()) == target && moved.filling.empty();
+  });
+  Expect(PassesForSavedAfterAPowerCut(s, kNeighbour), "sound disks pass for old ones");
+  Recover(s);
+  s.See("GET k", "kept");
+}
+
+void SoundDisksPassJustAfterAMergeThatStartsLate(Story& s) {
+  s.See("SET k kept", "+OK");
+  MoveAwayAndBack(s);
+  LetTheDisksCatchUp(s);
+  auto seals = s.Lose<Seal>();
+  AwaitAMerge(s);
+  s.RunFor(2200ms);
+  Expect(!s.tablet().started, "the merge has started");
+  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
+  seals.Lift();
+  s.Await("its start", [&] { return s.tablet().started; });
   Expect(PassesForSavedAfterAPowerCut(s), "sound disks pass for old ones");
   Recover(s);
   s.See("GET k", "kept");
@@ -329,6 +366,10 @@ std::vector<Script> GapStories() {
       {"a-gap-that-was-accepted-costs-nothing-more",
        AGapThatWasAcceptedCostsNothingInTheNextRecovery, kDisks},
       {"sound-disks-pass-just-after-a-merge", SoundDisksPassJustAfterAMerge, kDisks},
+      {"sound-disks-pass-just-after-a-merge-and-a-move", SoundDisksPassJustAfterAMergeAndAMove,
+       kDisks},
+      {"sound-disks-pass-just-after-a-merge-that-starts-late",
+       SoundDisksPassJustAfterAMergeThatStartsLate, kDisks},
       {"old-disks-do-not-pass-just-after-a-merge", OldDisksDoNotPassJustAfterAMerge, kDisks},
       {"an-alarm-lasts-until-a-recoverys-writes-are-saved",
        AnAlarmLastsUntilARecoverysWritesAreSaved, kDisks}};

@@ -67,11 +67,12 @@ bool AwaitsADisk(const Context& context, const Tablet& tablet) {
 
 // A merge takes the highest epoch of its parts, so the others may skip any number. A recovery
 // judges a disk by how far it is behind the settled epoch, and would take a sound one for old.
-// Disks that are all in trouble are not waited for, since those do grow old.
+// A move or repair that overtakes the merge takes the same step. Disks that are all in trouble are
+// not waited for, since those do grow old. A recovery waits for the disks in its own way.
 bool WouldOutdateSoundDisks(const Context& context, const Tablet& tablet) {
   const uint32_t step = static_cast<uint32_t>(tablet.epoch) - static_cast<uint32_t>(tablet.settled);
-  return step > kEpochsUnsavedMax / 2 && tablet.donors.empty() &&
-         (!tablet.started || context.draft.Age(tablet) < kEpochIsSavedWithin) &&
+  return step > kEpochsUnsavedMax / 2 && !tablet.recovery &&
+         context.draft.TimeServed(tablet) < kEpochIsSavedWithin &&
          AnyMemberReports(context, tablet, OnDisk::kYes) &&
          !Planted("coordinator.settles_a_merge_before_saved");
 }

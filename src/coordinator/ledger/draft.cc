@@ -27,19 +27,24 @@ Draft::Draft(const Clock& clock, const ClusterMap& recorded, uint64_t random)
     next_version_ += kSkippedByATerm + random % kSkippedByATerm;
   }
   for (const Tablet& tablet : map_.tablets()) proposed_at_[tablet.slots.first] = clock_.Now();
+  started_at_ = proposed_at_;
 }
 
 Duration Draft::Age(const Tablet& tablet) const {
   return clock_.Now() - proposed_at_.at(tablet.slots.first);
 }
 
+Duration Draft::TimeServed(const Tablet& tablet) const {
+  return tablet.started ? clock_.Now() - started_at_.at(tablet.slots.first) : Duration{};
+}
+
 void Draft::PutTablets(std::vector<Tablet> tablets) {
   for (const Tablet& tablet : tablets) {
     CHECK(tablet.Valid() && tablet.epoch <= kEpochMax);
     const Tablet* old = map_.FindTablet(tablet.slots.first);
-    if (old == nullptr || old->epoch != tablet.epoch) {
-      proposed_at_[tablet.slots.first] = clock_.Now();
-    }
+    const bool is_new = old == nullptr || old->epoch != tablet.epoch;
+    if (is_new) proposed_at_[tablet.slots.first] = clock_.Now();
+    if (is_new || !old->started) started_at_[tablet.slots.first] = clock_.Now();
   }
   Apply({.tablets = std::move(tablets)}, map_.balancer_on());
 }

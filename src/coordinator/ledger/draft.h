@@ -25,6 +25,8 @@ class Draft {
   MapVersion version() const { return changes_.empty() ? taken_version_ : next_version_; }
   // Since this coordinator first saw the tablet's epoch.
   Duration Age(const Tablet& tablet) const;
+  // Since it first saw that epoch as started; zero for a proposal.
+  Duration TimeServed(const Tablet& tablet) const;
 
   void PutServer(const ServerInfo& server) { Apply({.servers = {server}}, map_.balancer_on()); }
   void RemoveServer(ServerId id) { Apply({.servers_removed = {id}}, map_.balancer_on()); }
@@ -56,6 +58,7 @@ class Draft {
   bool is_rebuilt_ = false;
   // By first slot.
   std::map<Slot, Instant> proposed_at_;
+  std::map<Slot, Instant> started_at_;
 
   Changes changes_;
   Notes notes_;
