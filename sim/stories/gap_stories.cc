@@ -263,6 +263,36 @@ void OldDisksDoNotPassJustAfterAMerge(Story& s) {
   s.AwaitSettled();
 }
 
+// Two new members of a move come back before their disks are mounted, and the third's had hung.
+void RecoverTakesNoDonorsDiskBesideOneThatHadHung(Story& s) {
+  s.See("SET k old", "+OK");
+  LetTheDisksCatchUp(s);
+  const ServerNumber hung = s.Outsider();
+  SetHealth(s.cluster.disk(hung), FakeFolder::Health::kHung);
+  auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(hung, /*new_backups=*/true);
+  s.See("SET k new", "+OK");
+  s.RunFor(3s);
+  const Nodes members = s.tablet().members;
+  CutPower(s);
+  bulk.Lift();
+  std::map<ServerNumber, Disk> unmounted;
+  for (const NodeId member : {members[1], members[2]}) {
+    unmounted[NumberOf(member)] = std::exchange(s.cluster.disk(NumberOf(member)), Disk(1));
+  }
+  s.faults.EndAll();
+  s.RunFor(2 * kRecoveryBound);
+  const absl::Status status = s.Insist([](Admin& admin, Admin::Done done) { admin.Recover(done); });
+  Expect(status.message().find("copies of slots 100-115") != std::string::npos, "recover said {}",
+         status.ToString());
+  for (const auto& [server, disk] : unmounted) {
+    s.faults.Crash(s.cluster.server(server));
+    s.cluster.disk(server) = disk;
+  }
+  Recover(s);
+  s.See("GET k", "new");
+}
+
 // The new copies of a recovery overrun the small backlog of a simulated disk, and then it takes
 // seconds to sweep the large slots again. Until then some of the deletions are on no disk.
 void AnAlarmLastsUntilARecoverysWritesAreSaved(Story& s) {
@@ -371,6 +401,8 @@ std::vector<Script> GapStories() {
       {"sound-disks-pass-just-after-a-merge-that-starts-late",
        SoundDisksPassJustAfterAMergeThatStartsLate, kDisks},
       {"old-disks-do-not-pass-just-after-a-merge", OldDisksDoNotPassJustAfterAMerge, kDisks},
+      {"recover-takes-no-donors-disk-beside-one-that-had-hung",
+       RecoverTakesNoDonorsDiskBesideOneThatHadHung, kDisks},
       {"an-alarm-lasts-until-a-recoverys-writes-are-saved",
        AnAlarmLastsUntilARecoverysWritesAreSaved, kDisks}};
 }

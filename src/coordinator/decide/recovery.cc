@@ -60,10 +60,10 @@ size_t CountRecovered(const Context& context, const Tablet& tablet) {
 }
 
 // A disk may lack an epoch that began just before the cut. But if no disk has the last one that
-// started, and so many of its members are away or back without their files, it may have served for
-// hours.
+// started, and one of its members is away or back without its files, it may have served for hours:
+// the disks that are here may have hung. A member that has kept running still has its writes.
 bool HasAnEpochVanished(const Context& context, const Tablet& tablet,
-                        const std::vector<Holder>& holders, ptrdiff_t without_files) {
+                        const std::vector<Holder>& holders) {
   const Membership started = tablet.history.empty()
                                  ? Membership{tablet.slots, tablet.epoch, tablet.members}
                                  : tablet.history.back();
@@ -76,20 +76,13 @@ bool HasAnEpochVanished(const Context& context, const Tablet& tablet,
              return shard.report.disk.cluster == context.map().cluster();
            });
   };
+  const auto still_runs = [&](NodeId member) { return context.reports.Hears(member.server); };
   return started.epoch > tablet.settled && !tablet.HasGivenUp(started) &&
-         std::ranges::count_if(started.members, brings_nothing) >=
-             std::min(without_files, std::ssize(started.members)) &&
+         std::ranges::any_of(started.members, brings_nothing) &&
+         std::ranges::none_of(context.Live(started.members), still_runs) &&
          std::ranges::none_of(
              holders, [&](const Holder& one) { return one.holding.epoch >= started.epoch; }) &&
          !Planted("recover.forgets_a_started_epoch");
-}
-
-bool DoDisksHaveAll(const Context& context, const Tablet& tablet, ptrdiff_t without_files) {
-  std::vector<Holder> holders = HoldersOf(context, tablet.slots);
-  std::erase_if(holders,
-                [&](const Holder& one) { return IsOfAReplacedServer(context, tablet, one); });
-  return CountUnheld(holders, tablet.slots, tablet.settled) <= CountRecovered(context, tablet) &&
-         !HasAnEpochVanished(context, tablet, holders, without_files);
 }
 
 absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet) {
@@ -101,7 +94,7 @@ absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet) {
         "it by `gimbal accept-loss`",
         name, Describe(tablet.slots));
   }
-  if (DoDisksHaveAll(context, tablet, /*without_files=*/kCopies)) return absl::OkStatus();
+  if (IsAllOnDisks(context, tablet)) return absl::OkStatus();
   return Refusal(
       "the disks have only old or partial copies of {}, or none. Bring better ones, or take what "
       "there is by `gimbal accept-loss`",
@@ -205,9 +198,12 @@ absl::StatusOr<std::vector<SlotRange>> RebuildMap(const Context& context) {
 
 }  // namespace
 
-// The disks that are here may have hung, so one that is missing may be the only one with the epoch.
 bool IsAllOnDisks(const Context& context, const Tablet& tablet) {
-  return DoDisksHaveAll(context, tablet, /*without_files=*/1);
+  std::vector<Holder> holders = HoldersOf(context, tablet.slots);
+  std::erase_if(holders,
+                [&](const Holder& one) { return IsOfAReplacedServer(context, tablet, one); });
+  return CountUnheld(holders, tablet.slots, tablet.settled) <= CountRecovered(context, tablet) &&
+         !HasAnEpochVanished(context, tablet, holders);
 }
 
 bool NeedsAnAcceptance(const Context& context, const Tablet& tablet) {
