@@ -3,7 +3,7 @@
 - Row: none
 - State: partly fixed
 - Found by: an independent tester
-- Cost: where a write is missing, a recovery gives up the later writes of that slot, for up to 1.6 s. With disks, the answer to a seal and the install of a new member carry 8 bytes for each slot. Peers' format 4 has four more fields, and the files have two more notes, which older programs pass over. None of this was measured.
+- Cost: where a write is missing, a recovery gives up the later writes of that slot, for up to 1.6 s. With disks, the answer to a seal and the install of a new member carry 8 bytes for each slot. Peers' format 4 has five more fields, and the files have three more notes, which older programs pass over. A decider writes two small notes for each slot. If its disk is lost before its recovery ends, slots are named that may well be whole. None of this was measured.
 
 Three keys of one slot held 100 each. One transaction moved 50 from the first to the second, the slot began to move, and another moved 1 from the first to
 the third. The power failed 0.4 s later, with no alarm on any disk. After `gimbal recover` the keys held 49, 100 and 101. With sound disks the tester saw it in 3 of 23 such moves.
@@ -36,11 +36,17 @@ If every disk that had the whole slot is lost or had raised an alarm, and the fi
 To keep those can break a transaction, and to drop them loses saved writes without limit. The decider keeps them, and reports the slot as torn: `gimbal recover` names it,
 `gimbal status` shows it for ten minutes, and the coordinator logs it. `sim.known.a-long-gap-leaves-a-state-that-was` shows the state, and `a-gap-that-stays-is-named` the report.
 
-The name is kept only in the memory of the decider and the coordinator, so another power cut can take it: `sim.known.a-torn-slot-is-still-named-after-a-second-power-cut`.
-A `gimbal recover` that such a failure ends used to drop the names that it had seen. It now prints them with its error, which `tests/test_recover_command.py` checks.
+## Names that were lost
 
-What a recovery chose is not recorded either. If it is interrupted and the disk that it chose from is then lost, the next one puts its writes on an older state,
-and does not name the slot unless no older copy is left at all: `sim.known.a-slot-is-named-if-a-recovery-loses-the-disk-that-it-chose`.
+The name was kept only in the memory of the decider and the coordinator, so another power cut took it. It is now a note in the decider's stream, ahead of the copy that it is true of, and each of the slot's images repeats it.
+The other members of the recovery get it with the records. It ends ten minutes after the last recovery. `a-torn-slot-is-still-named-after-a-second-power-cut` and `a-torn-slot-is-still-named-without-its-deciders-disk` fail without that,
+and `swarm-of-gaps` no longer excuses a missing name after a second cut. To keep the name in the map was the other way, but the decider may save a slot while no coordinator listens.
 
-No fix for these two has been tried. The first needs the name in the decider's files or in the map. The second needs each backup's files to say which write the decider chose,
-and the decider would have to tell them before it serves the slot.
+What a recovery chose was not recorded either. If it was interrupted and the disk that it chose from was then lost, the next one put its writes on an older state without a word.
+The decider's files now say what it chose, in the note that says what a copy rests on. The next recovery names the slot if it must go on from an earlier point, or if that note is gone with the decider's disk.
+So the backups need not be told, and no request waits for them. The stories are `a-slot-is-named-if-a-recovery-loses-…` and `a-slot-is-not-named-if-a-recovery-…`.
+
+One case stays unnamed, by reading: the decider's disk hangs, or the power fails, before that note is synced; another member's disk has a write that came after it; and the disk that was chosen, a third one, is lost as well.
+To close that, the decider would have to wait for its disk before it served a slot, and no request waits for a disk.
+
+`gimbal recover` used to drop the names that it had seen when it ended with an error or was interrupted. It now prints them on every way out, which `tests/test_recover_command.py` checks.

@@ -26,4 +26,5 @@ its writes, and has had them on its disk, for at least as long as the donors too
 
 Such a slot is no longer passed off as whole. `gimbal accept-loss` names the lost slots that were being copied. The decider then reports each slot in which it has kept
 anything above a missing write; `gimbal recover` names those, `gimbal status` shows them for ten minutes, and the coordinator logs them.
+With disks, the name [outlasts a power cut](bug-a-recovery-joined-copies-across-a-gap.md#names-that-were-lost). Without them, it lasts while any member of the recovery that has copied the slot does.
 `three-donors-are-given-up` and `a-gap-under-running-members-is-named` test the two cases.

@@ -54,8 +54,6 @@ else()
                 "servers-that-stop-for-long-move-at-a-useful-rate:waited in vain for the move"
                 "an-accepted-loss-keeps-a-transaction-whole:half of an MSET is left"
                 "a-long-gap-leaves-a-state-that-was:a write is kept without the one before"
-                "a-torn-slot-is-still-named-after-a-second-power-cut:neither whole nor named"
-                "a-slot-is-named-if-a-recovery-loses-the-disk-that-it-chose:neither whole nor named"
                 "a-second-recovery-ends-after-many-writes:waited in vain for the second decider")
     string(REPLACE ":" ";" known ${known})
     list(GET known 0 story)

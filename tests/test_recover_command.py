@@ -7,14 +7,17 @@ and `a-gap-that-stays-is-named` that it names the right slots.
 
 import http.server
 import json
+import signal
+import subprocess
 import threading
 
-from harness import run_gimbal
+from harness import GIMBAL, run_gimbal, wait_until
 
 
-def recover_at_a_stand_in(request, status):
+def start_a_stand_in(request, status, asked):
     class AdminApi(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
+            asked.append(self.path)
             self.rfile.read(int(self.headers.get("Content-Length", 0)))
             pages = {"/v1/active": {}, "/v1/recover": {"slots": [[0, 16383]]}, "/v1/status": status}
             body = json.dumps(pages[self.path]).encode()
@@ -29,13 +32,17 @@ def recover_at_a_stand_in(request, status):
     request.addfinalizer(api.server_close)
     threading.Thread(target=api.serve_forever, daemon=True).start()
     request.addfinalizer(api.shutdown)
-    return run_gimbal("recover", "--at", f"127.0.0.1:{api.server_port}")
+    return f"127.0.0.1:{api.server_port}"
+
+
+def recover_at_a_stand_in(request, status):
+    return run_gimbal("recover", "--at", start_a_stand_in(request, status, []))
 
 
 def test_recover_names_the_servers_that_lack_the_rebuilt_map_and_fails(request, new_cluster):
     status = new_cluster(servers=3).status()
     assert [server["lacks_rebuilt_map"] for server in status["servers"]] == [False] * 3
-    status.update(healthy=False, replicated=False)
+    status.update(healthy=False, replicated=False, torn_slots=[[7, 9]])
     status["servers"].sort(key=lambda server: server["name"])
     for server in status["servers"]:
         server["lacks_rebuilt_map"] = server["name"] != "s2"
@@ -44,6 +51,7 @@ def test_recover_names_the_servers_that_lack_the_rebuilt_map_and_fails(request, 
     assert done.returncode == 1
     assert "has not been taken by s1, s3." in done.stderr
     assert "restart each of those, and run this again" in done.stderr
+    assert "may not be named again: 7-9\n" in done.stderr
 
 
 def test_recover_names_the_slots_that_are_not_whole(request, new_cluster):
@@ -63,3 +71,15 @@ def test_a_recovery_that_is_cut_short_names_the_slots_that_are_not_whole(request
     assert done.returncode == 1
     assert "unavailable again" in done.stderr
     assert "may not be named again: 7-9\n" in done.stderr
+
+
+def test_a_recover_that_is_interrupted_names_the_slots_that_are_not_whole(request, new_cluster):
+    status, asked = new_cluster(servers=3).status(), []
+    status.update(healthy=False, replicated=False, torn_slots=[[7, 9]])
+    command = [GIMBAL, "recover", "--at", start_a_stand_in(request, status, asked)]
+    recover = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+    request.addfinalizer(recover.kill)
+    wait_until(lambda: asked.count("/v1/status") > 1, "the command to have read one status")
+    recover.send_signal(signal.SIGINT)
+    assert "may not be named again: 7-9\n" in recover.communicate()[1]
+    assert recover.returncode == 1

@@ -50,8 +50,7 @@ class GapSwarm {
     const Instant cut_at = now();
     const bool had_a_sound_disk = !all_hang && !has_crashed_;
     CutPowerAndRecover();
-    const size_t cuts = 1 + random_.Below(2);
-    if (cuts > 1) {
+    if (random_.Below(2) == 1) {
       scenario_.RunFor(random_.Scale(1ms, 2s));
       CutPowerAndRecover();
     }
@@ -59,7 +58,7 @@ class GapSwarm {
     scenario_.AwaitSettled();
     for (const Slot slot : kSlots.Each()) {
       const bool may_be_torn = !had_a_sound_disk && cut_at - hung_at > kLagWithoutAlarm;
-      Judge(slot, had_a_sound_disk ? cut_at - kDiskLag : hung_at - kDiskLag, may_be_torn, cuts > 1);
+      Judge(slot, had_a_sound_disk ? cut_at - kDiskLag : hung_at - kDiskLag, may_be_torn);
     }
     return Conclude(scenario_, Losses::kBeyondPromise);
   }
@@ -130,8 +129,7 @@ class GapSwarm {
     return reply.starts_with(":1");
   }
 
-  // A second cut may take a name that the first recovery gave.
-  void Judge(Slot slot, Instant saved_through, bool may_be_torn, bool may_lack_its_name) {
+  void Judge(Slot slot, Instant saved_through, bool may_be_torn) {
     const bool is_named =
         std::ranges::any_of(cluster_.ActiveCoordinator()->admin()->Status().torn_slots,
                             [&](SlotRange slots) { return slots.Contains(slot); });
@@ -141,8 +139,8 @@ class GapSwarm {
     for (size_t i = 0; i < writes.size(); ++i) {
       const bool has = Has(Key(slot, i, 'a'));
       const bool is_whole = has == Has(Key(slot, i, 'b')) && !(has && lacks_one);
-      Expect(is_whole || is_named || (may_be_torn && may_lack_its_name),
-             "slot {} has its write {} without all that came before", slot, i);
+      Expect(is_whole || is_named, "slot {} has its write {} without all that came before", slot,
+             i);
       const Instant at = writes[i].acknowledged_at;
       const bool is_saved =
           at < saved_through || (writes[i].is_on_a_sound_disk &&

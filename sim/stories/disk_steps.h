@@ -54,10 +54,6 @@ struct Gap {
 };
 void WriteAcrossAGap(Story& s, Gap gap);
 
-// Known issues, which share their steps with the stories of gaps.
-void ATornSlotIsStillNamedAfterASecondPowerCut(Story& s);
-void ASlotIsNamedIfARecoveryLosesTheDiskThatItChose(Story& s);
-
 // A known issue, which shares its steps with the stories of losses.
 void ASecondRecoveryEndsAfterManyWrites(Story& s);
 

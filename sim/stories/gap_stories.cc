@@ -181,6 +181,83 @@ void AGapThatWasAcceptedCostsNothingInTheNextRecovery(Story& s) {
   s.See("GET later", "kept");
 }
 
+void ATornSlotIsStillNamedAfterASecondPowerCut(Story& s) {
+  WriteAcrossAGap(s, {.move_lasts = 3s});
+  auto backups = s.Lose<SlotPull>([&](const Envelope& e) { return e.from != s.tablet().Owner(); });
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  s.Recover();
+  s.Await("the slot to be named", [&] { return IsNamedAsTorn(s, Story::kSlot); });
+  s.RunFor(3s);
+  Expect(!s.tablet().IsSettled(), "the recovery has ended");
+  s.faults.CrashEveryCoordinator();
+  CutPower(s);
+  backups.Lift();
+  Recover(s);
+  ExpectWholeOrNamed(s);
+}
+
+void ATornSlotIsStillNamedWithoutItsDecidersDisk(Story& s) {
+  WriteAcrossAGap(s, {.move_lasts = 3s});
+  Recover(s);
+  const ServerNumber decider = NumberOf(s.tablet().Owner());
+  LetTheDisksCatchUp(s);
+  s.faults.CrashEveryCoordinator();
+  CutPower(s);
+  s.cluster.disk(decider) = Disk(1);
+  Recover(s);
+  ExpectWholeOrNamed(s);
+}
+
+// Only one disk has the second write. The first recovery serves a third on top of it.
+template <bool kIsTheDeciders, bool kIsLost>
+void ASlotIsNamedIfARecoveryLosesTheDiskThatItChose(Story& s) {
+  SetBoth(s, "a", "b", "1");
+  LetTheDisksCatchUp(s);
+  const ServerNumber best = NumberOf(s.tablet().members[kIsTheDeciders ? 0 : 2]);
+  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
+  SetHealth(s.cluster.disk(best), FakeFolder::Health::kSound);
+  SetBoth(s, "a", "b", "2");
+  s.RunFor(1s);
+  // The next coordinator meets all the servers at once, and leaves the owner as it is.
+  s.faults.CrashEveryCoordinator();
+  CutPower(s);
+  auto records = LoseTheSlotsRecords(s);
+  s.faults.EndAll();
+  s.RunFor(2 * kRecoveryBound);
+  s.Recover();
+  s.RunFor(2 * kRecoveryBound);
+  Expect((NumberOf(s.tablet().Owner()) == best) == kIsTheDeciders, "another server decides");
+  s.See("GET b", "2");
+  SetBoth(s, "a", "c", "3");
+  s.RunFor(3s);
+  CutPower(s);
+  if (kIsLost) s.cluster.disk(best) = Disk(1);
+  records.Lift();
+  Recover(s);
+  ExpectWholeOrNamed(s);
+  Expect(kIsLost || !IsNamedAsTorn(s, Story::kSlot), "a whole slot is named as torn");
+}
+
+// The first recovery takes a write that needs nothing older, and has chosen no state yet.
+void ASlotIsNotNamedIfARecoveryHadNotChosen(Story& s) {
+  SetBoth(s, "a", "b", "1");
+  LetTheDisksCatchUp(s);
+  CutPower(s);
+  auto bulk = s.Lose<SlotPull>();
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  s.Recover();
+  s.RunFor(kRecoveryBound);
+  s.See("SET d 4", "+OK");
+  s.RunFor(2s);
+  CutPower(s);
+  bulk.Lift();
+  Recover(s);
+  SeeTheFirstState(s);
+  s.See("GET d", "4");
+}
+
 // The slots gain six epochs on their neighbours, and end on the same shards as those.
 void MoveAwayAndBack(Story& s) {
   const Nodes members = s.tablet().members;
@@ -282,7 +359,9 @@ void RecoverTakesNoDonorsDiskBesideOneThatHadHung(Story& s) {
   }
   s.faults.EndAll();
   s.RunFor(2 * kRecoveryBound);
-  const absl::Status status = s.Insist([](Admin& admin, Admin::Done done) { admin.Recover(done); });
+  const absl::Status status = s.Insist([](Admin& admin, Admin::Done done) {
+    admin.Recover([done](const auto& ranges) { done(ranges.status()); });
+  });
   Expect(status.message().find("copies of slots 100-115") != std::string::npos, "recover said {}",
          status.ToString());
   for (const auto& [server, disk] : unmounted) {
@@ -339,47 +418,6 @@ void WriteAcrossAGap(Story& s, Gap gap) {
   CutPower(s);
 }
 
-void ATornSlotIsStillNamedAfterASecondPowerCut(Story& s) {
-  WriteAcrossAGap(s, {.move_lasts = 3s});
-  auto backups = s.Lose<SlotPull>([&](const Envelope& e) { return e.from != s.tablet().Owner(); });
-  s.faults.EndAll();
-  s.RunFor(kRecoveryBound);
-  s.Recover();
-  s.Await("the slot to be named", [&] { return IsNamedAsTorn(s, Story::kSlot); });
-  s.RunFor(3s);
-  Expect(!s.tablet().IsSettled(), "the recovery has ended");
-  s.faults.CrashEveryCoordinator();
-  CutPower(s);
-  backups.Lift();
-  Recover(s);
-  ExpectWholeOrNamed(s);
-}
-
-// Only the owner's disk has the second write. The first recovery serves a third on top of it.
-void ASlotIsNamedIfARecoveryLosesTheDiskThatItChose(Story& s) {
-  SetBoth(s, "a", "b", "1");
-  LetTheDisksCatchUp(s);
-  const ServerNumber best = NumberOf(s.tablet().Owner());
-  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
-  SetHealth(s.cluster.disk(best), FakeFolder::Health::kSound);
-  SetBoth(s, "a", "b", "2");
-  s.RunFor(1s);
-  CutPower(s);
-  auto records = LoseTheSlotsRecords(s);
-  s.faults.EndAll();
-  s.RunFor(kRecoveryBound);
-  s.Recover();
-  s.RunFor(2 * kRecoveryBound);
-  s.See("GET b", "2");
-  SetBoth(s, "a", "c", "3");
-  s.RunFor(3s);
-  CutPower(s);
-  s.cluster.disk(best) = Disk(1);
-  records.Lift();
-  Recover(s);
-  ExpectWholeOrNamed(s);
-}
-
 std::vector<Script> GapStories() {
   return {
       {"a-gap-early-in-a-move-leaves-a-state-that-was",
@@ -395,6 +433,18 @@ std::vector<Script> GapStories() {
       {"a-gap-is-not-seen-in-a-missed-commit", ADonorThatMissedTheLastCommitShowsNoGap, kDisks},
       {"a-gap-that-was-accepted-costs-nothing-more",
        AGapThatWasAcceptedCostsNothingInTheNextRecovery, kDisks},
+      {"a-torn-slot-is-still-named-after-a-second-power-cut",
+       ATornSlotIsStillNamedAfterASecondPowerCut, kDisks},
+      {"a-torn-slot-is-still-named-without-its-deciders-disk",
+       ATornSlotIsStillNamedWithoutItsDecidersDisk, kDisks},
+      {"a-slot-is-named-if-a-recovery-loses-the-disk-that-it-chose",
+       ASlotIsNamedIfARecoveryLosesTheDiskThatItChose<false, true>, kDisks},
+      {"a-slot-is-named-if-a-recovery-loses-its-deciders-disk",
+       ASlotIsNamedIfARecoveryLosesTheDiskThatItChose<true, true>, kDisks},
+      {"a-slot-is-not-named-if-a-recovery-keeps-the-disk-that-it-chose",
+       ASlotIsNamedIfARecoveryLosesTheDiskThatItChose<false, false>, kDisks},
+      {"a-slot-is-not-named-if-a-recovery-had-not-chosen", ASlotIsNotNamedIfARecoveryHadNotChosen,
+       kDisks},
       {"sound-disks-pass-just-after-a-merge", SoundDisksPassJustAfterAMerge, kDisks},
       {"sound-disks-pass-just-after-a-merge-and-a-move", SoundDisksPassJustAfterAMergeAndAMove,
        kDisks},

@@ -111,12 +111,6 @@ std::vector<Script> KnownStories() {
       {"an-accepted-loss-keeps-a-transaction-whole", AnAcceptedLossKeepsATransactionWhole},
       {"a-server-that-is-cut-off-names-no-replaced-owner", AServerThatIsCutOffNamesNoReplacedOwner},
       {"a-long-gap-leaves-a-state-that-was", ALongGapLeavesAStateThatWas, {.disks = true}},
-      {"a-torn-slot-is-still-named-after-a-second-power-cut",
-       ATornSlotIsStillNamedAfterASecondPowerCut,
-       {.disks = true}},
-      {"a-slot-is-named-if-a-recovery-loses-the-disk-that-it-chose",
-       ASlotIsNamedIfARecoveryLosesTheDiskThatItChose,
-       {.disks = true}},
       {"donors-give-up-the-memory-that-a-move-needs", DonorsGiveUpTheMemoryThatAMoveNeeds, small}};
 }
 

@@ -147,6 +147,7 @@ Loaded Loader::Run() {
   loaded_.heir_of = replay_.HeirOf();
   if (!loaded_.heir_of.empty()) loaded_.expected_slots = replay_.ExpectedSlots();
   loaded_.old_through = replay_.TakeOldThrough();
+  loaded_.torn = replay_.torn();
   loaded_.copies = replay_.TakeCopies();
   return std::move(loaded_);
 }

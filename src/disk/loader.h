@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,8 @@ struct Loaded {
   std::optional<std::vector<SlotRange>> expected_slots;
   // It covers every ONCE record that was left out.
   OldThrough old_through = OldThrough(kSlotCount);
+  // SlotTable::torn(), when the stream ended.
+  std::set<Slot> torn;
   // One for each damaged or foreign file.
   std::vector<std::string> complaints;
   // The most that the store's slots needed during the load.

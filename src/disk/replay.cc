@@ -297,6 +297,13 @@ bool Replay::On(item::Closed closed) {
     EndYouth(closed.lacking_tails);
     return true;
   }
+  if (closed.copies == item::Closed::kTorn) {
+    for (const auto [slot, state] : closed.lacking_tails) {
+      torn_.erase(slot);
+      if (state == 2) torn_.insert(slot);
+    }
+    return true;
+  }
   if (closed.copies == item::Closed::kTail) {
     RestoreTail(closed.pending);
     return true;

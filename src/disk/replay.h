@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -52,6 +53,7 @@ class Replay {
   // older than the last block.
   WallMs SavedAt() const;
   std::vector<std::unique_ptr<Copy>> TakeCopies();
+  const std::set<Slot>& torn() const { return torn_; }
 
  private:
   using Copies = absl::InlinedVector<std::unique_ptr<Copy>, 1>;
@@ -111,6 +113,7 @@ class Replay {
   // Of the latest note, if no closing item has followed it yet; and of the latest closing item.
   std::optional<std::vector<SlotRange>> expected_;
   std::vector<SlotRange> closed_expecting_;
+  std::set<Slot> torn_;
 };
 
 }  // namespace gimbal

@@ -112,6 +112,17 @@ void Saver::AddImage(const Copy& copy, bool swept) {
   images_.back().tail_bytes = tail_bytes;
   tail_bytes_ += tail_bytes;
   allowance_ -= static_cast<int64_t>(tail_bytes);
+  if (slots_.torn().contains(copy.slot)) OnTorn(copy.slot);
+  OnRestsOn(copy);
+}
+
+void Saver::OnTorn(Slot slot) {
+  if (stream_.run() == 0 || Planted("disk.forgets_torn_slots")) return;
+  const CopyName content{slot, slots_.torn().contains(slot) ? 2U : 1U};
+  stream_.Add(item::Closed{.copies = item::Closed::kTorn, .lacking_tails = {content}});
+}
+
+void Saver::OnRestsOn(const Copy& copy) {
   if (copy.IsComplete() || copy.rests_on == kUnknownWrite || stream_.run() == 0) return;
   const CopyName content{static_cast<Slot>(copy.is_young),
                          static_cast<uint64_t>(copy.rests_on) + 1};

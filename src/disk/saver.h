@@ -28,6 +28,8 @@ class Saver final : public CopyWatcher {
   void OnAdvanced(const Copy& copy) override;
   void OnCompleted(const Copy& copy, bool by_pulling) override;
   void OnDropped(const Copy& copy) override;
+  void OnRestsOn(const Copy& copy) override;
+  void OnTorn(Slot slot) override;
 
   // Logs the entries that backups have had pending since the last call. Their owner may have
   // acknowledged them and died.

@@ -59,6 +59,7 @@ std::vector<Copy*> PutInTable(const Context& context, Loaded& loaded, SlotTable&
   std::vector<Copy*> images;
   for (auto& copy : loaded.copies) {
     copy->promises = promises;
+    if (loaded.torn.contains(copy->slot)) slots.NoteTorn(copy->slot);
     images.push_back(copy.get());
     slots.AddLoaded(std::move(copy));
   }
@@ -147,6 +148,7 @@ void ShardDisk::DisownLoadedCopies() {
   std::ranges::fill(old_through_, Version{});
   stream_.BeginNewStream();
   tablets_.slots().FreeAllLoaded();
+  tablets_.slots().ForgetTorn();
 }
 
 void ShardDisk::NoteOld(SlotRange slots, Version through) {

@@ -138,8 +138,10 @@ struct SlotChunk {
   std::vector<SlotPart> parts;
   // The donor's copies of the slots that it refused, but for those that begin after what was asked.
   std::vector<CopySpan> spans;
-  GIMBAL_FIELDS(id, index, last, parts, spans)
-  static constexpr size_t kFieldsAdded = 1;
+  // Those of the parts' slots that the donor knows to be torn.
+  std::vector<Slot> torn;
+  GIMBAL_FIELDS(id, index, last, parts, spans, torn)
+  static constexpr size_t kFieldsAdded = 2;
 };
 
 // A filler asks how much memory a copy of its tablet needs. Only a shard with a complete copy of

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
+#include <deque>
 #include <thread>
 
 #include "cli/flags.h"
@@ -16,11 +18,11 @@ namespace {
 constexpr Duration kFollowGapMin = 5ms;
 constexpr Duration kFollowGapMax = 100ms;
 
-std::string interruption_note;
+std::atomic<const std::string*> interruption_note;
 
 void OnInterrupt(int /*signal*/) {
-  [[maybe_unused]] const ssize_t written =
-      write(STDERR_FILENO, interruption_note.data(), interruption_note.size());
+  const std::string& note = *interruption_note;
+  [[maybe_unused]] const ssize_t written = write(STDERR_FILENO, note.data(), note.size());
   _exit(1);
 }
 
@@ -58,7 +60,9 @@ absl::StatusOr<Json> Follow(AdminClient& client, const std::string& path,
 }
 
 void SayIfInterrupted(const std::string& note) {
-  interruption_note = "\n" + note + "\n";
+  // The earlier ones stay, since the handler may be reading one on another thread.
+  static std::deque<std::string> notes;
+  interruption_note = &notes.emplace_back("\n" + note + "\n");
   std::signal(SIGINT, OnInterrupt);
   std::signal(SIGTERM, OnInterrupt);
 }

@@ -14,6 +14,7 @@ namespace {
 
 // Far longer than a map takes to reach a server that will take it.
 constexpr Duration kRebuiltMapWait = 10s;
+constexpr const char* kGoesOn = "The recovery goes on; see `gimbal status`.";
 
 std::vector<std::string> LackingTheRebuiltMap(const Json& status) {
   std::vector<std::string> names;
@@ -32,18 +33,17 @@ std::vector<SlotRange> AsRanges(const std::set<Slot>& slots) {
   return ranges;
 }
 
-// The failure that ends the command may also make the cluster forget them.
-absl::Status WithTornSlots(const absl::Status& failure, const std::set<Slot>& torn) {
-  if (torn.empty()) return failure;
-  return {failure.code(),
-          fmt::format("{}\nNote these slots, which are not whole and may not be named again: {}",
-                      std::string(failure.message()), ShowRanges(Json(AsRanges(torn)), ","))};
+// The cluster shows them only for some minutes, so every way out of the command names them.
+std::string WithTornSlots(std::string_view text, const std::set<Slot>& torn) {
+  if (torn.empty()) return std::string(text);
+  return fmt::format("{}\nNote these slots, which are not whole and may not be named again: {}",
+                     text, ShowRanges(Json(AsRanges(torn)), ","));
 }
 
 absl::StatusOr<Json> Recover(AdminClient& client) {
   auto begun = client.Post("/v1/recover", Json::object());
   if (!begun.ok()) return begun;
-  SayIfInterrupted("The recovery goes on; see `gimbal status`.");
+  SayIfInterrupted(kGoesOn);
   ProgressLine progress;
   bool lost_again = false;
   std::vector<std::string> stuck;
@@ -51,9 +51,11 @@ absl::StatusOr<Json> Recover(AdminClient& client) {
   std::set<Slot> torn;
   const Instant began = SystemClock().Now();
   const auto status = Follow(client, "/v1/status", [&](const Json& now) {
+    const size_t named = torn.size();
     for (const Json& range : now.value("torn_slots", Json::array())) {
       for (const Slot slot : range.get<SlotRange>().Each()) torn.insert(slot);
     }
+    if (torn.size() > named) SayIfInterrupted(WithTornSlots(kGoesOn, torn));
     const Json& tablets = now["tablets"];
     const auto count = [&](TabletState state) {
       return std::ranges::count_if(tablets,
@@ -67,16 +69,20 @@ absl::StatusOr<Json> Recover(AdminClient& client) {
     // The third machine may never come back. A coordinator of format 3 says only `healthy`.
     return now.value("replicated", false) || now["healthy"] || lost_again || !stuck.empty();
   });
-  if (!status.ok()) return WithTornSlots(status.status(), torn);
+  if (!status.ok()) {
+    return absl::Status(status.status().code(),
+                        WithTornSlots(std::string(status.status().message()), torn));
+  }
   if (!stuck.empty()) {
-    return absl::FailedPreconditionError(fmt::format(
+    const std::string advice = fmt::format(
         "the rebuilt map has not been taken by {}. A server of format 3 takes it only after a "
         "restart: restart each of those, and run this again",
-        fmt::join(stuck, ", ")));
+        fmt::join(stuck, ", "));
+    return absl::FailedPreconditionError(WithTornSlots(advice, torn));
   }
   if (lost_again) {
-    return WithTornSlots(
-        absl::AbortedError("some slots are unavailable again; see `gimbal status`"), torn);
+    return absl::AbortedError(
+        WithTornSlots("some slots are unavailable again; see `gimbal status`", torn));
   }
   (*begun)["torn_slots"] = AsRanges(torn);
   return begun;
@@ -91,7 +97,7 @@ std::string Describe(const Json& result) {
   }
   return fmt::format(
       "{} slots serve again, but these are not whole: {}\nThey were being copied, and have kept "
-      "writes that came after some that are on no disk. So each may hold half of a transaction. "
+      "writes that came after some that may be on no disk. So each may hold half of a transaction. "
       "Check them, or restore them from a backup.",
       ShowCount(slots), ShowRanges(result["torn_slots"], ","));
 }

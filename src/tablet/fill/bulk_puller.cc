@@ -211,6 +211,13 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
   Pull& pull = found->second;
   Fill* fill = fills_.Find(pull.tablet);
   bool sound = fill != nullptr && chunk.index == pull.chunks_received;
+  // Every copy that a recovery makes of a torn slot keeps its name, since any may be the last.
+  const Tablet* lineage = sound && !chunk.torn.empty() ? fills_.Lineage(*fill) : nullptr;
+  if (lineage != nullptr && lineage->recovery && !Planted("loss.only_the_decider_names")) {
+    for (const Slot slot : chunk.torn) {
+      if (fill->tablet.slots.Contains(slot)) fills_.NoteTorn(slot);
+    }
+  }
   size_t bytes = 0;
   for (const SlotPart& part : chunk.parts) {
     sound = sound && !pull.tasks.empty() && Merge(*fill, pull, part, chunk.spans);

@@ -179,6 +179,9 @@ void Donor::Work() {
     GatherList& records = listed.records.emplace_back();
     chunk.parts.push_back(NextPart(pull.asks[sweep.next_ask], pull.first_epoch,
                                    bytes - bytes_listed, records, chunk.spans));
+    if (const Slot slot = chunk.parts.back().slot; slots_.torn().contains(slot)) {
+      chunk.torn.push_back(slot);
+    }
     bytes_listed += records.Bytes();
     cost += records.RecordCount() *
             (records.Bytes() < SlotLog::kTinySegmentBytes ? kCostOfCopyingARecord : 1);

@@ -93,11 +93,18 @@ void Fills::OnInstalled(const TabletRef& tablet) {
   fill.reservation.emplace(context_.pool);
   fill.live_holders = LiveHolders(fill);
   for (const Slot slot : tablet.slots.Each()) {
-    const Copy& copy = *slots_[slot].copy;
+    Copy& copy = *slots_[slot].copy;
+    if (copy.rests_on == kUnknownWrite && BeginsItsRecovery(copy)) copy.RestOn(Version{});
     if (copy.MayLackKeys()) fill.ready.push_back({slot});
     if (!copy.IsComplete()) ++fill.slots_incomplete;
   }
   if (fill.slots_incomplete > 0) ++incomplete_fills_;
+}
+
+bool Fills::BeginsItsRecovery(const Copy& copy) const {
+  const Tablet* tablet = context_.map.FindTablet(copy.slot);
+  return tablet != nullptr && tablet->IsDecider(context_.self) && IsStartOfARecovery(copy.since) &&
+         Next(copy.since) >= StartOf(tablet->recovery->epoch);
 }
 
 const Fill* Fills::Find(const TabletRef& tablet) const {
@@ -218,6 +225,9 @@ void Fills::Extend(Fill& fill, Slot slot, Version since) {
     const auto freed = static_cast<int64_t>(copy.records->TombstoneBytes());
     overdraft_ = std::max(overdraft_ - freed, -OverdraftMax());
   }
+  const bool chooses =
+      since < copy.since && IsStartOfARecovery(copy.since) && copy.rests_on == Version{};
+  if (chooses && !Planted("loss.choice_is_not_recorded")) copy.RestOn(since);
   copy.Extend(since);
   SetLost(fill, slot, false);
   context_.events.OnChanged({slot, slot});
@@ -254,14 +264,21 @@ void Fills::PutHotSlotsFirst() {
 
 void Fills::NoteTorn(Slot slot) {
   Mark("fill.kept_writes_above_a_gap");
-  torn_.insert(slot);
+  slots_.NoteTorn(slot);
   torn_at_ = context_.clock.Now();
 }
 
 std::vector<SlotRange> Fills::TornSlots(Instant now) {
-  if (!torn_.empty() && now - torn_at_ > kTornSlotsToldFor) torn_.clear();
+  const auto awaits_a_recovery = [&](Slot slot) {
+    const Tablet* tablet = context_.map.FindTablet(slot);
+    const Copy* copy = slots_[slot].copy.get();
+    return (tablet != nullptr && tablet->recovery) || (copy != nullptr && copy->loaded);
+  };
+  if (slots_.torn().empty()) return {};
+  if (std::ranges::any_of(slots_.torn(), awaits_a_recovery)) torn_at_ = now;
+  if (now - torn_at_ > kTornSlotsToldFor) slots_.ForgetTorn();
   std::vector<SlotRange> ranges;
-  for (const Slot slot : torn_) {
+  for (const Slot slot : slots_.torn()) {
     const bool goes_on = !ranges.empty() && ranges.back().last + 1 == slot;
     if (!goes_on && ranges.size() < kTornRangesMax) ranges.push_back({slot, slot});
     ranges.back().last = slot;

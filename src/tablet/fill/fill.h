@@ -152,11 +152,14 @@ class Fills {
 
   // The decider has kept writes above a gap, so the slot may be in a state that it never had.
   void NoteTorn(Slot slot);
-  // For reports, in the minutes after that. If they are very many, some others are among them.
+  // For reports, until some minutes after the recovery. If they are very many, some others are
+  // among them.
   std::vector<SlotRange> TornSlots(Instant now);
 
  private:
   int64_t OverdraftMax() const;
+  // The copy began with the recovery that this shard decides, and has nothing from before it yet.
+  bool BeginsItsRecovery(const Copy& copy) const;
   bool FitsTwice(const Copy& copy) const;
   bool MayAbsorb(const Fill& fill) const;
   bool CompleteFromOwnCopy(const Fill& fill, Slot slot);
@@ -171,7 +174,6 @@ class Fills {
   // Negative if completed slots have freed more than was overdrawn.
   int64_t overdraft_ = 0;
   Instant lacked_room_at_ = Instant::min();
-  std::set<Slot> torn_;
   Instant torn_at_;
 };
 

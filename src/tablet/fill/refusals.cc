@@ -9,10 +9,6 @@
 namespace gimbal {
 namespace {
 
-// The copies of a recovery that has no log to go on with begin at the very end of an epoch. Their
-// writes rest on what that recovery chose, so there is no gap just below them.
-bool IsStartOfARecovery(Version since) { return since == EndOf(EpochOf(since)); }
-
 Version NewerOrShorter(Version log_end, Version other) {
   return EpochOf(log_end) == EpochOf(other) && !Planted("rebuild.takes_the_longest_log")
              ? std::min(log_end, other)
@@ -126,9 +122,11 @@ bool Refusals::HasAnyBefore(Version point) const {
 bool Refusals::SkipsAWrite(const Tablet& lineage, const Copy& copy, Version next) const {
   if (Planted("loss.hides_a_gap")) return false;
   if (!IsStartOfARecovery(copy.since)) return next < std::min(copy.RestsOn(), RestsOn(copy.since));
-  // What an earlier recovery chose is not recorded, so its loss shows only if nothing is left.
+  // Only the copy of an earlier recovery's decider says what that chose. If that copy is gone,
+  // nothing shows that the writes which it served rest on no more than is left.
   const bool is_earlier = Next(copy.since) < StartOf(lineage.recovery->epoch);
-  return is_earlier && next == Version{} && !HasAnyBefore(copy.since);
+  return is_earlier && (next < std::min(copy.RestsOn(), RestsOn(copy.since)) ||
+                        (next == Version{} && !HasAnyBefore(copy.since)));
 }
 
 }  // namespace gimbal

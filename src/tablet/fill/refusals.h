@@ -9,6 +9,10 @@
 
 namespace gimbal {
 
+// The copies of a recovery that has no log to go on with begin at the very end of an epoch. Their
+// writes rest on what that recovery chose, so there is no gap just below them.
+inline bool IsStartOfARecovery(Version since) { return since == EndOf(EpochOf(since)); }
+
 // How near some copies come to a point that none of them reaches.
 struct Offer {
   // The furthest of their commit points.

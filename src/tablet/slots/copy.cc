@@ -39,6 +39,11 @@ void Copy::Extend(Version new_since) {
   if (watcher != nullptr) watcher->OnCompleted(*this, /*by_pulling=*/true);
 }
 
+void Copy::RestOn(Version chosen) {
+  rests_on = chosen;
+  if (watcher != nullptr) watcher->OnRestsOn(*this);
+}
+
 void Copy::Apply(const Entry& entry, TabletEvents& events) {
   CHECK(records->Apply(entry.records));
   last_write = std::max(last_write, entry.version);

@@ -37,6 +37,10 @@ class CopyWatcher {
   virtual void OnCompleted(const Copy& copy, bool by_pulling) = 0;
   // It has left the table.
   virtual void OnDropped(const Copy& copy) = 0;
+  // `rests_on` has changed.
+  virtual void OnRestsOn(const Copy& copy) = 0;
+  // The slot has entered or left SlotTable::torn().
+  virtual void OnTorn(Slot slot) = 0;
 };
 
 // What a shard has of one slot: the outcome of every write after `since`, up to `through`. It is
@@ -58,7 +62,8 @@ struct Copy {
   Version horizon{};
   // The slot has had no write after this one, as far as the copy goes.
   Version last_write{};
-  // The slot's last write before the copy began; see RestsOn().
+  // The slot's last write before the copy began; see RestsOn(). For the decider of a recovery it is
+  // the point that it has chosen to go on from, and 0 until then.
   Version rests_on = kUnknownWrite;
   // `rests_on` is known, and the copy began so lately that a sound disk may not have that write
   // yet.
@@ -129,6 +134,9 @@ struct Copy {
 
   // Takes `new_since` once everything after it has been merged.
   void Extend(Version new_since);
+
+  // For the decider of a recovery; see `rests_on`.
+  void RestOn(Version chosen);
 
   // After `installed` or `through` has changed.
   void NoteAdvance() const {

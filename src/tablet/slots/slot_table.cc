@@ -216,6 +216,16 @@ void SlotTable::SetWatcher(CopyWatcher* watcher) {
   }
 }
 
+void SlotTable::NoteTorn(Slot slot) {
+  if (torn_.insert(slot).second && watcher_ != nullptr) watcher_->OnTorn(slot);
+}
+
+void SlotTable::ForgetTorn() {
+  for (const Slot slot : std::exchange(torn_, {})) {
+    if (watcher_ != nullptr) watcher_->OnTorn(slot);
+  }
+}
+
 bool SlotTable::IsSuperseded(const TabletRef& tablet) const {
   if (Planted("seal.forgets_the_fence")) return false;
   return std::ranges::any_of(context_.map.Overlapping(tablet.slots),

@@ -81,6 +81,11 @@ class SlotTable {
   size_t loaded_count() const { return loaded_count_; }
   void SetWatcher(CopyWatcher* watcher);
 
+  // The slots in which a recovery has kept writes above a gap. The disk has this list too.
+  const std::set<Slot>& torn() const { return torn_; }
+  void NoteTorn(Slot slot);
+  void ForgetTorn();
+
   // Whether the shard knows of a later epoch in any of the tablet's slots.
   bool IsSuperseded(const TabletRef& tablet) const;
 
@@ -120,6 +125,7 @@ class SlotTable {
   // Holds no range twice, and drains far faster than maps change.
   std::set<SlotRange> to_free_;
   std::set<Slot> absorbing_;
+  std::set<Slot> torn_;
 };
 
 }  // namespace gimbal
