@@ -1,9 +1,9 @@
 # A server did not start after several power cuts in a recovery
 
 - Row: none
-- State: partly fixed
+- State: fixed
 - Found by: an independent tester
-- Cost: a load that finds such an image unfinished erases what it brought; unmeasured
+- Cost: a load that finds such an image unfinished erases what it brought, and a load that does not fit at first reads the files twice more, also before it refuses; unmeasured
 
 Three servers of 192 MiB held one slot of 100 MiB, which was rewritten all the time, and the power failed again and again a few seconds into `gimbal recover`.
 At the third cut one server refused to start, since its files did not fit in `--memory`. That happened in three of five runs. Nothing was seen to be lost.
@@ -15,8 +15,11 @@ The image is now merged into the partial copy, which has missed nothing but the 
 Both tests of `ASlotThatWasWrittenWhileItFilled` in `src/disk/shard_disk_test.cc` fail without that. The second tester's script now passes. So did the first tester's, but it passed now and then before too,
 so it is likely and not shown that this was its cause.
 
-## What is left
+## After a gap
 
 After a failed or torn write, a copy on disk has missed entries, and may hold keys that have been deleted since. Its next image cannot be merged into it, and it must stay until that image has ended.
-If the server crashes before the older image's files have gone, a load needs that slot twice. It then refuses to start and changes nothing.
-`KnownIssueALargeSlotThatIsSavedAnewAfterAGapLoads`, beside the tests above, shows it and is expected to fail. A load could look ahead for the image's end and free the older copy first; that was not tried.
+If the server crashed before the older image's files had gone, a load needed that slot twice, and refused to start.
+
+A load that does not fit now tries once more. One pass, which stores no records, finds the images that end. The next frees a copy when such an image of it begins, and passes over the other images.
+If the two passes did not read the same, the server refuses as before. A load that fits at first is unchanged.
+Both tests of `ALargeSlotThatIsSavedAnewAfterAGap`, beside the tests above, fail without that. They have one shard; a server whose other shards load meanwhile was not tried.

@@ -65,6 +65,7 @@ class Loader {
       : folder_(folder), owner_(owner), store_(store), replay_(store, now) {}
 
   Loaded Run();
+  Replay& replay() { return replay_; }
 
  private:
   // Returns the files of the server's stream.
@@ -203,14 +204,33 @@ std::string Loader::LoadBlock(std::string_view payload) {
   loaded_.ends_soundly = replay_.Take(items, items_at);
   loaded_.peak_bytes = std::max(loaded_.peak_bytes, store_.NeededBytes());
   while (IsOverLimit(store_.pool()) && store_.HasWork()) store_.Work();
-  loaded_.fits = !IsOverLimit(store_.pool());
+  loaded_.fits = replay_.skips_records() || !IsOverLimit(store_.pool());
   return loaded_.ends_soundly ? wrong : "is malformed";
+}
+
+// After a gap, a copy is held beside its next image. A pass that looks ahead can avoid that.
+Loaded LoadHoldingNoCopyTwice(Folder& folder, const StreamOwner& owner, Store& store, WallMs now) {
+  Loader scout(folder, owner, store, now);
+  scout.replay().SkipRecords();
+  Loaded seen = scout.Run();
+  if (!seen.refusal.empty()) return seen;
+  seen.copies.clear();
+  Loader loader(folder, owner, store, now);
+  loader.replay().Foresee(scout.replay().ended_images());
+  Loaded loaded = loader.Run();
+  // If the two did not read the same, a copy may have been freed or passed over in vain.
+  const bool is_as_foreseen = loader.replay().ended_images() == scout.replay().ended_images() &&
+                              loaded.complaints == seen.complaints &&
+                              loaded.end.position == seen.end.position;
+  if (!is_as_foreseen && loaded.refusal.empty()) return {.fits = false};
+  return loaded;
 }
 
 }  // namespace
 
 Loaded LoadFolder(Folder& folder, const StreamOwner& owner, Store& store, WallMs now) {
-  return Loader(folder, owner, store, now).Run();
+  if (Loaded loaded = Loader(folder, owner, store, now).Run(); loaded.fits) return loaded;
+  return LoadHoldingNoCopyTwice(folder, owner, store, now);
 }
 
 }  // namespace gimbal

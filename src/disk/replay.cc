@@ -150,6 +150,7 @@ bool Replay::SeemsOld(const Record& record, bool in_an_image) {
 }
 
 bool Replay::MergeSwept(std::string_view run, Copy& copy) {
+  if (skips_records_) return true;
   std::string kept;
   std::string_view rest = run;
   while (const std::optional<Record> record = TakeRecord(rest)) {
@@ -161,6 +162,7 @@ bool Replay::MergeSwept(std::string_view run, Copy& copy) {
 }
 
 void Replay::Restore(std::string_view run, Copy& copy) {
+  if (skips_records_) return;
   std::string_view rest = run;
   while (const std::optional<Record> record = TakeRecord(rest)) {
     if (!LeavesOut(*record, copy.slot, /*in_an_image=*/false)) continue;
@@ -188,15 +190,18 @@ void Replay::AbandonSweep() {
 }
 
 bool Replay::On(const item::Image& image) {
+  const uint32_t expected = skips_records_ ? 0 : std::min(image.record_count, kRecordsExpectedMax);
   if (image.swept) {
     AbandonSweep();
     if (Copy* same = Following(image.copy)) {
       AdvanceTo(image.installed, image.through, *same);
-      if (!same->IsComplete()) {
-        same->records->Expect(std::min(image.record_count, kRecordsExpectedMax));
-      }
+      if (!same->IsComplete()) same->records->Expect(expected);
       sweep_in_place_ = {image.copy, item_position_, image.since};
       return true;
+    }
+    if (foreseen_) {
+      if (!std::ranges::binary_search(*foreseen_, item_position_)) return true;
+      Remove(image.copy);
     }
   }
   auto copy = std::make_unique<Copy>();
@@ -209,7 +214,7 @@ bool Replay::On(const item::Image& image) {
   copy->records = store_.Create();
   copy->records->KeepTombstones(!copy->IsComplete());
   if (image.swept) {
-    copy->records->Expect(std::min(image.record_count, kRecordsExpectedMax));
+    copy->records->Expect(expected);
     sweep_ = std::move(copy);
   } else {
     Finish(std::move(copy));
@@ -233,7 +238,9 @@ bool Replay::On(const item::Swept& swept) {
   if (sweep_in_place_) return GoOnInPlace(swept);
   if (sweep_ == nullptr) return true;
   if (!MergeSwept(swept.records, *sweep_)) return false;
-  if (swept.last) Finish(std::move(sweep_));
+  if (!swept.last) return true;
+  ended_images_.push_back(sweep_->saved.image_at);
+  Finish(std::move(sweep_));
   return true;
 }
 

@@ -37,6 +37,16 @@ class Replay {
   // When the last block of the stream was written.
   void SetEnd(WallMs ended_at) { ended_at_ = ended_at; }
 
+  // Where the images that were built anew, and have ended, began.
+  using Images = std::vector<StreamPosition>;
+  const Images& ended_images() const { return ended_images_; }
+  // For a pass that only looks for those.
+  void SkipRecords() { skips_records_ = true; }
+  bool skips_records() const { return skips_records_; }
+  // With the result of such a pass no copy is held twice: one is freed when the image that replaces
+  // it begins, and an image that never ends is passed over.
+  void Foresee(Images ended) { foreseen_ = std::move(ended); }
+
   // False if they are malformed, which is a gap.
   bool Take(std::string_view items, StreamPosition position);
 
@@ -103,6 +113,9 @@ class Replay {
   // second time: a complete one equals its next image, and a partial one lacks only pulled records.
   std::unique_ptr<Copy> sweep_;
   std::optional<SweepInPlace> sweep_in_place_;
+  Images ended_images_;
+  std::optional<Images> foreseen_;
+  bool skips_records_ = false;
   StreamPosition item_position_ = 0;
   // Counts the gaps, from 1.
   uint64_t run_ = 1;

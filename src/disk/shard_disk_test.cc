@@ -308,22 +308,47 @@ TEST_F(ASlotThatWasWrittenWhileItFilled, HasOnlyThoseAfterACrashInItsSweep) {
   EXPECT_EQ(next_store_.RecordCount(), 5990);
 }
 
-// A known issue, so this is expected to fail: the server crashes while its disk catches up.
-TEST(ShardDisk, KnownIssueALargeSlotThatIsSavedAnewAfterAGapLoads) {
-  MemoryPool pool(96 * kMiB, MemoryPool::Backing::kHeap);
-  MemoryFolder folder;
-  SavingShard shard(pool, folder);
-  for (size_t key = 0; key < 7000; key += 100) {
-    if (key == 6900) folder.changes_left = 0;
-    shard.Write(key, key + 100, kValueBytes);
-    shard.Idle(4ms);
+// The disk has missed 100 writes and 10 deletions, and the slot does not fit twice.
+class ALargeSlotThatIsSavedAnewAfterAGap : public testing::Test {
+ protected:
+  static constexpr size_t kBudget = 96 * kMiB;
+
+  ALargeSlotThatIsSavedAnewAfterAGap() {
+    for (size_t key = 0; key < 6900; key += 100) {
+      shard_.Write(key, key + 100, kValueBytes);
+      shard_.Idle(4ms);
+    }
+    shard_.Idle(200ms);
+    folder_.changes_left = 0;
+    shard_.Write(6900, 7000, kValueBytes);
+    shard_.Write(0, 10, 0);
+    shard_.Idle(200ms);
+    folder_.changes_left = MemoryFolder::kNever;
+    for (int turn = 0; turn < 5000 && BytesIn(folder_) < 13'000 * kValueBytes; ++turn) {
+      shard_.Idle(2ms);
+    }
   }
-  shard.Idle(200ms);
-  folder.changes_left = MemoryFolder::kNever;
-  for (int turn = 0; turn < 5000 && BytesIn(folder) < 13'000 * kValueBytes; ++turn) shard.Idle(2ms);
-  MemoryPool next_pool(96 * kMiB, MemoryPool::Backing::kHeap);
-  Store store(next_pool);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(LoadFolder(folder, {"s1"}, store).fits), "");
+
+  MemoryPool pool_{kBudget, MemoryPool::Backing::kHeap};
+  MemoryFolder folder_;
+  SavingShard shard_{pool_, folder_};
+  MemoryPool next_pool_{kBudget, MemoryPool::Backing::kHeap};
+  Store next_store_{next_pool_};
+};
+
+TEST_F(ALargeSlotThatIsSavedAnewAfterAGap, LoadsAsItWasAfterACrashInItsSweep) {
+  const Loaded loaded = LoadFolder(folder_, {"s1"}, next_store_);
+  ASSERT_TRUE(loaded.fits);
+  EXPECT_EQ(next_store_.RecordCount(), 6900);
+}
+
+TEST_F(ALargeSlotThatIsSavedAnewAfterAGap, LoadsAsItIsBeforeTheOlderFilesHaveGone) {
+  auto older = folder_.files;
+  shard_.Idle(2s);
+  folder_.files.merge(older);
+  const Loaded loaded = LoadFolder(folder_, {"s1"}, next_store_);
+  ASSERT_TRUE(loaded.fits);
+  EXPECT_EQ(next_store_.RecordCount(), 6990);
 }
 
 TEST(ShardDisk, FilesStayShortThoughNoTurnIsIdle) {
