@@ -19,4 +19,7 @@ A tester broke the first version. If all the members of a move's new epoch staye
 The story `donors-disks-do-not-pass-for-those-of-members-who-are-away` shows that.
 Another tester did the same with two members away, and a third whose disk had hung. To call the slot lost whenever a new member was away went too far, as a third tester showed: it brought deleted keys back where nothing was lost.
 So it is called lost if no disk has its last epoch and any member of that is away or back empty. Otherwise the time is that of the disks with the newest epoch, and not of the donors'.
-The stories are `donors-disks-do-not-pass-beside-one-that-had-hung` and `a-moving-slot-is-saved-though-one-new-member-is-away`. Only the testers' scripts have checked the time, and members that are back empty.
+The stories are `donors-disks-do-not-pass-beside-one-that-had-hung` and `a-moving-slot-is-saved-though-one-new-member-is-away`.
+
+That time was then wrong if the newest epoch had only a new member's partial copy, and the only whole one was on a disk that had hung: the command warned against a backup that had the missing writes.
+A slot is now dated by the older of the two, which `test_accept_loss_dates_a_slot_by_the_older_of_its_two_parts` checks. There is still one time for all the slots, that of the one furthest behind; `gimbal status` has each tablet's, before the command is run.

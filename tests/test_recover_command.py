@@ -1,4 +1,4 @@
-"""What `gimbal recover` says about servers that do not take a rebuilt map, and about slots that are not whole.
+"""What `gimbal recover` says about servers that do not take a rebuilt map, and about slots that are not whole, and how `gimbal accept-loss` dates the disks.
 
 Only a server of format 3 refuses one, so a stand-in for the admin API shows the command a real status, changed to say so.
 The story `a-server-without-the-rebuilt-map-is-named` tests that the coordinator says it of the right servers,
@@ -11,6 +11,7 @@ import signal
 import subprocess
 import threading
 
+import pytest
 from harness import GIMBAL, run_gimbal, wait_until
 
 
@@ -20,6 +21,7 @@ def start_a_stand_in(request, status, asked):
             asked.append(self.path)
             self.rfile.read(int(self.headers.get("Content-Length", 0)))
             pages = {"/v1/active": {}, "/v1/recover": {"slots": [[0, 16383]]}, "/v1/status": status}
+            pages["/v1/accept-loss"] = pages["/v1/recover"]
             body = json.dumps(pages[self.path]).encode()
             self.send_response(200)
             self.send_header("Content-Length", str(len(body)))
@@ -83,3 +85,14 @@ def test_a_recover_that_is_interrupted_names_the_slots_that_are_not_whole(reques
     recover.send_signal(signal.SIGINT)
     assert "may not be named again: 7-9\n" in recover.communicate()[1]
     assert recover.returncode == 1
+
+
+@pytest.mark.parametrize("whole_at, partial_at", [(1000, 9000), (9000, 1000)])
+def test_accept_loss_dates_a_slot_by_the_older_of_its_two_parts(request, whole_at, partial_at):
+    slots = [0, 16383]
+    disks = [{"slots": slots, "epoch": 2, "complete": False, "saved_at_ms": partial_at},
+             {"slots": slots, "epoch": 1, "complete": True, "saved_at_ms": whole_at}]
+    tablet = {"slots": slots, "state": "unavailable", "filling": ["s4"], "donors": ["s1"], "all_on_disks": True, "disks": disks}
+    at = start_a_stand_in(request, {"servers": [], "tablets": [tablet]}, [])
+    result = json.loads(run_gimbal("accept-loss", "0-16383", "--json", "--at", at).stdout)
+    assert (result["on_disks"], result["saved_at_ms"]) == ([slots], 1000)

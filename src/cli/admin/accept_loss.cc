@@ -76,18 +76,23 @@ struct Findings {
 // After a power cut every slot is unavailable, but a backup would only harm those that are saved.
 void NoteWhatIsOnDisks(const Json& tablet, Findings& found) {
   // Only the disks with a slot's newest epoch show how far its writes are saved. A donor's disk is
-  // still written for its other tablets.
+  // still written for its other tablets. A partial copy has only the later writes, so a slot is
+  // saved no further than its best complete copy either.
   std::map<Slot, std::pair<uint32_t, WallMs>> newest;
+  std::map<Slot, std::pair<uint32_t, WallMs>> newest_complete;
   for (const Json& copy : tablet["disks"]) {
     const std::pair saved(copy["epoch"].get<uint32_t>(), copy["saved_at_ms"].get<WallMs>());
     for (const Slot slot : copy["slots"].get<SlotRange>().Each()) {
       newest[slot] = std::max(newest[slot], saved);
+      if (copy["complete"]) newest_complete[slot] = std::max(newest_complete[slot], saved);
     }
   }
   for (const auto& [slot, saved] : newest) {
     if (found.fates[slot] == Fate::kSound) continue;
     found.fates[slot] = Fate::kOnDisks;
-    found.saved_at = std::min(found.saved_at.value_or(saved.second), saved.second);
+    const auto complete = newest_complete.try_emplace(slot, saved).first;
+    const WallMs at = std::min(saved.second, complete->second.second);
+    found.saved_at = std::min(found.saved_at.value_or(at), at);
   }
 }
 
