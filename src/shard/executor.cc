@@ -146,6 +146,9 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
   }
   if (const std::optional<Slot> missed = transaction_.missed_slot()) {
     out.resize(begin);
+    // Pending entries may be in its way. An owner announces its own start.
+    const bool is_starting = replica.IsOwner() && !replica.HasStarted();
+    if (!is_starting && tablets_.slots()[*missed].copy->IsComplete()) replica.WakeAfterPending();
     return AwaitWholeSlot(replica, *missed, reply);
   }
   if (!transaction_.missed().empty()) {

@@ -211,5 +211,22 @@ TEST_F(ServingTest, ADigestYields) {
   EXPECT_THAT(client.output, StartsWith("*1\r\n$16\r\n"));
 }
 
+// They are too many to count, but too few to fill the log.
+TEST_F(ServingTest, ACountBehindManyPendingWritesIsAnsweredOnceTheyCommit) {
+  std::string requests;
+  for (int first = 0; first < 60'000; first += 1000) {
+    std::vector<std::string> words{"MSET"};
+    for (int i = first; i < first + 1000; ++i)
+      words.insert(words.end(), {fmt::format("{{h}}{}", i), ""});
+    requests += Encode(words);
+  }
+  backups_acknowledge_ = false;
+  const Client& client = Connect(requests + "SLOTCOUNT h\r\n");
+  Turns(200);
+  backups_acknowledge_ = true;
+  Turns(200);
+  EXPECT_THAT(client.output, testing::EndsWith("+OK\r\n*2\r\n:60001\r\n:16383\r\n"));
+}
+
 }  // namespace
 }  // namespace gimbal

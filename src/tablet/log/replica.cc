@@ -134,6 +134,10 @@ void Replica::CommitThrough(Version commit) {
     const Entry entry = log_.PopFront();
     slots_[entry.slot].copy->Apply(entry, context_.events);
   }
+  if (wake_at_ && *wake_at_ <= commit) {
+    wake_at_.reset();
+    context_.events.OnChanged(ref_.slots);
+  }
 }
 
 void Replica::Foresee(Version commit, Prefetcher& prefetcher) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "store/memory/reservation.h"
@@ -48,6 +49,8 @@ class Replica {
 
   // Applies the entries up to a commit point of this epoch.
   void CommitThrough(Version commit);
+  // Has OnChanged() called once the entries that are pending now have been applied.
+  void WakeAfterPending() { wake_at_ = wake_at_.value_or(last_); }
 
  protected:
   // Installs the chosen log in the slots, which must all be sealed.
@@ -79,6 +82,7 @@ class Replica {
   RoomClaim granted_;
   Version commit_{};
   Version last_;
+  std::optional<Version> wake_at_;
   // So many entries at the front of the log have been prefetched for.
   size_t foreseen_ = 0;
   // It is in the list of those that Replicas flushes at the end of this turn.
