@@ -128,8 +128,7 @@ void WriteResult(const RelayedRequest& request, const client::Result& result, Re
 void NoteWatched(const RelayedRequest& watch, const client::Result& result, MultiState& multi) {
   const Args keys = watch.args.args().subspan(1);
   if (result.outcome != Outcome::kOk || result.reply->elements.size() != keys.size()) {
-    multi.watch_failed = true;
-    return;
+    return multi.NoteFailedWatch(SlotOfKey(keys.front()));
   }
   multi.AddSlot(SlotOfKey(keys.front()));
   for (size_t i = 0; i < keys.size(); ++i) {

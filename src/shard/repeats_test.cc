@@ -68,6 +68,26 @@ TEST_F(ServingTest, AWatchedExecThatWasNotRunIsNil) {
   EXPECT_THAT(unwatched.output, testing::StartsWith("+OK\r\n+QUEUED\r\n-TRYAGAIN"));
 }
 
+TEST_F(ServingTest, AFailedWatchStopsOnlyATransactionThatItCouldHaveGuarded) {
+  is_cut_off_ = true;
+  Turns(100, 10ms);
+  Client& same_slot = Connect("WATCH k\r\n");
+  Client& other_slot = Connect("WATCH k\r\n");
+  Client& both_slots = Connect("WATCH n\r\n");
+  Turns(300, 10ms);
+  both_slots.Send("WATCH k\r\n");
+  Turns(300, 10ms);
+  is_cut_off_ = false;
+  Turns(100, 10ms);
+  same_slot.Send("MULTI\r\nINCR {k}n\r\nEXEC\r\n");
+  for (Client* client : {&other_slot, &both_slots}) client->Send("MULTI\r\nINCR n\r\nEXEC\r\n");
+  Turns(10);
+  EXPECT_THAT(other_slot.output, StartsWith("-TRYAGAIN"));
+  EXPECT_THAT(other_slot.output, testing::EndsWith("*1\r\n:1\r\n"));
+  EXPECT_THAT(same_slot.output, testing::EndsWith("*-1\r\n"));
+  EXPECT_THAT(both_slots.output, testing::EndsWith("*-1\r\n"));
+}
+
 TEST_F(ServingTest, AWatchedExecThatMayBeAppliedIsUncertain) {
   Client& client = Connect("WATCH k\r\n");
   backups_acknowledge_ = false;

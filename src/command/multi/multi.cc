@@ -102,7 +102,7 @@ Route PrepareExec(const Command& exec, MultiState& multi, std::vector<std::strin
     reply.Error("EXECABORT Transaction discarded because of previous errors.");
   } else if (ended.cross_slot) {
     reply.Error(kCrossSlot);
-  } else if (ended.watch_failed) {
+  } else if (ended.LacksAWatch()) {
     reply.NilArray();
   } else if (!ended.slot) {
     reply.Array(ended.queued_count);

@@ -16,8 +16,9 @@ struct MultiState {
   bool open = false;
   // A request was refused while open, so EXEC will be.
   bool refused = false;
-  // A WATCH failed, so EXEC behaves as if a key had changed.
+  // A WATCH failed. If all that did were for one slot, this is it.
   bool watch_failed = false;
+  std::optional<Slot> failed_slot;
 
   // Of the keys watched and queued.
   std::optional<Slot> slot;
@@ -39,6 +40,15 @@ struct MultiState {
            (watched.capacity() - watched.size()) * sizeof(std::string);
   }
   void AddSlot(Slot added) { cross_slot |= slot.emplace(slot.value_or(added)) != added; }
+  void NoteFailedWatch(Slot of) {
+    failed_slot = !watch_failed || failed_slot == of ? std::optional(of) : std::nullopt;
+    watch_failed = true;
+  }
+  // Whether EXEC must behave as if a key had changed. No watch can guard a transaction of another
+  // slot, so such a one comes from the connection's next user, as in a pool.
+  bool LacksAWatch() const {
+    return watch_failed && (!failed_slot || !slot || slot == failed_slot || !watched.empty());
+  }
   // Unlike an assignment, this leaves no buffer behind.
   MultiState End() { return std::exchange(*this, {}); }
 };

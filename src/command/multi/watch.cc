@@ -19,7 +19,7 @@ class WatchKeys final : public Procedure {
     if (!std::exchange(begun_, true)) return {slot};
     if (!last.error.empty()) {
       // After a redirect the client watches elsewhere. Otherwise it may have sent EXEC already.
-      multi_.watch_failed |= !last.error.starts_with("-MOVED");
+      if (!last.error.starts_with("-MOVED")) multi_.NoteFailedWatch(slot);
       reply.Raw(last.error);
       return {};
     }
@@ -56,7 +56,7 @@ void Watch(NodeCall& call) {
   size_t bytes = 0;
   for (const std::string_view key : keys) bytes += key.size() + kBytesPerWatch;
   if (!multi.Grow(bytes)) {
-    multi.watch_failed = true;
+    multi.NoteFailedWatch(SlotOfKey(keys.front()));
     return call.reply.Error(kNoRoomForTransaction);
   }
   call.client.procedure = std::make_unique<WatchKeys>(keys, multi);

@@ -1,5 +1,5 @@
 """redis-py through the proxy. A WATCH gets TRYAGAIN in a slow failover, so redis-py watches nothing and sends no UNWATCH.
-Later, on the healthy cluster, a plain MULTI/EXEC on another key takes that pooled connection, and gets nil."""
+Later, on the healthy cluster, a plain MULTI/EXEC on another key of that slot takes that pooled connection, and gets nil."""
 import redis
 from rig_proxy import *
 
@@ -20,7 +20,7 @@ with Cluster() as c, Proxy() as proxy:
     time.sleep(2)
     wait_for("health", lambda: c.api("status")["healthy"])
     try:
-        later = client.pipeline().incr("visits").execute()
+        later = client.pipeline().incr("{budget}visits").execute()
     except redis.WatchError as error:
         later = repr(error)
-verdict(later != [1], f"WATCH got {first}; a later MULTI, INCR visits, EXEC with no WATCH got {later}")
+verdict(later != [1], f"WATCH got {first}; a later MULTI, INCR in that slot, EXEC with no WATCH got {later}")
