@@ -65,7 +65,7 @@ Session::Session(SessionServices& services, ClientLink& link, Role role)
   client_.role = role;
   client_.id = ++services_.sessions_opened;
   client_.rights = services_.commands.FirstRights();
-  client_.known_losses = services_.commands.sweep_guard().KnownToANewConnection();
+  client_.known_losses = services_.commands.sweep_guard().KnownToANewConnection(link.PeerHost());
   ++services_.sessions;
 }
 

@@ -34,6 +34,9 @@ class ClientLink {
 
   // Calls Session::Receive() now with the input that it left last time, if there is any.
   virtual void Reoffer() = 0;
+
+  // The same for all connections from one address.
+  virtual uint64_t PeerHost() { return 0; }
 };
 
 class SessionPool;

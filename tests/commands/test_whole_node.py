@@ -1,10 +1,12 @@
 """SCAN, FLUSHALL, DBSIZE, SLOWLOG, and expiry in the background."""
 
+import socket
 import time
 
 import pytest
 
 from harness import Connection, key_in, load, wait_until
+from harness.resp import PATIENCE
 
 SLOTS = (10, 109)
 
@@ -119,6 +121,19 @@ def test_a_sweep_of_every_primary_fails_if_a_slot_has_slipped_past_it(cluster, c
     _, giver = move_a_slot_between_two_turns(cluster, command)
     assert "slots have left this node" in cluster.connect(giver).call(*command)
     assert "slots have left this node" not in cluster.connect(giver).call(*command)
+
+
+def test_the_second_of_two_scans_fails_too_if_it_comes_from_another_host(cluster):
+    _, giver = move_a_slot_between_two_turns(cluster, ["SCAN", 0])
+    port = cluster[giver].port
+
+    def scan_from(host):
+        connected = socket.create_connection(("127.0.0.1", port), PATIENCE, source_address=(host, 0))
+        return Connection(port, connected).call("SCAN", 0)
+
+    for host in "127.0.0.2", "127.0.0.3":
+        assert "slots have left this node" in scan_from(host)
+        assert "slots have left this node" not in scan_from(host)
 
 
 @pytest.mark.xfail(strict=True, reason="a node cannot tell which sweep a new connection's request belongs to")

@@ -15,6 +15,8 @@ constexpr TabletRef kPredecessors{kAllSlots, Epoch{}};
 constexpr TabletRef kOldLosses{kAllSlots, Epoch{UINT32_MAX}};
 // Marks slots that an ancestor's files name. No real loss has it, since it is the first epoch.
 constexpr Epoch kInherited{1};
+// Far more than sweep one cluster. Any further hosts share one warning with all the others.
+constexpr size_t kWarnedHostsMax = 4096;
 
 }  // namespace
 
@@ -122,6 +124,7 @@ void SweepGuard::Forget(Instant long_ago, Instant before_all_scans) {
   }
   std::erase_if(losses_, [&](const auto& entry) { return entry.second.at < long_ago; });
   if (old.number != 0) losses_[kOldLosses] = old;
+  if (losses_.empty()) warned_.clear();
 }
 
 Unswept SweepGuard::Advance(Instant now) {
@@ -148,13 +151,18 @@ bool SweepGuard::IsMadeGood(const TabletRef& loss) {
 
 bool SweepGuard::TakeWarning(Sweep sweep, Known& known) {
   const auto kind = static_cast<size_t>(sweep);
+  const auto host = warned_.find(known.host);
+  const bool is_tracked = host != warned_.end() || warned_.size() < kWarnedHostsMax;
+  uint64_t through = known.losses[kind];
+  if (is_tracked) through = std::min(through, host == warned_.end() ? 0 : host->second[kind]);
   bool warns = false;
   for (auto& [tablet, loss] : losses_) {
     if (loss.number == 0 || loss.harmless[kind]) continue;
-    if ((loss.reported[kind] && loss.number <= known[kind]) || IsMadeGood(tablet)) continue;
+    if ((loss.reported[kind] && loss.number <= through) || IsMadeGood(tablet)) continue;
     warns = loss.reported[kind] = true;
   }
-  if (warns) known[kind] = losses_seen_;
+  if (warns) known.losses[kind] = losses_seen_;
+  if (warns && is_tracked) warned_[known.host][kind] = losses_seen_;
   return warns && !Planted("sweep.forgets_earlier_losses");
 }
 

@@ -34,9 +34,15 @@ class SweepGuard {
   // in a double.
   static constexpr uint64_t kTagMax = 127;
 
-  // For each kind of sweep, the latest loss that cannot spoil a connection's next one.
-  using Known = std::array<uint64_t, 2>;
-  Known KnownToANewConnection() const { return {losses_seen_, losses_seen_}; }
+  struct Known {
+    // For each kind of sweep, the latest loss that cannot spoil a connection's next one.
+    std::array<uint64_t, 2> losses{};
+    // See ClientLink::PeerHost().
+    uint64_t host = 0;
+  };
+  Known KnownToANewConnection(uint64_t host = 0) const {
+    return {{losses_seen_, losses_seen_}, host};
+  }
 
   // The slots that a sweep may still look for here: those that the node has, or has lately lost.
   std::vector<SlotRange> ExpectedSlots() const;
@@ -53,7 +59,8 @@ class SweepGuard {
   Unswept Advance(Instant now);
 
   // Whether this node's part of a sweep of every primary must fail. No client says which sweep a
-  // request belongs to, so each loss fails the next one, and one on each connection that is older.
+  // request belongs to, so each loss fails the next one from each host, and one on each
+  // connection that is older.
   bool TakeWarning(Sweep sweep, Known& known);
 
   // For a scan that has passed over no slot which the node has lost.
@@ -98,6 +105,8 @@ class SweepGuard {
   std::optional<std::vector<SlotRange>> inherited_;
   std::map<TabletRef, Loss> losses_;
   uint64_t losses_seen_ = 0;
+  // By host and kind of sweep, the latest loss that it has been warned of.
+  std::map<uint64_t, std::array<uint64_t, 2>> warned_;
   Instant next_forgetting_at_ = Instant::min();
 
   // By tag: the end of the last slots that were lost since it was given out.

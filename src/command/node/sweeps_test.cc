@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "command/fake_node.h"
@@ -30,8 +31,8 @@ class SweepGuardTest : public testing::Test {
     guard_.OnMapChanged(kSelf, map_, map_.tablets(), now_);
   }
 
-  bool WarnsANewConnection() {
-    SweepGuard::Known known = guard_.KnownToANewConnection();
+  bool WarnsANewConnection(uint64_t host = 0) {
+    SweepGuard::Known known = guard_.KnownToANewConnection(host);
     return guard_.TakeWarning(Sweep::kFlush, known);
   }
 
@@ -102,6 +103,30 @@ TEST_F(SweepGuardTest, ALossCountsUntilItIsUndoneOrOld) {
   Give(kOther);
   guard_.Advance(now_ + 11min);
   EXPECT_FALSE(WarnsANewConnection());
+}
+
+TEST_F(SweepGuardTest, EachHostIsWarnedOnce) {
+  for (int loss = 0; loss < 2; ++loss) {
+    Give(kSelf);
+    Give(kOther);
+    for (const uint64_t host : {1, 2}) EXPECT_TRUE(WarnsANewConnection(host));
+    for (const uint64_t host : {1, 2}) EXPECT_FALSE(WarnsANewConnection(host));
+  }
+  // Too many to remember.
+  for (uint64_t host = 3; host < 5000; ++host) WarnsANewConnection(host);
+  EXPECT_FALSE(WarnsANewConnection(4999));
+  Give(kSelf);
+  Give(kOther);
+  EXPECT_TRUE(WarnsANewConnection(4999));
+}
+
+// A known issue, so this is expected to fail.
+TEST_F(SweepGuardTest, ASweepThatWasHeldUpForTenMinutesIsWarned) {
+  Give(kSelf);
+  SweepGuard::Known open_connection = guard_.KnownToANewConnection();
+  Give(kOther);
+  guard_.Advance(now_ + 11min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(guard_.TakeWarning(Sweep::kScan, open_connection)), "");
 }
 
 TEST_F(SweepGuardTest, AStandInWarnsOnlyIfAClientMayHaveSeenIt) {

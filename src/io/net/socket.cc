@@ -151,6 +151,13 @@ uint16_t Socket::LocalPort() const {
   return ntohs(address.sin6_port);
 }
 
+uint64_t Socket::PeerHost() const {
+  Address peer{.size = sizeof peer.storage};
+  if (getpeername(fd(), reinterpret_cast<sockaddr*>(&peer.storage), &peer.size) != 0) return 0;
+  const Address host = peer.WithPort(0);
+  return std::hash<std::string_view>()({reinterpret_cast<const char*>(host.get()), host.size});
+}
+
 size_t RaiseDescriptorLimit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);

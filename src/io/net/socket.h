@@ -56,6 +56,8 @@ class Socket {
 
   int fd() const { return descriptor_.get(); }
   uint16_t LocalPort() const;
+  // A hash of the other end's address without its port; 0 if that is not known.
+  uint64_t PeerHost() const;
 
  private:
   ssize_t ReceiveStamped(std::span<char> into);

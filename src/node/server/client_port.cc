@@ -147,6 +147,7 @@ class ClientPort::Connection final : private Watcher,
     AskForFlush();
   }
 
+  uint64_t PeerHost() override { return stream_.socket().PeerHost(); }
   void Reoffer() override {
     if (input_.stalled) Resume();
   }
