@@ -14,6 +14,9 @@ If the transaction goes to the old owner, all is well: its commands are queued w
   and sends nothing on the watching connection between `WATCH` and `EXEC` that concerns the slot.
 - The new owner could refuse the transaction. But it gets the very bytes of one that never had a watch, and nothing links two connections of one client. It would have to answer nil to unwatched transactions, which never fail so.
 - The old owner could close the watching connection. By reading, ioredis connects again without telling its caller, and that loses the watch too.
+- The old owner could tell the new one which client addresses have watches open, and the new one could fail their unwatched transactions. But ioredis never ends the watch that it left behind, so nothing says when to stop,
+  and other programs at that address would have sound transactions refused. An owner that crashes tells nobody. We did not build it.
+- A move could wait until no watch is open in its slots. A busy tablet has no such moment, and one idle connection could stop a drain. We did not build that either.
 
 Use `SETV` with `IFVERSION`, or [the proxy](../docs/proxy.md), where a watch holds across moves. We did not try the other libraries, nor Redis Cluster, whose watches also belong to one connection.
 
