@@ -226,7 +226,8 @@ constexpr Command kTransactions[] = {
               "commands are queued; after WATCH, nil comes instead of MOVED, TRYAGAIN and "
               "CLUSTERDOWN.")),
     After(InMulti::kRunsAtOnce,
-          Node("discard", 1, h::Discard, "Forgets the queued commands and the watches.")),
+          Node("discard", 1, h::Discard, "Forgets the queued commands and the watches.",
+               "Also succeeds once after an EXEC that got an error from its slot, such as MOVED.")),
     After(InMulti::kRunsAtOnce,
           WithKeys(kAllKeys,
                    Node("watch key...", -2, h::Watch, "Makes EXEC fail if a key is written first.",

@@ -399,6 +399,7 @@ RelayedRequest* Session::Finish(RelayedRequest& request, uint64_t sent_in_round,
   if (request.form == Form::kWatch) NoteWatched(request, result, client_.multi);
   Reply reply(&request == &requests_.front() ? link_->Output() : request.reply, request.protocol);
   WriteResult(request, result, reply);
+  client_.multi.exec_failed |= request.form == Form::kExec && reply.Written().starts_with('-');
   request.state = State::kAnswered;
 
   RelayedRequest* twin = nullptr;

@@ -96,6 +96,15 @@ TEST_F(ServingTest, AWatchedExecThatMayBeAppliedIsUncertain) {
   EXPECT_THAT(client.output, testing::StartsWith("+OK\r\n+OK\r\n+QUEUED\r\n-UNCERTAIN"));
 }
 
+TEST_F(ServingTest, DiscardMayFollowAnExecThatTimedOut) {
+  backups_acknowledge_ = false;
+  Client& client = Connect("MULTI\r\nSET k v\r\nEXEC\r\n");
+  Turns(200, 10ms);
+  client.output.clear();
+  client.Send("DISCARD\r\nDISCARD\r\n");
+  EXPECT_EQ(client.output, "+OK\r\n-ERR DISCARD without MULTI\r\n");
+}
+
 TEST_F(ServingTest, ALongOutcomeIsRepeatedWhenLittleMemoryIsLeft) {
   const std::string last = std::to_string(kValueBytesMax - 1);
   ASSERT_THAT(Ask(Encode({"SETRANGE", "k", last, "x"})), StartsWith(":"));

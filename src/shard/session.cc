@@ -50,6 +50,12 @@ bool InvitesARepeatWithoutWatches(const Route& route, std::string_view reply) {
   return route.watches && (reply.starts_with("-TRYAGAIN") || reply.starts_with("-CLUSTERDOWN"));
 }
 
+void NoteIfExecFailed(const Route& route, std::string_view reply, MultiState& multi) {
+  if (reply.starts_with('-') && route.command != nullptr && NameOf(*route.command) == "exec") {
+    multi.exec_failed = true;
+  }
+}
+
 // A count waits only for the last of the entries that it read. In their own epoch that commits them
 // all, but a handover that splits the tablet decides on each part's log by itself.
 bool OutlivedItsEpoch(const Request& request, const SlotTable& slots) {
@@ -165,6 +171,7 @@ void Session::Dispatch(Args args) {
     reply.Discard();
     reply.NilArray();
   }
+  NoteIfExecFailed(call.route, reply.Written(), client_.multi);
   if (!client_.procedure) return NoteAnsweredAtOnce();
   procedure_deadline_ = DeadlineAt(services_.clock.Now());
   AdvanceProcedure();
@@ -371,6 +378,7 @@ void Session::Complete(Request& request) {
     request.reply.clear();
     Reply(request.reply, request.call.protocol).NilArray();
   }
+  NoteIfExecFailed(route, request.reply, client_.multi);
   if (route.procedure != nullptr) {
     // A step has no reply of its own. What it wrote is an error, for its procedure.
     if (!request.reply.empty()) round_.error = std::exchange(request.reply, {});

@@ -48,6 +48,17 @@ def test_a_watched_transaction_is_never_redirected(cluster):
     assert watcher.call("WATCH", KEY).code == "MOVED"
 
 
+def test_discard_may_follow_an_exec_that_was_redirected(cluster):
+    """phpredis sends it, and after an error takes each later reply for that of the next request."""
+    tablet = cluster.tablet(SLOT)
+    outsider, owner = cluster.connect(cluster.outsiders(tablet)[0]), cluster.connect(tablet["owner"])
+    assert outsider.pipeline(TRANSACTION)[-1].code == "MOVED"
+    assert outsider.call("DISCARD") == "OK"
+    assert outsider.call("DISCARD").code == "ERR"
+    assert owner.pipeline(TRANSACTION)[-1] == ["OK"]
+    assert owner.call("DISCARD").code == "ERR"
+
+
 @pytest.mark.sanitized
 def test_watched_counters_lose_nothing_through_moves(cluster):
     """The count moves between two keys, so that each is absent half of the time."""

@@ -134,7 +134,9 @@ void Multi(NodeCall& call) {
 }
 
 void Discard(NodeCall& call) {
-  if (!call.client.multi.open) return call.reply.Error("ERR DISCARD without MULTI");
+  if (!call.client.multi.open && !call.client.multi.exec_failed) {
+    return call.reply.Error("ERR DISCARD without MULTI");
+  }
   call.client.multi.End();
   call.reply.Ok();
 }

@@ -16,6 +16,9 @@ struct MultiState {
   bool open = false;
   // A request was refused while open, so EXEC will be.
   bool refused = false;
+  // The last EXEC got an error from its slot. Redis gives those as the commands are queued, so a
+  // client may think that the transaction is still open, and DISCARD must not fail.
+  bool exec_failed = false;
   // A WATCH failed. If all that did were for one slot, this is it.
   bool watch_failed = false;
   std::optional<Slot> failed_slot;
