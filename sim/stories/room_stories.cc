@@ -50,6 +50,23 @@ void AMoveKeepsTheRoomForItsTombstones(Story& s) {
   stalled.Lift();
 }
 
+// The move would take a minute. Meanwhile more keys come and go than the target has room for.
+void ACappedMoveDoesNotFillItsTargetWithTombstones(Story& s) {
+  StoreLongKeys(s, Story::kSlots);
+  s.Move({.slots = Story::kSlots, .to = NameOf(s.Outsider()), .rate_max = 20'000});
+  s.RunFor(100ms);
+  const MemoryPool& pool = s.ServerOf(s.tablet().Owner()).pool();
+  for (int i = kLongKeys; i < 5 * kLongKeys; ++i) {
+    if (i == 2 * kLongKeys) {
+      Expect(pool.Incoming() > kBudget / 8, "the cap has gone although the target has room");
+    }
+    s.See(s.console.Send({"SET", LongKey(Story::kSlots, i), "1"}), "+OK");
+    DeleteLongKeys(s, Story::kSlots, i, i + 1);
+    Expect(pool.Room() > kBudget / 64, "tombstones have filled the target");
+  }
+  s.OrderCancel();
+}
+
 // The target fills up before it learns the size, and deletions then take it past its budget. No
 // other server can be given its place.
 void AFullFillerGetsRidOfItsTombstones(Story& s) {
@@ -282,6 +299,8 @@ std::vector<Script> RoomStories() {
       {"a-repair-that-cannot-end-leaves-every-server-room",
        ARepairThatCannotEndLeavesEveryServerRoom, small},
       {"a-move-keeps-the-room-for-its-tombstones", AMoveKeepsTheRoomForItsTombstones, small},
+      {"a-capped-move-does-not-fill-its-target-with-tombstones",
+       ACappedMoveDoesNotFillItsTargetWithTombstones, small},
       {"a-full-filler-gets-rid-of-its-tombstones", AFullFillerGetsRidOfItsTombstones, small}};
 }
 

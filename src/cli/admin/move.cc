@@ -136,7 +136,7 @@ Action Define(CLI::App& app) {
   // move, and the flow controller sets a pace by itself; set one when a move disturbs the traffic
   // or shares a link with others. journal/one-flow-controller.md describes it, and records no gain.
   AddSizeFlag(app, "--max-rate", request.rate_max,
-              "The most to copy in a second, in all, unless a copy is lost");
+              "The most to copy in a second, in all, unless a copy is lost or memory runs short");
   // It frees the caller at once. It is off because exit 0 then does not say that the work is done;
   // turn it on if you follow `gimbal status` yourself. No gain was measured, and the journal has no
   // entry for it.

@@ -27,6 +27,15 @@ constexpr size_t kFillsChosenMax = 32;
 constexpr uint32_t kTimesBehindMax = 16;
 constexpr Duration kRestWhenBehind = 20ms;
 constexpr Duration kStuckRetryInterval = 250ms;
+// A server is short of room when writes may take less than this share of its budget.
+constexpr size_t kShortOfRoomShare = 8;
+
+// A slot keeps the tombstone of every key that is deleted or expires until it is complete. So a cap
+// gives way while those are filling the server, or a long move would get its writes refused.
+uint64_t RateMaxOf(const Context& context, const Fill& fill, const Tablet& lineage) {
+  const bool is_short = context.pool.Room() < context.pool.Budget() / kShortOfRoomShare;
+  return fill.has_many_tombstones && is_short ? 0 : context.map.RateMaxOf(lineage);
+}
 
 // No member before it is still filling.
 bool IsFirstToFill(const Tablet& tablet, NodeId self) {
@@ -111,7 +120,7 @@ bool BulkPuller::MayPull(Fill& fill, Instant now) {
   const Tablet* tablet =
       fill.ready.empty() || fill.waits_for_memory ? nullptr : fills_.Lineage(fill);
   if (tablet == nullptr || fills_.RoomFor(fill) <= room_lacked_) return false;
-  const auto rate_max = static_cast<double>(context_.map.RateMaxOf(*tablet));
+  const auto rate_max = static_cast<double>(RateMaxOf(context_, fill, *tablet));
   Instant allowed = rate_max == 0 ? now : fill.rate_cap.ReadyAt(rate_max, now);
   if (tablet->AwaitsAnAbsentee()) allowed = fill.began_at + kAbsenteeWait;
   allowed = std::max(allowed, fill.rests_until);
@@ -143,7 +152,7 @@ void BulkPuller::ChooseNextFills(Instant now) {
 
 void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) {
   const Tablet& lineage = *fills_.Lineage(fill);
-  const uint64_t rate_max = context_.map.RateMaxOf(lineage);
+  const uint64_t rate_max = RateMaxOf(context_, fill, lineage);
   if (rate_max != 0) bytes = std::clamp<size_t>(rate_max / (1s / kRateStep), 1, bytes);
   Pull pull{.tablet = fill.tablet,
             .donor = donor,

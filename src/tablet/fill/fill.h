@@ -68,6 +68,8 @@ struct Fill {
   bool waits_for_memory = false;
   // Its tombstones take more than it still lacks, so that finishing it frees memory.
   bool ends_smaller = false;
+  // Its tombstones take much memory for what it still lacks.
+  bool has_many_tombstones = false;
   // The size of a complete copy, once a holder has told it.
   std::optional<uint64_t> bytes_whole;
   // Its keys, and those of them that expire, as told with that.

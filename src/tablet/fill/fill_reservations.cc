@@ -24,6 +24,8 @@ constexpr Duration kOutlookLasts = 1min;
 // A fill that ran into the pool's limit counts as short of memory for this long, so that one which
 // gets a little room now and then does not pass for healthy.
 constexpr Duration kShortOfMemoryFor = 1s;
+// Of what a copy still lacks. The largest move that is granted leaves more room than this.
+constexpr uint64_t kManyTombstonesShare = 16;
 
 // A fill has no reservation until it hears its size. So while it waits for that answer, it pulls
 // only if less than half of the budget is used or reserved.
@@ -78,6 +80,7 @@ void FillReservations::OnReply(const SizeReply& reply) {
   const uint64_t granted = fill->reservation->granted() ? fill->reservation->bytes() : 0;
   const bool had_plenty = HasPlentyOfRoom(context_.pool);
   fill->reservation->Resize(std::clamp(granted, beyond(held), beyond(held - tombstones)));
+  fill->has_many_tombstones = tombstones > beyond(held - tombstones) / kManyTombstonesShare;
   Review(*fill, fill->size_heard_at);
   if (!had_plenty || HasPlentyOfRoom(context_.pool)) return;
   // Fills that began without a size must stop now, or they would take what has been reserved.
