@@ -21,3 +21,4 @@ A copy that waits for memory is a member, and stores every new write. `tests/kno
 
 That part is open, and some of those overwrites must be refused whatever we do. Every acknowledged write is on three servers, so after a whole pass all the data would be, and that takes 107% of the four servers' memory.
 What could be done is to refuse the writes of the waiting tablets sooner, and so keep room for the other tablets. That only moves the refusals, and was not built.
+We had no time for another attempt.

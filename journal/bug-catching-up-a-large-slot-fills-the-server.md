@@ -25,3 +25,7 @@ Seed 10477 of `swarm-memory` did not heal: two returning members of a full clust
 
 **What is left.** The slot still stays at two complete copies, until data is deleted or a server is added, if the changes alone do not fit beside its old copy and no other server has room.
 A replacement's changes stop where a 16th of the budget is left for writes (`changes-that-do-not-fit-leave-room-for-writes`); a complete member's do not. The part that has come is not given back then, nor if clients fill the server while a slot comes whole. `tests/known/scripts/large_slot_with_many_deletions_stays_at_two_copies.py` shows the first.
+
+So it does if the member is stopped and restarted while it catches up, and then gets its changes from its replacement. Its disk has an unfinished copy above the complete one, which is therefore neither folded into nor freed.
+`gimbal-sim --cases known/a-member-that-is-restarted-while-it-catches-up-ends` shows it. We tried freeing that complete copy when the whole slot does not fit beside it, and the story then passed with five seeds.
+But until the slot has come again its old writes are in one memory fewer, so two crashes could lose what they now do not. We did not keep it. Folding past the unfinished copy would be the sound fix, and we had no time to check it against recoveries.

@@ -19,3 +19,5 @@ That also helps after [a swap between full machines](bug-full-machines-never-swa
 A second tester showed that this did not always end after the server's return. A full server passed on only the copies that it had as a backup, and none of a tablet that an operator had just moved.
 If it owned all its tablets and the balancer was off, writes got `OOM` for good beside an empty neighbour. Those copies now go too, if no other can, and a backup takes over from an owner that leaves.
 `AServerThatOwnsAllItsTabletsGetsRoomBack` and `AServerWhoseTabletsHaveAllJustBeenMovedGetsRoomBack` fail without that.
+
+The refusals while the server is away are open, and we had no time for another attempt at them.

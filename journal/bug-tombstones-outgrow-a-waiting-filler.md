@@ -22,3 +22,6 @@ on a small overdraft that each complete slot pays back. The run that had stayed 
 
 Three promises meet here: a deletion is on three servers, it is never refused, and memory has a limit. A full filler can keep only two of them. Tombstones that held a hash of the key would make the excess far smaller for long keys,
 but they need a new format for peers and for files, and were not built.
+
+While no member is complete, the overdraft also needs tombstones for half of the donor's size, since it [took a server past its budget](bug-donors-hold-what-their-fills-need.md) otherwise.
+A move with a `--max-rate` could fill even an empty server with tombstones, which [is fixed](bug-a-capped-move-filled-its-target-with-tombstones.md). We had no time for another attempt at the rest.

@@ -49,6 +49,7 @@ else()
   sim_test(sigterm_more --cases swarm-sigterm-with-disks,swarm-sigterm-memory --seeds ${seeds})
   # These show open bugs. Each passes here if it fails with its own message.
   foreach(known "donors-give-up-the-memory-that-a-move-needs:waited in vain for the move to end"
+                "a-member-that-is-restarted-while-it-catches-up-ends:waited in vain for the member to be complete"
                 "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced"
                 "a-recovery-under-load-needs-few-round-trips:the recovery has not ended"
                 "servers-that-stop-for-long-move-at-a-useful-rate:waited in vain for the move"

@@ -42,6 +42,64 @@ void DonorsGiveUpTheMemoryThatAMoveNeeds(Story& s) {
       "the move to end", [&] { return s.cluster.IsSettled(); }, 60s);
 }
 
+// Its one large slot does not fit twice. It is restarted while it catches up, so its disk has an
+// unfinished copy above the old one.
+void AMemberThatIsRestartedWhileItCatchesUpEnds(Story& s) {
+  const auto write = [&](int first, int end, size_t bytes) {
+    for (int i = first; i < end; ++i) {
+      s.See(fmt::format("SET record-{} {}", i, std::string(bytes, 'x')), "+OK");
+    }
+  };
+  write(0, 92, 100'000);
+  s.RunFor(2s);
+  const NodeId away = s.tablet().members[1];
+  const ServerNumber number = NumberOf(away);
+  const auto others_stalled =
+      s.Lose<SlotChunk>([&](const Envelope& chunk) { return NumberOf(chunk.to) != number; });
+  auto stalled = s.Lose<SlotChunk>();
+  s.Pause(away);
+  s.AwaitEpochAfter(s.tablet().epoch);
+  write(10, 40, 99'999);
+  s.faults.EndAll();
+  const auto is_member = [&] {
+    return s.tablet().started && std::ranges::any_of(s.tablet().members, [&](NodeId member) {
+             return NumberOf(member) == number && s.cluster.IsRunning(member);
+           });
+  };
+  s.Await("the member to return", is_member, 10s);
+  s.See("DEL record-1", ":1");
+  s.RunFor(1s);
+  ServerProcess& server = s.cluster.server(number);
+  s.faults.Stop(server);
+  s.Await("the member to exit", [&] { return !server.alive(); });
+  s.RunFor(kRecoveryBound);
+  s.See("SET record-2 missed", "+OK");
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  if (!is_member()) s.MoveTo(number);
+  // It first gets what it missed from its replacement, which takes it back to its old copy.
+  auto only_changes = s.Lose<SlotChunk>([&](const Envelope& chunk) {
+    return std::ranges::any_of(chunk.As<SlotChunk>()->parts, [](const SlotPart& part) {
+      return part.slot == Story::kSlot && part.version == Version{};
+    });
+  });
+  stalled.Lift();
+  s.RunFor(5s);
+  only_changes.Lift();
+  s.Await(
+      "the member to be complete",
+      [&] {
+        return is_member() && std::ranges::none_of(s.tablet().filling, [&](NodeId filler) {
+                 return NumberOf(filler) == number;
+               });
+      },
+      20s);
+  s.See("EXISTS record-1", ":0");
+  s.See("GET record-2", "missed");
+  s.See("STRLEN record-10", ":99999");
+  s.See("STRLEN record-90", ":100000");
+}
+
 // The new members have only the later write when the three donors are lost.
 void AnAcceptedLossKeepsATransactionWhole(Story& s) {
   s.losses = Losses::kBeyondPromise;
@@ -108,6 +166,9 @@ std::vector<Script> KnownStories() {
       {"servers-that-stop-for-long-move-at-a-useful-rate",
        ServersThatStopForLongMoveAtAUsefulRate,
        {.chunk_bytes = 1024 * 1024}},
+      {"a-member-that-is-restarted-while-it-catches-up-ends",
+       AMemberThatIsRestartedWhileItCatchesUpEnds,
+       {.chunk_bytes = 32 * 1024, .memory_budget = 4 * kBudget, .disks = true}},
       {"an-accepted-loss-keeps-a-transaction-whole", AnAcceptedLossKeepsATransactionWhole},
       {"a-server-that-is-cut-off-names-no-replaced-owner", AServerThatIsCutOffNamesNoReplacedOwner},
       {"a-long-gap-leaves-a-state-that-was", ALongGapLeavesAStateThatWas, {.disks = true}},
