@@ -57,7 +57,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A server may refuse writes for a repair that cannot end](bug-a-repair-takes-the-room-to-serve.md) | partly fixed | a new message, `RepairOutlook`. While the servers are too small for three copies of everything, some tablets that could have had their third copy do not get it. |
 |  | [After a second power cut, the decider of a recovery needed a slot twice](bug-a-second-recovery-needed-a-slot-twice.md) | partly fixed | a decider that has no room for a slot twice folds up to 64 MiB in one step, and briefly holds a few times that beyond its `--memory`; unmeasured |
 |  | [A server did not start after several power cuts in a recovery](bug-a-server-does-not-start-after-cuts-in-a-recovery.md) | partly fixed | a load that finds such an image unfinished erases what it brought; unmeasured |
-|  | [A slot can run out of epochs](bug-a-slot-runs-out-of-epochs.md) | open | none |
+|  | [A slot can run out of epochs](bug-a-slot-runs-out-of-epochs.md) | partly fixed | a slot can no longer be moved, merged, drained or taken off a limping server in its last 4,096 epochs |
 |  | [An accepted loss keeps half of a transaction](bug-an-accepted-loss-keeps-half-of-a-transaction.md) | open | none |
 |  | [HMGET indexed a whole hash, which the meter undercharged](bug-hmget-indexed-a-whole-hash.md) | partly fixed | a transaction may hold about half as many `HMGET`s or `HSET`s of many names on a very large hash; any single one still fits |
 |  | [ioredis in cluster mode leaves its watch behind when the slot moves](bug-ioredis-leaves-its-watch-behind-in-a-move.md) | open | none |

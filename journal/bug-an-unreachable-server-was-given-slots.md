@@ -22,6 +22,10 @@ That also mends a wrong address among only three servers, which was not noticed 
 The tests are `Planning.AServerThatWasOnceReachedKeepsItsCopiesAfterATakeoverButOwnsNone` and `Planning.TheThirdOfThreeServersOwnsNothingIfItCannotBeDialled`.
 A tester found that a pause of 0.5 s gave such a server its slots back for 3 s, because a silence cleared its count of failures. A count that has reached two now stays (`Planning.ABlipGivesAnUnreachableServerNoSlotsBack`).
 
-**What is left.** If a third or more of the servers cannot be dialled, that cannot be told from a firewall, and nobody is blamed. The check cannot tell what clients can reach.
-And a dial only connects, so a `--host` that is another name for a second server's host passes. The dial would have to ask who answers, which needs the peers' handshake and TLS, and was not built.
-`tests/known/scripts/wrong_address_leads_to_another_server.py` shows that case.
+A `--host` that is another name for a second server's host used to pass, since the dial reached that server. Now a dial does not count if it led to the same address and port as another server's, unless its own server has tablets.
+So if neither has any, neither is believed until one has stopped or its name leads elsewhere, as with [two that announce one address](bug-several-wrong-addresses-passed-for-a-firewall.md).
+The tests are `TwoNames.NeitherIsBelievedUntilTheOtherHasGone` and `test_a_server_whose_host_is_another_name_for_a_second_servers_is_given_no_slots`.
+
+**What is left.** If a third or more of the servers cannot be dialled, that cannot be told from a firewall, and nobody is blamed. `Planning.AThirdOfTheServersWithWrongAddressesAreExpectedToFailToBeNoticed` shows it.
+The check cannot tell what clients can reach. And a dial only connects, so a wrong host still passes if it is a second address of a machine whose server listens on all of them, or if a repair has given its server tablets before the check.
+The dial would have to ask who answers, which needs the peers' handshake and TLS, and was not built.

@@ -82,3 +82,14 @@ def test_a_server_that_announces_a_wrong_address_is_given_no_slots(cluster):
     assert "cannot be reached" in cluster.gimbal("move", "0-99", "--to", "s6").stderr
     cluster.admin("rebalance")
     assert cluster.server_status("s6")["copies"] == 0
+
+
+def test_a_server_whose_host_is_another_name_for_a_second_servers_is_given_no_slots(cluster):
+    # 127.1 is 127.0.0.1, and it is started again with the port of s1.
+    twin = cluster.add_server("--host", "127.1", "--bind", "127.0.0.2")
+    twin.kill()
+    twin.command[twin.command.index("--port") + 1] = str(cluster["s1"].port)
+    twin.start()
+    cluster.wait_for(lambda status: [s["address"] for s in status["servers"] if s["unreachable"]] == [f"127.1:{cluster['s1'].port}"],
+                     "the address to be found wrong")
+    assert "cannot be reached" in cluster.gimbal("move", "0-99", "--to", "s6").stderr

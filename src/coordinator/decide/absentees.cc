@@ -99,7 +99,7 @@ std::optional<Nodes> Absentees::MembersWith(const Tablet& tablet, NodeId absente
 }
 
 std::optional<Tablet> Absentees::Recall(const Tablet& tablet) {
-  if (tablet.move != MoveId{} || tablet.recovery || !HasEpochsLeft(tablet) ||
+  if (tablet.move != MoveId{} || tablet.recovery || !HasEpochsToSpare(tablet) ||
       !context_.IsSound(tablet)) {
     return std::nullopt;
   }

@@ -94,7 +94,7 @@ bool Context::IsCopying(const Tablet& tablet) const {
 }
 
 bool Context::IsAtRest(const Tablet& tablet) const {
-  return tablet.IsSettled() && HasEpochsLeft(tablet) && IsSound(tablet);
+  return tablet.IsSettled() && HasEpochsToSpare(tablet) && IsSound(tablet);
 }
 
 }  // namespace gimbal::coordination

@@ -36,7 +36,9 @@ absl::Status CheckTarget(const Context& context, const MoveRequest& request) {
 absl::Status CheckTablet(const Context& context, const Tablet& tablet) {
   const std::string slots = Describe(tablet.slots);
   if (context.IsUnavailable(tablet)) return Refusal("{} are unavailable", slots);
-  if (!HasEpochsLeft(tablet)) return Refusal("{} have used all their epochs", slots);
+  if (!HasEpochsToSpare(tablet)) {
+    return Refusal("{} have used all their epochs but those that are kept for repairs", slots);
+  }
   if (!context.IsSound(tablet)) return absl::UnavailableError(slots + " are not serving");
   if (tablet.NeedsItsDecider()) {
     return absl::UnavailableError(slots + " have no complete copy yet after their loss");

@@ -39,6 +39,11 @@ SlotRange PartOf(SlotRange slots, size_t index, size_t count);
 
 // Epochs are finite. The functions below need this to hold.
 inline bool HasEpochsLeft(const Tablet& tablet) { return tablet.epoch < kEpochMax; }
+// The last ones are kept for failures, so that nothing which can wait uses them up.
+inline constexpr uint32_t kEpochsForRepairs = 4096;
+inline bool HasEpochsToSpare(const Tablet& tablet) {
+  return static_cast<uint32_t>(tablet.epoch) < static_cast<uint32_t>(kEpochMax) - kEpochsForRepairs;
+}
 
 // The next epoch of some or all of `old`'s slots. It belongs to no move.
 Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members);

@@ -232,7 +232,7 @@ void Repair::ReplaceLimpers() {
   for (const Tablet& tablet : context_.map().tablets()) {
     const bool is_affected = std::ranges::any_of(tablet.members, limps) ||
                              (must_not_own(tablet.Owner()) && tablet.IsSettled());
-    if (is_affected && HasEpochsLeft(tablet) && context_.IsSound(tablet) &&
+    if (is_affected && HasEpochsToSpare(tablet) && context_.IsSound(tablet) &&
         !context_.IsUnavailable(tablet) && !tablet.NeedsItsDecider()) {
       cases.push_back(tablet);
     }

@@ -115,6 +115,15 @@ TEST_F(Planning, ACoordinatorThatCanDialFewServersBlamesNone) {
   EXPECT_THAT(admin().Status().servers, Each(Field(&ServerStatus::unreachable, false)));
 }
 
+// A known issue: see journal/bug-an-unreachable-server-was-given-slots.md.
+TEST_F(Planning, AThirdOfTheServersWithWrongAddressesAreExpectedToFailToBeNoticed) {
+  Form(6);
+  Dial({"s5", "s6"});
+  Dial({"s5", "s6"});
+  Run(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(StatusOf("s6").slots_owned, 0), "");
+}
+
 TEST_F(Planning, SeveralNewServersWithWrongAddressesAreAllBlamed) {
   Form(4);
   AddServer("s5");
@@ -328,18 +337,48 @@ TEST_P(LightLoad, IsNotHandedBackAndForth) {
   EXPECT_EQ(map().version(), version);
 }
 
+class LastEpochs : public Rig {
+ protected:
+  void FormWithEpochsLeft(uint32_t left) {
+    Form(4);
+    MapUpdate snapshot = map().Snapshot();
+    for (Tablet& tablet : snapshot.tablets) {
+      tablet.epoch = tablet.settled = Epoch{static_cast<uint32_t>(kEpochMax) - left};
+    }
+    Active()->running = false;
+    const Keys keys{CoordinatorConfig().key_prefix};
+    std::erase_if(stored_,
+                  [&](const auto& pair) { return pair.first.starts_with(keys.MapPrefix()); });
+    stored_[keys.MapKey(snapshot.to)] = ToStored(snapshot);
+    for (auto& [id, server] : servers_) server.map = {};
+    AddCoordinator();
+    ASSERT_TRUE(Heals());
+  }
+};
+
+TEST_F(LastEpochs, MovesDoNotUseUpThoseThatARepairNeeds) {
+  FormWithEpochsLeft(20);
+  const SlotRange slots = map().tablets().front().slots;
+  for (int i = 0; i < 20; ++i) {
+    const auto move = StartMove({slots, TabletAt(0).backups.front()});
+    if (move.ok()) EndOf(*move);
+  }
+  const std::string owner = TabletAt(0).owner;
+  Kill(owner);
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({owner}); }));
+}
+
+TEST_F(LastEpochs, TheBalancerLeavesThemAlone) {
+  FormWithEpochsLeft(20);
+  AddServer("s5");
+  ASSERT_EQ(Call([&](auto done) { admin().SetBalancer(true, done); }), absl::OkStatus());
+  Run(20s);
+  EXPECT_EQ(StatusOf("s5").slots_owned, 0);
+}
+
 // A known issue: see journal/bug-a-slot-runs-out-of-epochs.md.
-TEST_F(Planning, ATabletInItsLastEpochIsExpectedToFailToBeRepaired) {
-  Form(4);
-  MapUpdate snapshot = map().Snapshot();
-  for (Tablet& tablet : snapshot.tablets) tablet.epoch = tablet.settled = kEpochMax;
-  Active()->running = false;
-  const Keys keys{CoordinatorConfig().key_prefix};
-  std::erase_if(stored_,
-                [&](const auto& pair) { return pair.first.starts_with(keys.MapPrefix()); });
-  stored_[keys.MapKey(snapshot.to)] = ToStored(snapshot);
-  AddCoordinator();
-  ASSERT_TRUE(Heals());
+TEST_F(LastEpochs, ATabletInTheVeryLastIsExpectedToFailToBeRepaired) {
+  FormWithEpochsLeft(0);
   Kill("s1");
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); })), "");
 }

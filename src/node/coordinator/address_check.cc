@@ -14,9 +14,20 @@ constexpr Duration kAttemptMax = 1500ms;
 // Each takes a descriptor, or a thread that looks the name up.
 constexpr size_t kAttemptsMax = 32;
 
-bool IsConnected(const Socket& socket) {
+// Empty unless it is connected.
+std::string PeerOf(const Socket& socket) {
   Address peer{.size = sizeof peer.storage};
-  return getpeername(socket.fd(), reinterpret_cast<sockaddr*>(&peer.storage), &peer.size) == 0;
+  if (getpeername(socket.fd(), reinterpret_cast<sockaddr*>(&peer.storage), &peer.size) != 0) {
+    return "";
+  }
+  return {reinterpret_cast<const char*>(&peer.storage), peer.size};
+}
+
+// Of servers whose dials lead to one place, only such a one is believed.
+bool HasTablets(const ClusterMap& map, ServerId id) {
+  return std::ranges::any_of(map.tablets(), [&](const Tablet& tablet) {
+    return std::ranges::count(tablet.members, id, &NodeId::server) > 0;
+  });
 }
 
 }  // namespace
@@ -41,22 +52,46 @@ void AddressCheck::Look(const ClusterMap& map, Instant now,
   });
   unreached.resize(std::min(unreached.size(), kAttemptsMax));
   for (const ServerId id : unreached) {
-    if (const std::optional<bool> reached = Try(*map.FindServer(id), dials_[id], now)) {
-      dials_[id] = {.reached = *reached, .last_ended_at = now};
-      on_dialled(id, *reached);
+    const ServerInfo& server = *map.FindServer(id);
+    const std::optional<bool> reached = Try(map, server, dials_[id], now);
+    if (!reached) continue;
+    dials_[id] = {.led_to = dials_[id].led_to, .reached = *reached, .last_ended_at = now};
+    on_dialled(id, *reached);
+    // The one that was dialled first may be the wrong one.
+    for (const ServerId rival : RivalsOf(map, server)) {
+      if (!dials_[rival].reached || HasTablets(map, rival)) continue;
+      dials_[rival].reached = false;
+      on_dialled(rival, false);
     }
   }
 }
 
-std::optional<bool> AddressCheck::Try(const ServerInfo& server, Dial& dial, Instant now) {
+std::optional<bool> AddressCheck::Try(const ClusterMap& map, const ServerInfo& server, Dial& dial,
+                                      Instant now) {
   dial.began_at = dial.began_at.value_or(now);
-  if (dial.socket && IsConnected(*dial.socket)) return true;
-  if (now - *dial.began_at >= kAttemptMax) return false;
+  const std::string peer = dial.socket ? PeerOf(*dial.socket) : "";
+  const bool is_over = now - *dial.began_at >= kAttemptMax;
+  if (!peer.empty() || is_over) dial.led_to = peer;
+  if (!peer.empty() && (RivalsOf(map, server).empty() || HasTablets(map, server.id))) return true;
+  if (is_over) return false;
   if (dial.socket) return std::nullopt;
   if (const std::optional<Address> address = resolver_.Find({server.host, server.PeerPort(0)})) {
     if (auto socket = Socket::Connect(*address); socket.ok()) dial.socket = *std::move(socket);
   }
   return std::nullopt;
+}
+
+// The coordinator needs no dial to see that two servers have one name, or announce one address.
+std::vector<ServerId> AddressCheck::RivalsOf(const ClusterMap& map,
+                                             const ServerInfo& server) const {
+  std::vector<ServerId> rivals;
+  const std::string& place = dials_.at(server.id).led_to;
+  for (const auto& [id, dial] : dials_) {
+    if (place.empty() || dial.led_to != place) continue;
+    const ServerInfo& other = *map.FindServer(id);
+    if (other.name != server.name && other.host != server.host) rivals.push_back(id);
+  }
+  return rivals;
 }
 
 }  // namespace gimbal

@@ -4,6 +4,8 @@
 
 #include <map>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "base/time.h"
 #include "coordinator/coordinator.h"
@@ -13,7 +15,8 @@
 namespace gimbal {
 
 // Dials each server at the address that it announces, until it has got through once. Nothing else
-// would show a wrong address, since a server dials its peers and the coordinators itself.
+// would show a wrong address, since a server dials its peers and the coordinators itself. A
+// dial that leads to the same place as another server's shows nothing, and so does not count.
 class AddressCheck {
  public:
   // Call it in each turn. It never blocks.
@@ -27,12 +30,16 @@ class AddressCheck {
     std::optional<Socket> socket;
     // Of the present attempt, if there is one.
     std::optional<Instant> began_at;
+    // Where the latest attempt led, as the bytes of a socket address. Empty if it led nowhere.
+    std::string led_to;
     bool reached = false;
     std::optional<Instant> last_ended_at;
   };
 
   // Nothing until the attempt has ended.
-  std::optional<bool> Try(const ServerInfo& server, Dial& dial, Instant now);
+  std::optional<bool> Try(const ClusterMap& map, const ServerInfo& server, Dial& dial, Instant now);
+  // The other servers whose dials led to the same place.
+  std::vector<ServerId> RivalsOf(const ClusterMap& map, const ServerInfo& server) const;
 
   Resolver resolver_;
   std::map<ServerId, Dial> dials_;

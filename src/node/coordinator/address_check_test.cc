@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
+#include <thread>
 
 namespace gimbal {
 namespace {
@@ -23,6 +25,48 @@ TEST(AddressCheck, EveryServerIsDialledThoughAllDialsFail) {
     check.Look(map, now, [&](ServerId id, bool /*reached*/) { dialled.insert(id); });
   }
   EXPECT_EQ(dialled.size(), kServers);
+}
+
+// Two servers whose hosts are two names for the one place at which something listens.
+class TwoNames : public testing::Test {
+ protected:
+  static constexpr ServerId kFirst{1};
+  static constexpr ServerId kSecond{2};
+  using Outcomes = std::map<ServerId, bool>;
+
+  void Put(ServerId id, ServerState state) {
+    MapUpdate update{.cluster = 1, .from = map_.version(), .to = map_.version() + 1};
+    update.servers.push_back({.id = id,
+                              .name = id == kFirst ? "a" : "b",
+                              .host = id == kFirst ? "127.0.0.1" : "127.1",
+                              .port = static_cast<uint16_t>(listener_.LocalPort() - 1),
+                              .state = state});
+    ASSERT_TRUE(map_.Apply(update));
+  }
+
+  // Time passes as the connections, and the look-up of a name, allow.
+  bool ComesTo(const Outcomes& wanted) {
+    for (int i = 0; i < 20'000 && outcomes_ != wanted; ++i, now_ += 50ms) {
+      check_.Look(map_, now_, [&](ServerId id, bool reached) { outcomes_[id] = reached; });
+      std::this_thread::sleep_for(1ms);
+    }
+    return outcomes_ == wanted;
+  }
+
+  Socket listener_ = *Socket::Listen({"127.0.0.1", 0});
+  ClusterMap map_;
+  AddressCheck check_;
+  Instant now_{1h};
+  Outcomes outcomes_;
+};
+
+TEST_F(TwoNames, NeitherIsBelievedUntilTheOtherHasGone) {
+  Put(kFirst, ServerState::kUp);
+  ASSERT_TRUE(ComesTo({{kFirst, true}}));
+  Put(kSecond, ServerState::kUp);
+  ASSERT_TRUE(ComesTo({{kFirst, false}, {kSecond, false}}));
+  Put(kFirst, ServerState::kDown);
+  EXPECT_TRUE(ComesTo({{kFirst, false}, {kSecond, true}}));
 }
 
 }  // namespace
