@@ -12,4 +12,8 @@ It is a cost of [counting a silent machine as one fault](bug-lost-machines-passe
 `Absentees::IsWorthAwaiting` lets it copy at once, and a replacement that is nearly complete is not given up for the server that returns.
 
 Copying at once is kept on purpose: nothing tells a blip from a loss of power, and waiting would leave the data on one server for longer. Undoing the earlier fix would bring back 30 s without writes when two machines are lost.
-Moving the copies back afterwards would restore the layout, but copy still more. No fix has been tried. `tests/known/scripts/blip_of_two_machines_reshuffles_the_cluster.py` shows it.
+Moving the copies back afterwards would restore the layout, but copy still more.
+
+We tried letting a tablet with one complete copy wait for its absentees too. Then 1 of the 96 tablets ended on other servers, so the layout was nearly kept, but not quite. And `story/a-last-copy-is-repaired-without-waiting` failed:
+when two machines are really lost, their data would stay on one server for 3 s longer. Needless copying loses nothing and that can, so we took it out again.
+`tests/known/scripts/blip_of_two_machines_reshuffles_the_cluster.py` shows it.

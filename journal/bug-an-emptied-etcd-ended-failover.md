@@ -20,10 +20,12 @@ The same is now done, under the same conditions, when etcd has been put back to 
 `story/a-rolled-back-etcd-gets-the-map-back` and `Leadership.WritesItsMapAndItsNotesBackIntoARolledBackStore` fail without that.
 
 **What is left.** If that coordinator has stopped too, or a server fails before the map is back, nothing is written. The way back in `docs/operations.md` is then still needed.
-We thought two cures through, and built neither, since each trades an outage for a way to lose writes:
+We thought two cures through, and kept neither, since each trades an outage for a way to lose writes:
 
 - *Taking the map from the servers*, which answer `MapWanted` already. A coordinator that is started with the wrong `--etcd` sees just the same, an empty store and servers with a map, while the right one is active.
   It would become a second active coordinator, with a store of its own, and the two could propose one epoch with different members. The servers do not know whether a coordinator is active, so this needs an operator's word.
+  We tried it: a coordinator that was behind asked the servers for the map, and wrote it back under the conditions above. That mended the script below, where writes were back 0.4 s after the crash in both cases.
+  But beside a second coordinator with an empty etcd of its own, each took the other's map and wrote it back, over 400 times in 12 s. Three stories failed too, among them `story/an-old-map-is-not-written-back`.
 - *Going on without a server that is not heard.* It may be the owner of a later proposal, which has sealed only itself and installed new members. The remembered map would use that epoch's number again.
 
 By reading, the write-back does not prove that the old store is gone. If it still runs beside a restored one, each can have an active coordinator, as it could before with a snapshot that is up to date.

@@ -17,6 +17,8 @@ A server that crashes while three or more other machines are silent is still wai
 
 No detector can mend that case. For those 4 s the ten machines send and answer nothing alike, so one that replaces the dead machine within 2 s must replace all ten. That is what the detector once did,
 and [under real congestion](sitting-out-silences.md) it gave every tablet to the few servers that were left, again and again. A process that has ended is the one case that can be told apart, and it is not waited for.
-A machine that falls silent long after the others might be told by that, but so would the next victim of a congestion, and this was not tried.
+A machine that falls silent long after the others might be told by that, but so would the next victim of a congestion. We tried that among pretended servers, by treating a silence that began over 1 s after all the others as confined.
+A server that fell silent 1.5 s after ten others was then replaced within 1 s, which it is not now, and the detector's tests passed. We did not keep it: it does nothing for silences that begin together, as the script's do,
+and we had no congested network on which to see whether it takes servers one by one again.
 
 The tests are in `src/coordinator/tests/crowd_test.cc`.

@@ -59,3 +59,6 @@ and the handovers took 0.5 s more. The test's own client then needed 0.2 s to me
 - **Ticks.** While any handover was under way, a shard looked at all its replicas every 10 ms, which took 40% of its CPU time in a profile. Those ticks now slow down with the replicas, to 50 ms, as they already did during a fill.
   A shard with up to 1,000 replicas ticks as before. The test is `ManyTabletsTest.AHandoverDoesNotMakeEveryReplicaTickMoreOften`.
 - **Sorting.** A repair sorted its tablets by a count that it made anew for each comparison, which took about a third of the time of a round. It now counts once, and the order is the same.
+
+We ran the programs from before and after these changes side by side 14 times, with the test's client and a map that was laid out with 6,140 tablets, on 32 cores at load averages of 65 to 160. The mean fell from 2.69 to 2.31 s,
+and the new one was quicker in 10 of the pairs. It still took over 2 s in 9 runs, against 10. **So the bound still fails on a machine that is so crowded.** We had no quiet one to measure on.

@@ -13,11 +13,13 @@ The run's record shows that the first was the probe's own stall. It sent nothing
 The second is real, and needs no move. The new epoch started after about 1 s. But the deaf server, which was no member of that tablet, still had the old map. Twice it answered a reader with `MOVED` to the old owner,
 and the client's writes, which share its routes, timed out there. Reads through the proxies were served meanwhile.
 
-A server that hears nobody cannot know the new owner, and we found nothing better for it to say, so we built none of these:
+A server that hears nobody cannot know the new owner, and we found nothing better for it to say, so we kept none of these:
 
 - *Holding the request* keeps the client waiting at that server for as long as it would have waited at the old owner.
 - *Refusing it at once* would help this client, which then tries another server. But the server cannot tell two faults from its own alone, when nearly all its redirects are right.
   A stock client that learns its routes from `MOVED` would then be refused for as long as that one fault lasts.
+  We tried it, with `TRYAGAIN` while most of a shard's peers are silent. The story below then passed, and so did all the others, but only because every redirect of that server had become a refusal.
+  That trades a short delay after two faults for an outage of such clients after one, so we took it out again.
 - *Naming a backup* fails in the same way when the backup is the second fault.
 
 The story `known/a-server-that-is-cut-off-names-no-replaced-owner` shows the stale redirect, and is expected to fail.
