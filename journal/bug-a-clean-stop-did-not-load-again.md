@@ -23,3 +23,5 @@ to 16 MiB that is no longer needed but is replayed. The server then refuses to s
 `KnownIssueDoNotKeepACrashedServerFromStarting`, beside the two tests above, shows it and is expected to fail.
 
 A slot that was rewritten while it filled could also keep a server from starting after a clean stop. That had [another cause](bug-a-server-does-not-start-after-cuts-in-a-recovery.md), and is mended.
+The second try of a load, which that entry describes, does not help here, and the test above still fails with it. It leaves out only images, and here the deleted data is in the entries after a copy's last image.
+To leave those out a load would have to know each key's last write beforehand, which takes memory for every key. That was not built.

@@ -27,3 +27,4 @@ The decider still waits for memory in three cases: its own unfinished copy does 
 
 Two other ways were considered and not built. Moving the old records into the new copy, as a member that returns does, takes the slot's only complete copy off the disk meanwhile.
 Freeing the loaded copy needs another complete one that reaches as far, and there may be none.
+There was no time for a further attempt at the three cases.
