@@ -51,7 +51,6 @@ else()
   foreach(known "donors-give-up-the-memory-that-a-move-needs:waited in vain for the move to end"
                 "a-member-that-is-restarted-while-it-catches-up-ends:waited in vain for the member to be complete"
                 "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced"
-                "a-recovery-under-load-needs-few-round-trips:the recovery has not ended"
                 "servers-that-stop-for-long-move-at-a-useful-rate:waited in vain for the move"
                 "an-accepted-loss-keeps-a-transaction-whole:half of an MSET is left"
                 "a-long-gap-leaves-a-state-that-was:a write is kept without the one before"

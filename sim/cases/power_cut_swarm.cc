@@ -21,7 +21,8 @@ constexpr size_t kBallastBytes = 100'000;
 // What a client has written or read must outlast every later cut, once the disks have had their
 // time. So a write that got no answer may not take effect after its key was seen without it.
 // The disks have not had their time if every member's had an alarm from then until the cut, without
-// a break. That is less than the promise excuses, which asks only about alarms at the cut.
+// a break, and some disk has really fallen behind. That is less than the promise excuses, which
+// asks only about alarms at the cut.
 class PowerCutSwarm {
  public:
   explicit PowerCutSwarm(World& world)
@@ -80,8 +81,10 @@ class PowerCutSwarm {
       ServerProcess& server = scenario_.ServerOf(member);
       return server.alive() && server.loop(member.shard).shard().disk()->Status().trouble.empty();
     };
-    if (std::ranges::any_of(cluster_.TabletOf(kSlots.first).members, has_none))
+    if (!scenario_.HasReached("disk.fell_behind") ||
+        std::ranges::any_of(cluster_.TabletOf(kSlots.first).members, has_none)) {
       without_alarm_at_ = scenario_.world.now();
+    }
   }
 
   static std::string Key(size_t number) {

@@ -151,7 +151,6 @@ void AServerThatIsCutOffNamesNoReplacedOwner(Story& s) {
 
 }  // namespace
 
-void ARecoveryUnderLoadNeedsFewRoundTrips(Story& s);
 void ServersThatStopForLongMoveAtAUsefulRate(Story& s);
 
 std::vector<Script> KnownStories() {
@@ -160,9 +159,6 @@ std::vector<Script> KnownStories() {
       {"a-second-recovery-ends-after-many-writes",
        ASecondRecoveryEndsAfterManyWrites,
        {.memory_budget = kTight.memory_budget, .disks = true}},
-      {"a-recovery-under-load-needs-few-round-trips",
-       ARecoveryUnderLoadNeedsFewRoundTrips,
-       {.tablets_per_shard = 4, .chunk_bytes = 1024 * 1024, .disks = true}},
       {"servers-that-stop-for-long-move-at-a-useful-rate",
        ServersThatStopForLongMoveAtAUsefulRate,
        {.chunk_bytes = 1024 * 1024}},

@@ -26,8 +26,6 @@ void MoveBetweenThrottledServers(Story& s, Duration stopped) {
 
 void ThrottledServersMoveAtAUsefulRate(Story& s) { MoveBetweenThrottledServers(s, 75ms); }
 
-}  // namespace
-
 // Pulls wait as they do at donors that lack CPU time, and most of a recovery's pulls are refused.
 // Requests meanwhile bring their slots forward, which mixes up the slots that each donor refused.
 void ARecoveryUnderLoadNeedsFewRoundTrips(Story& s) {
@@ -52,10 +50,15 @@ void ARecoveryUnderLoadNeedsFewRoundTrips(Story& s) {
   }
 }
 
+}  // namespace
+
 void ServersThatStopForLongMoveAtAUsefulRate(Story& s) { MoveBetweenThrottledServers(s, 135ms); }
 
 std::vector<Script> PaceStories() {
-  return {{"throttled-servers-move-at-a-useful-rate",
+  return {{"a-recovery-under-load-needs-few-round-trips",
+           ARecoveryUnderLoadNeedsFewRoundTrips,
+           {.tablets_per_shard = 4, .chunk_bytes = 1024 * 1024, .disks = true}},
+          {"throttled-servers-move-at-a-useful-rate",
            ThrottledServersMoveAtAUsefulRate,
            {.chunk_bytes = 1024 * 1024}}};
 }

@@ -20,6 +20,8 @@ constexpr Duration kRateStep = 10ms;
 constexpr Duration kColdPoolWait = 200us;
 // Bounds the work of one chunk when slots are nearly empty.
 constexpr size_t kSlotsPerPullMax = 128;
+// Bounds the search for slots that a donor has not refused.
+constexpr size_t kSlotsSkippedMax = 4 * kSlotsPerPullMax;
 // Choosing looks at every fill, and there may be thousands. A more urgent fill that appears waits
 // for at most this many pulls.
 constexpr size_t kFillsChosenMax = 32;
@@ -128,14 +130,16 @@ bool BulkPuller::MayPull(Fill& fill, Instant now) {
   return allowed <= now;
 }
 
-// Repairs before moves; among them the fewest complete copies first, then in turn.
+// Repairs before moves; among them the fewest complete copies first, then in turn. But one that
+// follows an unfinished decider is mostly refused, and must not hold up those that can go on.
 void BulkPuller::ChooseNextFills(Instant now) {
-  std::pair<bool, ptrdiff_t> best_rank;
+  std::tuple<bool, bool, ptrdiff_t> best_rank;
   std::vector<const Fill*> best;
   for (auto& [ref, fill] : fills_.all()) {
     if (!MayPull(fill, now)) continue;
     const Tablet& tablet = *fills_.Lineage(fill);
-    const std::pair rank(!context_.map.IsRestoring(tablet), -std::ssize(tablet.filling));
+    const bool follows = fills_.AwaitsTheDecider(tablet) && tablet.NeedsItsDecider();
+    const std::tuple rank(!context_.map.IsRestoring(tablet), follows, -std::ssize(tablet.filling));
     if (best.empty() || rank < best_rank) {
       best.clear();
       best_rank = rank;
@@ -161,15 +165,24 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
   SlotPull message{.id = ++pulls_started_,
                    .bytes = static_cast<uint32_t>(bytes),
                    .first_epoch = lineage.FirstEpochToPull(context_.self)};
-  while (!fill.ready.empty() && pull.tasks.size() < slots_per_pull_) {
+  // Slots that this donor has refused keep their places and do not end the pull. In a recovery they
+  // lie all over the queue, and each would cost a round trip.
+  std::vector<SlotTask> skipped;
+  while (!fill.ready.empty() && pull.tasks.size() < slots_per_pull_ &&
+         skipped.size() < kSlotsSkippedMax) {
     SlotTask& task = fill.ready.front();
-    if (task.donor.value_or(donor) != donor || Includes(task.refused, donor)) break;
+    if (task.donor.value_or(donor) != donor) break;
     if (!pull.tasks.empty() && Includes(task.passed_over, donor)) break;
-    message.asks.push_back({task.slot, slots_[task.slot].copy->since, task.cursor,
-                            fills_.KeptThrough(fill, task.slot)});
-    pull.tasks.push_back(std::move(task));
+    if (Includes(task.refused, donor)) {
+      skipped.push_back(std::move(task));
+    } else {
+      message.asks.push_back({task.slot, slots_[task.slot].copy->since, task.cursor,
+                              fills_.KeptThrough(fill, task.slot)});
+      pull.tasks.push_back(std::move(task));
+    }
     fill.ready.pop_front();
   }
+  for (SlotTask& task : std::views::reverse(skipped)) fill.ready.push_front(std::move(task));
   fill.pulled_at = now;
   // In advance, until the pull ends and what it brought is known.
   pull.is_capped = rate_max != 0;
