@@ -262,6 +262,32 @@ void ExpiryIsTheOwnersDecision(Story& s) {
   Expect(gone, "the key did not expire");
 }
 
+// Stock clients take a MOVED to the owner that they know for a failover, or ask the backup again.
+void ABackupAnswersForAKeyThatHasJustExpired(Story& s) {
+  const NodeId backup = s.tablet().members[1];
+  s.ServerOf(backup).StepWallClock(50ms);
+  for (const Duration after : {40ms, 80ms, 150ms}) {
+    s.See("SET k alive PX 100", "+OK");
+    s.RunFor(after);
+    const std::string reply = s.Await(s.BeginAt(backup, "GET k"));
+    Expect(reply.starts_with('$'), "the backup answered {}", reply);
+  }
+  s.Saw("read.waited_for_an_expiry");
+}
+
+void ABackupWhoseClockIsFarAheadSendsAReadToTheOwner(Story& s) {
+  // The workload's keys must have expired before a clock is that wrong.
+  s.traffic.Hush();
+  s.RunFor(6s);
+  const NodeId backup = s.tablet().members[1];
+  s.See("SET k alive EX 10", "+OK");
+  s.ServerOf(backup).StepWallClock(1min);
+  s.See(s.BeginAt(backup, "GET k"), "-MOVED");
+  s.Saw("read.sent_to_owner_to_expire");
+  s.ServerOf(backup).StepWallClock(-1min);
+  s.See(s.BeginAt(backup, "GET k"), "alive");
+}
+
 // Between the install and the start, while the paused member's promises run out.
 template <size_t kPaused>
 void ReadsPassTheOwnersOwnWritesInAFailover(Story& s) {
@@ -346,6 +372,9 @@ std::vector<Script> HandoverStories() {
       {"fallback-may-choose-a-shorter-log", FallbackMayChooseAShorterLog},
       {"inherited-entry-is-not-read-past", InheritedEntryIsNotReadPast},
       {"expiry-is-the-owners-decision", ExpiryIsTheOwnersDecision},
+      {"a-backup-answers-for-a-key-that-has-just-expired", ABackupAnswersForAKeyThatHasJustExpired},
+      {"a-backup-whose-clock-is-far-ahead-sends-a-read-to-the-owner",
+       ABackupWhoseClockIsFarAheadSendsAReadToTheOwner},
       {"an-install-replaces-pending-entries", AnInstallReplacesPendingEntries},
       {"an-inherited-entry-is-not-pulled", AnInheritedEntryIsNotPulled},
       {"a-target-that-hears-no-old-member-is-replaced", ATargetThatHearsNoOldMemberIsReplaced},

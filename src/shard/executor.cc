@@ -161,8 +161,12 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
   if (!transaction_.wrote()) return FinishRead(replica, slot, attempt.may_wait);
 
   if (!replica.IsOwner()) {
-    Mark("read.sent_to_owner_to_expire");
     out.resize(begin);
+    if (!attempt.may_wait) return Hold(slot);
+    if (const auto wait = expiry_waits_.Await(slot, transaction_.TakeEntry().records)) {
+      return {*wait};
+    }
+    Mark("read.sent_to_owner_to_expire");
     return RedirectTo(replica.members().front(), slot, reply);
   }
   auto& owner = static_cast<Owner&>(replica);

@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "shard/expiry_waits.h"
 #include "shard/map_follower.h"
 #include "shard/request.h"
 #include "tablet/slots/slot_transaction.h"
@@ -14,11 +15,13 @@ namespace gimbal {
 // reply must wait for. The rules for linearizable reads and writes are all applied here.
 class Executor {
  public:
-  Executor(Context& context, const ServerInfo& self, Tablets& tablets, MapFollower& map_follower)
+  Executor(Context& context, const ServerInfo& self, Tablets& tablets, MapFollower& map_follower,
+           ExpiryWaits& expiry_waits)
       : context_(context),
         self_(self),
         tablets_(tablets),
         map_follower_(map_follower),
+        expiry_waits_(expiry_waits),
         transaction_(context.clock, tablets.slots()) {}
 
   // What may differ between two runs of one request.
@@ -81,6 +84,7 @@ class Executor {
   const ServerInfo& self_;
   Tablets& tablets_;
   MapFollower& map_follower_;
+  ExpiryWaits& expiry_waits_;
   SlotTransaction transaction_;
   Duration work_{};
 };

@@ -42,11 +42,32 @@ void Expirer::Work() {
   }
 }
 
-void Expirer::ExpireSome(Slot slot, WallMs now) {
-  const SlotState& state = tablets_.slots()[slot];
-  Owner* owner = tablets_.replicas().FindOwner(state.replica->ref());
+Owner* Expirer::OwnerThatMayLog(Slot slot) {
+  const Replica* replica = tablets_.slots()[slot].replica;
+  Owner* owner = replica == nullptr ? nullptr : tablets_.replicas().FindOwner(replica->ref());
   const bool may_log =
       owner != nullptr && owner->CanOrder() && owner->log().entries().size() < kPendingEntriesMax;
+  return may_log ? owner : nullptr;
+}
+
+void Expirer::LogDeletions(Owner& owner) {
+  if (!transaction_.wrote()) return;
+  Mark("expiry.logged");
+  owner.Order(transaction_.TakeEntry());
+  tablets_.replicas().Touch(owner);
+}
+
+void Expirer::Expire(Slot slot, const Key& key) {
+  Owner* owner = OwnerThatMayLog(slot);
+  if (owner == nullptr) return;
+  transaction_.Begin(*owner, slot, *tablets_.slots()[slot].copy, SlotTransaction::View::kLatest);
+  transaction_.Get(key);
+  LogDeletions(*owner);
+}
+
+void Expirer::ExpireSome(Slot slot, WallMs now) {
+  const SlotState& state = tablets_.slots()[slot];
+  Owner* owner = OwnerThatMayLog(slot);
 
   std::vector<std::string> once_keys;
   const Version old_through = ages_.OldThrough(slot);
@@ -56,17 +77,13 @@ void Expirer::ExpireSome(Slot slot, WallMs now) {
       if (record.version <= old_through || Planted("once.forgotten_by_the_wall_clock")) {
         once_keys.emplace_back(record.key.bytes);
       }
-    } else if (may_log) {
+    } else if (owner != nullptr) {
       // Deletes it, unless a pending entry has replaced it.
       transaction_.Get(record.key);
     }
   });
   for (const std::string& key : once_keys) state.copy->records->Erase({key, KeySpace::kOnce});
-  if (transaction_.wrote()) {
-    Mark("expiry.logged");
-    owner->Order(transaction_.TakeEntry());
-    tablets_.replicas().Touch(*owner);
-  }
+  if (owner != nullptr) LogDeletions(*owner);
 }
 
 }  // namespace gimbal

@@ -21,7 +21,13 @@ class Expirer {
   bool HasWork() const { return slots_due_ > 0; }
   void Work();
 
+  // Logs the key's deletion at once, if this shard owns it and it has expired.
+  void Expire(Slot slot, const Key& key);
+
  private:
+  // The slot's owner, if that is here and has room in its log.
+  Owner* OwnerThatMayLog(Slot slot);
+  void LogDeletions(Owner& owner);
   void ExpireSome(Slot slot, WallMs now);
 
   Context& context_;

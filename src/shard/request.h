@@ -17,7 +17,8 @@ struct Wait {
     kNothing,
     // Any change to the slot's membership, promises or map entry. The request has not run.
     kChange,
-    // A priority pull of the key whose hash is `value`. The request has not run.
+    // A priority pull, or at a backup the deletion, of the key whose hash is `value`. The request
+    // has not run.
     kKey,
     // The commit of the entry whose version is `value`. The reply is ready.
     kCommit,

@@ -44,8 +44,9 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       reporter_(context_, tablets_, meters_, scheduler_, disk_.get(), options_.server,
                 options.coordinators, options.kernel),
       expirer_(context_, tablets_),
+      expiry_waits_(context_, tablets_.slots(), waitlist_),
       commands_(*this, options.users),
-      executor_(context_, options_.server, tablets_, map_follower_),
+      executor_(context_, options_.server, tablets_, map_follower_, expiry_waits_),
       services_{context_.self,
                 clock,
                 map(),
@@ -165,6 +166,15 @@ void Shard::On(NodeId from, const StopAnyway& order) {
   }
 }
 
+void Shard::On(NodeId from, const Append& append) {
+  tablets_.On(from, append);
+  expiry_waits_.OnAppend(append);
+}
+
+void Shard::On(NodeId /*from*/, const ExpiryWanted& wanted) {
+  expirer_.Expire(wanted.slot, {wanted.key});
+}
+
 void Shard::On(NodeId from, const Ping& ping) {
   map_follower_.OnPeerVersion(from, ping.map_version);
   tablets_.On(from, ping);
@@ -252,6 +262,7 @@ void Shard::Advance() {
   tablets_.flow().Advance(now, meters_.recent, scheduler_.IsNeverIdle());
   context_.unswept = commands_.sweep_guard().Advance(now);
   if (!stopped_) tablets_.Advance(now);
+  expiry_waits_.Advance(now);
   waitlist_.Expire(now);
   run_queue_.EndTurn([this] {
     if (!stopped_) tablets_.Flush();
@@ -271,6 +282,7 @@ void Shard::Advance() {
 Instant Shard::NextDeadline() const {
   if (run_queue_.HasAny()) return context_.clock.Now();
   return std::min({stopped_ ? Instant::max() : tablets_.NextDeadline(), reporter_.NextDeadline(),
+                   expiry_waits_.NextDeadline(),
                    disk_ == nullptr ? Instant::max() : disk_->NextDeadline()});
 }
 

@@ -125,6 +125,8 @@ class Shard : private TabletEvents, private NodeView {
   void On(NodeId from, const MapChecked& checked);
   void On(NodeId from, const ScansGoOn& news);
   void On(NodeId from, const StopAnyway& order);
+  void On(NodeId from, const Append& append);
+  void On(NodeId from, const ExpiryWanted& wanted);
   void On(NodeId from, const Outcome& outcome);
   void On(NodeId from, const Ping& ping);
   void On(NodeId from, const Seal& seal);
@@ -157,6 +159,7 @@ class Shard : private TabletEvents, private NodeView {
   Scheduler scheduler_;
   Reporter reporter_;
   Expirer expirer_;
+  ExpiryWaits expiry_waits_;
   Commands commands_;
   Executor executor_;
   SessionServices services_;

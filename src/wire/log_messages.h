@@ -88,6 +88,16 @@ struct Ack {
   GIMBAL_FIELDS(tablet, through, room, granted, wants_commit, gap)
 };
 
+// Backup to owner: a read has met this key, which has expired by the backup's wall clock. If it has
+// by the owner's too, the owner logs its deletion. There is no other answer.
+struct ExpiryWanted {
+  Slot slot = 0;
+  std::string_view key;
+  GIMBAL_FIELDS(slot, key)
+
+  bool Valid() const { return slot < kSlotCount; }
+};
+
 // Tests a link, and asks for a promise for each of the tablets.
 struct Ping {
   Instant sent_at;

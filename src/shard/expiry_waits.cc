@@ -1,0 +1,85 @@
+#include "shard/expiry_waits.h"
+
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+// The owner's wall clock may be behind, or it may have been too busy to log the deletion.
+constexpr Duration kAskInterval = 20ms;
+constexpr Duration kWaitMax = 200ms;
+// Until then, reads of a key that the owner did not delete go to the owner without waiting.
+constexpr Duration kOverdueUntil = 1s;
+// These allow for 4,096 short keys. They bound the work of a round too.
+constexpr size_t kBytesMax = size_t{1} << 20;
+constexpr size_t kBytesPerKey = 256;
+constexpr uint32_t kFirstFormatThatExpires = 4;
+
+}  // namespace
+
+std::optional<Wait> ExpiryWaits::Await(Slot slot, std::string_view deletions) {
+  const Instant now = context_.clock.Now();
+  if (keys_.empty()) next_round_at_ = now + kAskInterval;
+  std::optional<Wait> wait;
+  while (const std::optional<Record> record = TakeRecord(deletions)) {
+    const std::string_view key = record->key.bytes;
+    const uint64_t hash = HashOf(record->key);
+    if (const auto found = keys_.find({slot, hash}); found == keys_.end()) {
+      if (bytes_ + key.size() + kBytesPerKey > kBytesMax || !Ask(slot, key)) break;
+      bytes_ += key.size() + kBytesPerKey;
+      keys_[{slot, hash}] = {std::string(key), now};
+    } else if (found->second.is_overdue) {
+      return std::nullopt;
+    }
+    wait = {Wait::For::kKey, slot, hash};
+  }
+  return wait;
+}
+
+bool ExpiryWaits::Ask(Slot slot, std::string_view key) {
+  const Replica* replica = slots_[slot].replica;
+  if (replica == nullptr || replica->IsOwner()) return false;
+  const NodeId owner = replica->members().front();
+  if (context_.outbox.IsBeforeFormat(owner, kFirstFormatThatExpires)) return false;
+  context_.outbox.Send(owner, ExpiryWanted{slot, key});
+  return true;
+}
+
+void ExpiryWaits::OnAppend(const Append& append) {
+  for (const EntryView& entry : append.entries) {
+    std::string_view records = entry.records;
+    while (!keys_.empty()) {
+      const std::optional<Record> record = TakeRecord(records);
+      if (!record) break;
+      const auto found = keys_.find({entry.slot, HashOf(record->key)});
+      if (found == keys_.end()) continue;
+      Mark("read.waited_for_an_expiry");
+      Forget(found);
+    }
+  }
+}
+
+void ExpiryWaits::Advance(Instant now) {
+  if (now < NextDeadline()) return;
+  next_round_at_ = now + kAskInterval;
+  for (auto next = keys_.begin(); next != keys_.end();) {
+    const auto entry = next++;
+    const auto [slot, hash] = entry->first;
+    Asked& asked = entry->second;
+    if (now >= asked.since + kOverdueUntil) {
+      Forget(entry);
+    } else if (!asked.is_overdue && (now >= asked.since + kWaitMax || !Ask(slot, asked.key))) {
+      asked.is_overdue = true;
+      waitlist_.OnKeyPulled(slot, hash);
+    }
+  }
+}
+
+void ExpiryWaits::Forget(Keys::iterator entry) {
+  const auto [slot, hash] = entry->first;
+  bytes_ -= entry->second.key.size() + kBytesPerKey;
+  keys_.erase(entry);
+  waitlist_.OnKeyPulled(slot, hash);
+}
+
+}  // namespace gimbal
