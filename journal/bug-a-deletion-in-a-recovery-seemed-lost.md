@@ -21,4 +21,4 @@ With the alarm for catching up taken out by hand, deleted keys came back in each
 We did not give the simulated disks a larger backlog instead, since the swarm would then no longer cut the power while disks catch up.
 
 A reviewer agreed that the old judge asked more than the promise, and that the new one asks as much, once it also looks at the alarms just before a cut, which it now does.
-A stricter one is possible and not built: it would excuse only alarms that follow a real overrun of the backlog, so that a server which always raised one could not pass.
+It has since been made stricter: it excuses no alarm until some disk in the run has really overrun its backlog.

@@ -18,16 +18,19 @@ and no longer with each pull. It falls when two probes in a row take over 150 ms
 The tests are `KeepsAUsefulPaceBetweenThrottledShards` and `BuildsNoLongQueueOnASlowLinkBetweenThrottledShards`. The story `throttled-servers-move-at-a-useful-rate` passes without the fix too, and is the control for the one below.
 A floor that rose by all of the bytes, or by a fifth with each pull, built queues of 270 ms in the model.
 
+## Recoveries
+
+Recoveries crawled for another reason, which a trace of `tools/promises/run.py recover-cuts` on two cores showed. Pulls waited for 0.1 to 1 s, and most brought only refusals.
+
+- A pull ended at the first slot that its donor had already refused. Requests bring their slots forward, which mixes up the queue, so many pulls asked for a single slot.
+- Three pulls in four come from members that follow a decider. Those whose decider had not finished went first, since their tablets have the fewest copies.
+
+`StartPull` now passes over refused slots, and `ChooseNextFills` puts such followers last among the repairs. `story/a-recovery-under-load-needs-few-round-trips` fails without that.
+The change was left out at first, because seed 7 of `swarm-of-power-cuts` then failed. That was [a mistake of the swarm's judge](bug-a-deletion-in-a-recovery-seemed-lost.md).
+
 ## What stays open
 
 **Long stops.** A move between servers that stop for 135 ms in every 160 does not end within the 15 s of `known/servers-that-stop-for-long-move-at-a-useful-rate`. The cause is not established; it fails in the same way without the rule about slow probes.
 
-**Recoveries** crawl for another reason, which a trace of `tools/promises/run.py recover-cuts` on two cores showed. Pulls waited for 0.1 to 1 s, and most brought only refusals. The story is `known/a-recovery-under-load-needs-few-round-trips`.
-
-- A pull ends at the first slot that its donor has already refused. Requests bring their slots forward, which mixes up the queue, so many pulls ask for a single slot.
-- Three pulls in four come from members that follow a decider. Those whose decider has not finished go first, since their tablets have the fewest copies.
-
-We tried letting `StartPull` pass over refused slots, and `ChooseNextFills` put such followers last among the repairs. The story then passed. But seed 7 of `swarm-of-power-cuts` then read an older value than a client had seen before the last cut.
-We did not find out whether the change causes that or only uncovers it, and left the change out.
-
-**`gimbal rebalance`.** Nothing was tried, and it has no test. Uneven CPU time probably makes the rates of requests noisy; `tools/promises/run.py roll` showed it.
+**`gimbal rebalance`.** Uneven CPU time probably makes the rates of requests noisy; `tools/promises/run.py roll` showed it. No fix was tried, and it has no test.
+We tried to reproduce it with five servers that were throttled by turns, under three loads, even and skewed. The command ended with 0 each time.

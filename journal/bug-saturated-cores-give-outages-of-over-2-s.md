@@ -11,4 +11,5 @@ The cores were 87 to 89% busy, and the host took 8 to 21% of their time. Three o
 The probe gives up after 0.25 s, so its figure is an upper bound. Where other clients wrote to the same range, their longest gaps were 0.1 to 1.2 s. In some of these runs the probe's own process stalled.
 The proxy also gave up one `INCR` in each of two runs after 1.8 s, once behind a refusal for overload, and once among three short silences.
 
-We have not established how much of this is the servers'. No fix was tried. The scenarios `move`, `brim` and `fills-up` of `tools/promises` showed it beside seven other runs at once; no test in CI does.
+We have not established how much of this is the servers'. No fix was tried. The scenarios `move`, `brim` and `fills-up` of `tools/promises` showed it beside seven other runs at once.
+`tests/known/scripts/saturated_cores_give_an_outage.py` shows it with the servers and the clients all on one core. With only the servers on one core, beside 30 busy loops, the longest gap was 0.16 s.

@@ -14,7 +14,8 @@ constexpr Duration kGrantInterval = 100ms;
 constexpr size_t kSlotsPerGrant = 512;
 // Each is a cache miss or two.
 constexpr size_t kSlotsPerSlice = 64;
-// Leaves most of the owner's log to clients.
+// Of its own entries in one tablet, which leaves most of the log to clients. Theirs do not count,
+// or a busy writer would keep anything from expiring.
 constexpr size_t kPendingEntriesMax = 256;
 
 }  // namespace
@@ -23,6 +24,10 @@ void Expirer::Advance(Instant now, LogAges::OnOld on_old) {
   if (now < next_grant_at_) return;
   next_grant_at_ = now + kGrantInterval;
   ages_.Advance(now, tablets_.replicas(), on_old);
+  std::erase_if(logged_, [&](const auto& entry) {
+    const Owner* owner = tablets_.replicas().FindOwner(entry.first);
+    return owner == nullptr || entry.second.empty() || entry.second.back() <= owner->commit();
+  });
   slots_due_ = std::min(slots_due_ + kSlotsPerGrant, kSlotCount);
 }
 
@@ -45,15 +50,17 @@ void Expirer::Work() {
 Owner* Expirer::OwnerThatMayLog(Slot slot) {
   const Replica* replica = tablets_.slots()[slot].replica;
   Owner* owner = replica == nullptr ? nullptr : tablets_.replicas().FindOwner(replica->ref());
-  const bool may_log =
-      owner != nullptr && owner->CanOrder() && owner->log().entries().size() < kPendingEntriesMax;
-  return may_log ? owner : nullptr;
+  if (owner == nullptr || !owner->CanOrder()) return nullptr;
+  std::deque<Version>& pending = logged_[owner->ref()];
+  while (!pending.empty() && pending.front() <= owner->commit()) pending.pop_front();
+  return pending.size() < kPendingEntriesMax ? owner : nullptr;
 }
 
 void Expirer::LogDeletions(Owner& owner) {
   if (!transaction_.wrote()) return;
   Mark("expiry.logged");
   owner.Order(transaction_.TakeEntry());
+  logged_[owner.ref()].push_back(owner.last());
   tablets_.replicas().Touch(owner);
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstddef>
+#include <deque>
+#include <map>
 
 #include "shard/log_ages.h"
 #include "tablet/slots/slot_transaction.h"
@@ -34,6 +36,8 @@ class Expirer {
   Tablets& tablets_;
   SlotTransaction transaction_;
   LogAges ages_;
+  // Its own entries that were not committed when it last looked.
+  std::map<TabletRef, std::deque<Version>> logged_;
   Slot next_slot_ = 0;
   size_t slots_due_ = 0;
   Instant next_grant_at_ = Instant::min();

@@ -88,6 +88,29 @@ TEST_F(ServingTest, AFailedWatchStopsOnlyATransactionThatItCouldHaveGuarded) {
   EXPECT_THAT(both_slots.output, testing::EndsWith("*-1\r\n"));
 }
 
+// Its first run is too costly for a turn, and is thrown away.
+TEST_F(ServingTest, ATransactionDoesNotEndItsOwnWatch) {
+  Client& client = Connect("WATCH {h}lock\r\n");
+  Turns(5);
+  client.Send("MULTI\r\nSET {h}lock 1\r\nDEL {h}lock\r\nHINCRBY h n 1\r\nEXEC\r\n");
+  Turns(10);
+  EXPECT_THAT(client.output, testing::EndsWith("*3\r\n+OK\r\n:1\r\n:1\r\n"));
+}
+
+TEST_F(ServingTest, AWatchOfAnExpiredKeyHoldsUntilSomebodyWritesIt) {
+  for (const bool is_written : {false, true}) {
+    ASSERT_EQ(Ask("SET k v PX 1\r\n"), "+OK\r\n");
+    wall_ += 10;
+    Client& client = Connect("WATCH k\r\n");
+    Turns(5);
+    if (is_written) Connect("SET k v\r\nDEL k\r\n");
+    Turns(5);
+    client.Send("MULTI\r\nSET k mine\r\nEXEC\r\n");
+    Turns(5);
+    EXPECT_THAT(client.output, testing::EndsWith(is_written ? "*-1\r\n" : "*1\r\n+OK\r\n"));
+  }
+}
+
 TEST_F(ServingTest, AWatchedExecThatMayBeAppliedIsUncertain) {
   Client& client = Connect("WATCH k\r\n");
   backups_acknowledge_ = false;

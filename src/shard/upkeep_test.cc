@@ -26,6 +26,22 @@ TEST_F(ServingTest, ExpiredKeysGoThoughManyRenewedOnesLieBeforeThem) {
   EXPECT_EQ(Ask("DBSIZE\r\n"), fmt::format(":{}\r\n", kSessions + 1));
 }
 
+TEST_F(ServingTest, KeysExpireThoughAWriterKeepsManyEntriesPending) {
+  ASSERT_EQ(Ask("SET {k}page v EX 1\r\n"), "+OK\r\n");
+  Client& writer = Connect("");
+  wall_ += 2000;
+  // The backups answer only between the turns that have time for work in the background.
+  for (int round = 0; round < 40; ++round) {
+    backups_acknowledge_ = false;
+    writer.Send(Repeat("SET other v\r\n", 400));
+    Turns(20);
+    Idle(200ms);
+    backups_acknowledge_ = true;
+    Turns(3);
+  }
+  EXPECT_EQ(Ask("DBSIZE\r\n"), ":2\r\n");
+}
+
 class PendingKeysTest : public ServingTest {
  protected:
   // One write of that many new keys, which stays uncommitted. Returns its client.

@@ -1,5 +1,7 @@
 """Known issues that need no script. Each test is expected to fail."""
 
+import time
+
 import pytest
 
 from clients.test_libraries import NodeLibrary, node_modules  # noqa: F401
@@ -43,4 +45,19 @@ def test_ioredis_keeps_its_watch_through_a_move(request, new_cluster, node_modul
     # A MOVED for any slot makes it load the map too.
     wait_until(lambda: library.run([["ownerOf", 10]]) == [cluster[target].address], "the client to learn of the move")
     library.run([["swap", key, 99]])
+    assert other.call("GET", key) == "30"
+
+
+def test_glide_keeps_its_watch_through_a_move(request, new_cluster, node_modules):  # noqa: F811
+    cluster, key = new_cluster(), key_in(10)
+    other, library = cluster.client(), NodeLibrary("valkey-glide", cluster["s1"].port, "primaries")
+    request.addfinalizer(library.close)
+    library.run([["set", key, "100"]])
+    library.run([["watch", [key]]])
+    other.call("DECRBY", key, 70)
+    cluster.admin("move", "10", "--to", cluster.outsiders(cluster.tablet(10))[0])
+    # It follows the MOVED, and updates its map in the background.
+    library.run([["get", key]])
+    time.sleep(0.5)
+    library.run([["swap", key, "99"]])
     assert other.call("GET", key) == "30"

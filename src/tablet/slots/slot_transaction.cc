@@ -64,6 +64,7 @@ void SlotTransaction::Begin(const Replica& replica, Slot slot, const Copy& copy,
 void SlotTransaction::DiscardWrites() {
   if (std::exchange(writes_indexed_, 0) > 0) latest_write_.clear();
   writes_.clear();
+  uncounted_deletions_.clear();
   written_bytes_ = 0;
   stored_ = false;
 }
@@ -118,6 +119,8 @@ std::optional<Record> SlotTransaction::DoGet(const Key& key, Version since) {
 
 uint64_t SlotTransaction::StampOf(const Key& key) {
   if (const std::optional<Record> record = Peek(key)) return static_cast<uint64_t>(record->version);
+  // The key may just have expired, and the stamp must stay as it is when that is logged.
+  CountDeletions();
   // Within one epoch, every deletion in the slot is made by this shard.
   constexpr uint64_t kAbsent = uint64_t{1} << 63;
   if (Planted("watch.outlives_the_epoch")) return kAbsent | deletions_.Of(key);
@@ -244,8 +247,13 @@ void SlotTransaction::DoPut(const Key& key, ValueType type, std::string_view val
 }
 
 void SlotTransaction::DoDelete(const Key& key) {
-  deletions_.Add(key);
+  uncounted_deletions_.push_back(writes_.size());
   Write({.key = key, .version = WriteVersion(), .type = ValueType::kTombstone});
+}
+
+void SlotTransaction::CountDeletions() {
+  for (const size_t write : uncounted_deletions_) deletions_.Add(Decoded(writes_[write]).key);
+  uncounted_deletions_.clear();
 }
 
 void SlotTransaction::Write(const Record& record) {
@@ -294,6 +302,7 @@ Demand SlotTransaction::MemoryDemand() {
 }
 
 Entry SlotTransaction::TakeEntry() {
+  CountDeletions();
   Entry entry{.slot = slot_, .version = WriteVersion()};
   if (writes_.size() == 1) {
     entry.records = std::move(writes_.front());

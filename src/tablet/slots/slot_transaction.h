@@ -85,6 +85,7 @@ class SlotTransaction final : public Transaction {
   void CountPendingKeys(SlotRange slots, size_t& keys);
   void Write(const Record& record);
   void IndexWrites();
+  void CountDeletions();
 
   const Clock& clock_;
   const SlotTable& slots_;
@@ -107,6 +108,8 @@ class SlotTransaction final : public Transaction {
   // Brought up to date only when needed, which for a plain SET is never.
   absl::flat_hash_map<Key, size_t, KeyHash> latest_write_;
   size_t writes_indexed_ = 0;
+  // Places in `writes_`. A run may be thrown away, and must then have ended nobody's watch.
+  std::vector<size_t> uncounted_deletions_;
   size_t written_bytes_ = 0;
   // It has put a record of a user's key, as opposed to a tombstone or a ONCE record.
   bool stored_ = false;
