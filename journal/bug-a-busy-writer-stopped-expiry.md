@@ -3,9 +3,17 @@
 - Row: none
 - State: fixed
 - Found by: an independent tester
-- Cost: under such a writer the log now also carries the deletions, which was not measured
+- Cost: on a server that is over about 60% full, expiry can take more CPU time, and up to 16 steps of a saturated shard's turn; the effect on p99 is unmeasured
 
 One connection streamed `SET k v PX 100` with 1,024 requests in flight. Under 5,000 keys were alive, but servers of 128 MiB held 294,000, and after 7 to 12 s every write got `OOM`.
 
-The owner logged the deletions of expired keys only while fewer than 256 entries were pending, and it counted the clients' entries too. One connection may have 512.
-It now counts only its own. `KeysExpireThoughAWriterKeepsManyEntriesPending` fails without that.
+There were three causes.
+
+- The owner logged the deletions of expired keys only while fewer than 256 entries were pending, and it counted the clients' entries too. One connection may have 512.
+  It now counts only its own. The test is `KeysExpireThoughAWriterKeepsManyEntriesPending`.
+- A shard with no idle time gave expiry too small a share: at 220,000 keys a second it held 1.3 million, of which 22,000 were alive. Expiry now runs in every turn while its round lags and less than a third of the memory is free.
+  The test is `KeysExpireOnAShardThatIsNeverIdleOnceMemoryIsShort`.
+- A round took 3 s however short memory was, and the tester's stream wrote more than a server holds in that time. While memory is short and keys do expire, a round now takes 0.8 s if the shard has the time.
+  The test is `KeysExpireSoonerOnceMemoryIsShort`.
+
+Each test fails without its part. Mending only the first cause, and then only the first two, left the tester's servers full. An expired key still holds its memory for up to a round.

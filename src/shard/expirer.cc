@@ -12,8 +12,13 @@ namespace {
 // A round of all the slots takes about three seconds, and longer only if there is much to do.
 constexpr Duration kGrantInterval = 100ms;
 constexpr size_t kSlotsPerGrant = 512;
+constexpr Duration kRoundTime = kGrantInterval * (kSlotCount / kSlotsPerGrant);
+// While memory is short and keys do expire, it goes four times as fast if the shard has the time.
+constexpr size_t kSlotsPerHurriedGrant = 4 * kSlotsPerGrant;
 // Each is a cache miss or two.
 constexpr size_t kSlotsPerSlice = 64;
+// One turn's requests can write several times as many keys as one step deletes.
+constexpr int kStepsInAnUrgentSlice = 16;
 // Of its own entries in one tablet, which leaves most of the log to clients. Theirs do not count,
 // or a busy writer would keep anything from expiring.
 constexpr size_t kPendingEntriesMax = 256;
@@ -29,9 +34,23 @@ void Expirer::Advance(Instant now, LogAges::OnOld on_old) {
     return owner == nullptr || entry.second.empty() || entry.second.back() <= owner->commit();
   });
   slots_due_ = std::min(slots_due_ + kSlotsPerGrant, kSlotCount);
+  if (now <= finds_keys_until_ && IsMemoryShort()) {
+    slots_due_ = std::max(slots_due_, kSlotsPerHurriedGrant);
+  }
+}
+
+bool Expirer::IsMemoryShort() const { return context_.pool.Room() < context_.pool.Budget() / 3; }
+
+bool Expirer::HasUrgentWork() const {
+  return slots_due_ > kSlotsPerHurriedGrant && IsMemoryShort();
 }
 
 void Expirer::Work() {
+  Step();
+  for (int steps = 1; steps < kStepsInAnUrgentSlice && HasUrgentWork(); ++steps) Step();
+}
+
+void Expirer::Step() {
   const WallMs now = context_.clock.WallNow();
   for (size_t i = 0; i < kSlotsPerSlice && slots_due_ > 0; ++i) {
     const Slot slot = next_slot_;
@@ -61,6 +80,7 @@ void Expirer::LogDeletions(Owner& owner) {
   Mark("expiry.logged");
   owner.Order(transaction_.TakeEntry());
   logged_[owner.ref()].push_back(owner.last());
+  finds_keys_until_ = context_.clock.Now() + kRoundTime;
   tablets_.replicas().Touch(owner);
 }
 

@@ -21,12 +21,16 @@ class Expirer {
   // Grants the slots to look at in the coming interval.
   void Advance(Instant now, LogAges::OnOld on_old);
   bool HasWork() const { return slots_due_ > 0; }
+  // Memory is short, and the round lags because requests leave the shard no idle time.
+  bool HasUrgentWork() const;
   void Work();
 
   // Logs the key's deletion at once, if this shard owns it and it has expired.
   void Expire(Slot slot, const Key& key);
 
  private:
+  bool IsMemoryShort() const;
+  void Step();
   // The slot's owner, if that is here and has room in its log.
   Owner* OwnerThatMayLog(Slot slot);
   void LogDeletions(Owner& owner);
@@ -41,6 +45,8 @@ class Expirer {
   Slot next_slot_ = 0;
   size_t slots_due_ = 0;
   Instant next_grant_at_ = Instant::min();
+  // A round after it last logged a deletion.
+  Instant finds_keys_until_ = Instant::min();
 };
 
 }  // namespace gimbal

@@ -7,9 +7,9 @@ namespace {
 
 // The owner's wall clock may be behind, or it may have been too busy to log the deletion.
 constexpr Duration kAskInterval = 20ms;
-constexpr Duration kWaitMax = 200ms;
+constexpr Duration kWaitMax = 500ms;
 // Until then, reads of a key that the owner did not delete go to the owner without waiting.
-constexpr Duration kOverdueUntil = 1s;
+constexpr Duration kOverdueUntil = 2s;
 // These allow for 4,096 short keys. They bound the work of a round too.
 constexpr size_t kBytesMax = size_t{1} << 20;
 constexpr size_t kBytesPerKey = 256;

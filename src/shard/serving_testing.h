@@ -140,8 +140,11 @@ class ServingTest : public testing::Test, Clock, Outbox {
   void Idle(Duration time) {
     for (const Instant end = now_ + time; now_ < end;) {
       Turns(1, 10ms);
-      shard_.FinishTurn(std::nullopt, [] {});
+      Background();
     }
+  }
+  void Background() {
+    shard_.FinishTurn(std::nullopt, [] {});
   }
 
   size_t ClientsWith(std::string_view prefix) const {

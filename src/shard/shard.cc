@@ -88,7 +88,8 @@ void Shard::AddBackgroundTasks() {
                   .run_slice = [this] { tablets_.fills().AbsorbSome(); }});
   scheduler_.Add({.shares = 2,
                   .has_work = [this] { return expirer_.HasWork(); },
-                  .run_slice = [this] { expirer_.Work(); }});
+                  .run_slice = [this] { expirer_.Work(); },
+                  .is_urgent = [this] { return expirer_.HasUrgentWork(); }});
   if (disk_ == nullptr) return;
   scheduler_.Add({.shares = 4,
                   .has_work = [this] { return disk_->HasWork(); },

@@ -42,6 +42,33 @@ TEST_F(ServingTest, KeysExpireThoughAWriterKeepsManyEntriesPending) {
   EXPECT_EQ(Ask("DBSIZE\r\n"), ":2\r\n");
 }
 
+TEST_F(ServingTest, KeysExpireOnAShardThatIsNeverIdleOnceMemoryIsShort) {
+  ASSERT_EQ(Ask("SET {k}page v EX 1\r\n"), "+OK\r\n");
+  wall_ += 2000;
+  Turns(400, 10ms);
+  ASSERT_EQ(Ask("DBSIZE\r\n"), ":2\r\n");
+  CopyReservation incoming(pool());
+  incoming.Resize(pool().Room() - pool().Budget() / 10);
+  incoming.TryToGrant(1, 1);
+  Turns(400, 10ms);
+  EXPECT_EQ(Ask("DBSIZE\r\n"), ":1\r\n");
+}
+
+TEST_F(ServingTest, KeysExpireSoonerOnceMemoryIsShort) {
+  CopyReservation incoming(pool());
+  incoming.Resize(pool().Room() - pool().Budget() / 10);
+  incoming.TryToGrant(1, 1);
+  for (const Duration time : {5000ms, 1200ms, 1200ms, 1200ms}) {
+    ASSERT_EQ(Ask("SET {k}page v EX 1\r\n"), "+OK\r\n");
+    wall_ += 2000;
+    for (Duration passed{}; passed < time; passed += 10ms) {
+      Idle(10ms);
+      for (int slice = 0; slice < 4; ++slice) Background();
+    }
+    EXPECT_EQ(Ask("DBSIZE\r\n"), ":1\r\n");
+  }
+}
+
 class PendingKeysTest : public ServingTest {
  protected:
   // One write of that many new keys, which stays uncommitted. Returns its client.
