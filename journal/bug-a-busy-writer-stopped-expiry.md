@@ -1,7 +1,7 @@
 # One busy writer stopped expiry in its tablet
 
 - Row: none
-- State: fixed
+- State: partly fixed
 - Found by: an independent tester
 - Cost: on a server that is over about 60% full, expiry can take more CPU time, and up to 16 steps of a saturated shard's turn; the effect on p99 is unmeasured
 
@@ -16,4 +16,7 @@ There were three causes.
 - A round took 3 s however short memory was, and the tester's stream wrote more than a server holds in that time. While memory is short and keys do expire, a round now takes 0.8 s if the shard has the time.
   The test is `KeysExpireSoonerOnceMemoryIsShort`.
 
-Each test fails without its part. Mending only the first cause, and then only the first two, left the tester's servers full. An expired key still holds its memory for up to a round.
+Each test fails without its part. The tester's script for the second cause now passes.
+
+**What stays open.** An expired key still holds its memory for up to a round. The first script passed at 85,000 writes a second, but at 135,000 it filled the server in 2 s, before any round had found a key.
+We did not hurry the rounds on every server that is short of memory, since most have no keys that expire. `tests/known/scripts/short_lived_keys_fill_a_server.py` shows it with smaller servers.

@@ -58,14 +58,15 @@ TEST_F(ServingTest, KeysExpireSoonerOnceMemoryIsShort) {
   CopyReservation incoming(pool());
   incoming.Resize(pool().Room() - pool().Budget() / 10);
   incoming.TryToGrant(1, 1);
-  for (const Duration time : {5000ms, 1200ms, 1200ms, 1200ms}) {
+  // The first key shows it that keys do expire.
+  for (const Duration time : {4000ms, 1200ms, 1200ms}) {
     ASSERT_EQ(Ask("SET {k}page v EX 1\r\n"), "+OK\r\n");
     wall_ += 2000;
-    for (Duration passed{}; passed < time; passed += 10ms) {
+    for (Duration passed{}; Ask("DBSIZE\r\n") != ":1\r\n"; passed += 10ms) {
+      ASSERT_LT(passed, time);
       Idle(10ms);
       for (int slice = 0; slice < 4; ++slice) Background();
     }
-    EXPECT_EQ(Ask("DBSIZE\r\n"), ":1\r\n");
   }
 }
 
