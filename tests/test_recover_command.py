@@ -96,3 +96,13 @@ def test_accept_loss_dates_a_slot_by_the_older_of_its_two_parts(request, whole_a
     at = start_a_stand_in(request, {"servers": [], "tablets": [tablet]}, [])
     result = json.loads(run_gimbal("accept-loss", "0-16383", "--json", "--at", at).stdout)
     assert (result["on_disks"], result["saved_at_ms"]) == ([slots], 1000)
+
+
+def test_accept_loss_dates_a_slot_by_a_part_in_the_middle(request):
+    slots = [0, 16383]
+    disks = [{"slots": slots, "epoch": epoch, "complete": complete, "saved_at_ms": saved_at}
+             for epoch, complete, saved_at in [(4, False, 9000), (3, False, 2000), (3, False, 1000), (2, True, 9000), (1, True, 500)]]
+    tablet = {"slots": slots, "state": "unavailable", "filling": ["s4"], "donors": ["s1"], "all_on_disks": True, "disks": disks}
+    at = start_a_stand_in(request, {"servers": [], "tablets": [tablet]}, [])
+    result = json.loads(run_gimbal("accept-loss", "0-16383", "--json", "--at", at).stdout)
+    assert (result["on_disks"], result["saved_at_ms"]) == ([slots], 2000)

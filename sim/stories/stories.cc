@@ -13,6 +13,7 @@ Case CaseOf(std::string_view group, const Script& script) {
 
 }  // namespace
 
+std::vector<Script> AbsenceStories();
 std::vector<Script> GapStories();
 std::vector<Script> PaceStories();
 
@@ -23,7 +24,8 @@ std::vector<Case> Stories() {
         DiskStories(),      RebuildStories(),  RewriteStories(),     RecoveryStories(),
         MemoryStories(),    ProgressStories(), RoomStories(),        ReturnStories(),
         CompoundStories(),  CostStories(),     WayStories(),         LimpStories(),
-        DepartureStories(), RepeatStories(),   GapStories(),         PaceStories()}) {
+        DepartureStories(), RepeatStories(),   GapStories(),         PaceStories(),
+        AbsenceStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
   for (const Script& script : KnownStories()) cases.push_back(CaseOf("known", script));

@@ -186,7 +186,7 @@ TabletStatus DescribeTablet(const Context& context, const Tablet& tablet) {
       status.lacking_memory.push_back(context.Server(filler.server).name);
     }
   }
-  if (!context.IsUnavailable(tablet)) return status;
+  if (status.state != TabletState::kUnavailable) return status;
   status.all_on_disks = IsAllOnDisks(context, tablet);
   for (const Holder& holder : HoldersOf(context, tablet.slots)) {
     status.disks.push_back(

@@ -216,6 +216,8 @@ void Term::SetBalancer(bool on, Done done) {
 }
 
 void Term::AcceptLoss(SlotRange slots, Reply<std::vector<SlotRange>> reply) {
+  const absl::Status given_up = roster_.GiveUpTheMissing(slots);
+  if (!given_up.ok()) return reply(given_up);
   ReplyWhenRecorded(repair_.AcceptLoss(slots), std::move(reply));
 }
 

@@ -66,23 +66,35 @@ std::vector<Copy*> PutInTable(const Context& context, Loaded& loaded, SlotTable&
   return images;
 }
 
+// The last epochs of a slot's loaded copies, and of those of them that are complete.
+struct LoadedEpochs {
+  Epoch any{};
+  Epoch complete{};
+  bool operator==(const LoadedEpochs&) const = default;
+};
+
+LoadedEpochs EpochsOf(const Copy* copy) {
+  LoadedEpochs last;
+  for (; copy != nullptr; copy = copy->older.get()) {
+    if (!copy->loaded) continue;
+    last.any = std::max(last.any, copy->installed);
+    if (copy->IsComplete()) last.complete = std::max(last.complete, copy->installed);
+  }
+  if (last.complete != Epoch{} && Planted("disk.lists_two_copies_as_one")) last.complete = last.any;
+  return last;
+}
+
+// A partial copy and an older complete one are listed apart, with the same range, since the writes
+// between the two may be only on other disks.
 std::vector<Holding> ListHoldings(const SlotTable& slots) {
   std::vector<Holding> holdings;
+  Slot first = 0;
   for (const Slot slot : kAllSlots.Each()) {
-    Holding held{.slots = {slot, slot}};
-    for (const Copy* copy = slots[slot].copy.get(); copy != nullptr; copy = copy->older.get()) {
-      if (!copy->loaded) continue;
-      held.epoch = std::max(held.epoch, copy->installed);
-      held.complete |= copy->IsComplete();
-    }
-    if (held.epoch == Epoch{}) continue;
-    Holding* last = holdings.empty() ? nullptr : &holdings.back();
-    if (last != nullptr && last->slots.last + 1 == slot && last->epoch == held.epoch &&
-        last->complete == held.complete) {
-      last->slots.last = slot;
-    } else {
-      holdings.push_back(held);
-    }
+    const LoadedEpochs last = EpochsOf(slots[slot].copy.get());
+    if (slot != kAllSlots.last && EpochsOf(slots[slot + 1].copy.get()) == last) continue;
+    if (last.any > last.complete) holdings.push_back({{first, slot}, last.any, false});
+    if (last.complete != Epoch{}) holdings.push_back({{first, slot}, last.complete, true});
+    first = slot + 1;
   }
   return holdings;
 }

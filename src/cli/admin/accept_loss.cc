@@ -75,24 +75,29 @@ struct Findings {
 
 // After a power cut every slot is unavailable, but a backup would only harm those that are saved.
 void NoteWhatIsOnDisks(const Json& tablet, Findings& found) {
-  // Only the disks with a slot's newest epoch show how far its writes are saved. A donor's disk is
-  // still written for its other tablets. A partial copy has only the later writes, so a slot is
-  // saved no further than its best complete copy either.
-  std::map<Slot, std::pair<uint32_t, WallMs>> newest;
-  std::map<Slot, std::pair<uint32_t, WallMs>> newest_complete;
+  // A partial copy has only the later writes. So a slot is made of a part from each epoch, back to
+  // its newest complete copy, and is saved only as far as the best disk of every one of them.
+  struct Part {
+    WallMs saved_at = 0;
+    std::optional<WallMs> complete_at;
+  };
+  std::map<Slot, std::map<uint32_t, Part, std::greater<>>> parts;
   for (const Json& copy : tablet["disks"]) {
-    const std::pair saved(copy["epoch"].get<uint32_t>(), copy["saved_at_ms"].get<WallMs>());
+    const WallMs at = copy["saved_at_ms"].get<WallMs>();
     for (const Slot slot : copy["slots"].get<SlotRange>().Each()) {
-      newest[slot] = std::max(newest[slot], saved);
-      if (copy["complete"]) newest_complete[slot] = std::max(newest_complete[slot], saved);
+      Part& part = parts[slot][copy["epoch"].get<uint32_t>()];
+      part.saved_at = std::max(part.saved_at, at);
+      if (copy["complete"]) part.complete_at = std::max(part.complete_at.value_or(at), at);
     }
   }
-  for (const auto& [slot, saved] : newest) {
+  for (const auto& [slot, newest_first] : parts) {
     if (found.fates[slot] == Fate::kSound) continue;
     found.fates[slot] = Fate::kOnDisks;
-    const auto complete = newest_complete.try_emplace(slot, saved).first;
-    const WallMs at = std::min(saved.second, complete->second.second);
-    found.saved_at = std::min(found.saved_at.value_or(at), at);
+    for (const auto& [epoch, part] : newest_first) {
+      const WallMs at = part.complete_at.value_or(part.saved_at);
+      found.saved_at = std::min(found.saved_at.value_or(at), at);
+      if (part.complete_at) break;
+    }
   }
 }
 

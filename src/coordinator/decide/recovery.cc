@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <string_view>
 
 #include "base/keyed_hash.h"
 #include "base/marks.h"
@@ -16,17 +17,34 @@ namespace {
 constexpr uint32_t kEpochsSkipped = 1000;
 constexpr size_t kRebuiltTabletsPerServer = 4;
 
+// The last epoch that is known to have started.
+Membership LastStarted(const Tablet& tablet) {
+  return tablet.history.empty() ? Membership{tablet.slots, tablet.epoch, tablet.members}
+                                : tablet.history.back();
+}
+
+Nodes DonorsNotGivenUp(const Tablet& tablet) {
+  return NotIn(tablet.recovery ? tablet.recovery->given_up : Nodes(), tablet.donors);
+}
+
+// Unlike HoldAll(), it allows no disk to lag.
+bool HoldAllSince(std::vector<Holder> holders, SlotRange slots, Epoch epoch) {
+  std::erase_if(holders, [&](const Holder& holder) { return holder.holding.epoch < epoch; });
+  return HoldAll(holders, slots, epoch);
+}
+
 // Those whose disks may have the newest state. The donors are among them until some disk has the
 // whole of the last epoch that is known to have started.
-Nodes LastHolders(const Tablet& tablet, std::vector<Holder> holders) {
+Nodes LastHolders(const Tablet& tablet, const std::vector<Holder>& holders) {
   Nodes last = tablet.members;
   for (const Membership& earlier : tablet.history) {
     last.insert(last.end(), earlier.members.begin(), earlier.members.end());
   }
-  const Epoch started = tablet.history.empty() ? tablet.epoch : tablet.history.back().epoch;
-  std::erase_if(holders, [&](const Holder& holder) { return holder.holding.epoch < started; });
-  if (HoldAll(holders, tablet.slots, started) || Planted("recover.awaits_no_donors")) return last;
-  const Nodes donors = NotIn(tablet.recovery ? tablet.recovery->given_up : Nodes(), tablet.donors);
+  if (HoldAllSince(holders, tablet.slots, LastStarted(tablet).epoch) ||
+      Planted("recover.awaits_no_donors")) {
+    return last;
+  }
+  const Nodes donors = DonorsNotGivenUp(tablet);
   last.insert(last.end(), donors.begin(), donors.end());
   return last;
 }
@@ -59,30 +77,82 @@ size_t CountRecovered(const Context& context, const Tablet& tablet) {
   return most;
 }
 
+// The server is away, or is back without its files.
+bool BringsNothing(const Context& context, NodeId node) {
+  const ServerId now = context.FindByName(context.Server(node.server).name)->id;
+  if (!context.reports.Hears(now)) return true;
+  const Reports::Server* server = context.reports.Find(now);
+  return now != node.server && server != nullptr &&
+         std::ranges::none_of(server->shards, [&](const Reports::Shard& shard) {
+           return shard.report.disk.cluster == context.map().cluster();
+         });
+}
+
+bool StillRuns(const Context& context, NodeId node) {
+  return context.map().IsLive(node.server) && context.reports.Hears(node.server);
+}
+
 // A disk may lack an epoch that began just before the cut. But if no disk has the last one that
 // started, and one of its members is away or back without its files, it may have served for hours:
 // the disks that are here may have hung. A member that has kept running still has its writes.
 bool HasAnEpochVanished(const Context& context, const Tablet& tablet,
                         const std::vector<Holder>& holders) {
-  const Membership started = tablet.history.empty()
-                                 ? Membership{tablet.slots, tablet.epoch, tablet.members}
-                                 : tablet.history.back();
-  const auto brings_nothing = [&](NodeId member) {
-    const ServerId now = context.FindByName(context.Server(member.server).name)->id;
-    if (!context.reports.Hears(now)) return true;
-    const Reports::Server* server = context.reports.Find(now);
-    return now != member.server && server != nullptr &&
-           std::ranges::none_of(server->shards, [&](const Reports::Shard& shard) {
-             return shard.report.disk.cluster == context.map().cluster();
-           });
-  };
-  const auto still_runs = [&](NodeId member) { return context.reports.Hears(member.server); };
+  const Membership started = LastStarted(tablet);
+  const auto brings_nothing = [&](NodeId member) { return BringsNothing(context, member); };
+  const auto still_runs = [&](NodeId member) { return StillRuns(context, member); };
   return started.epoch > tablet.settled && !tablet.HasGivenUp(started) &&
          std::ranges::any_of(started.members, brings_nothing) &&
-         std::ranges::none_of(context.Live(started.members), still_runs) &&
+         std::ranges::none_of(started.members, still_runs) &&
          std::ranges::none_of(
              holders, [&](const Holder& one) { return one.holding.epoch >= started.epoch; }) &&
          !Planted("recover.forgets_a_started_epoch");
+}
+
+// A proposal may have served without the coordinator's hearing of it. Most of those that a power
+// cut leaves never did, so it counts only if none of its members can tell.
+bool MayAProposalHaveVanished(const Context& context, const Tablet& tablet,
+                              const std::vector<Holder>& holders) {
+  const auto brings_nothing = [&](NodeId member) { return BringsNothing(context, member); };
+  const auto has_vanished = [&](const Membership& proposal) {
+    return proposal.epoch > LastStarted(tablet).epoch && !tablet.HasGivenUp(proposal) &&
+           std::ranges::all_of(proposal.members, brings_nothing) &&
+           !HoldAllSince(holders, tablet.slots, proposal.epoch);
+  };
+  return (has_vanished({tablet.slots, tablet.epoch, tablet.members}) ||
+          std::ranges::any_of(tablet.history, has_vanished)) &&
+         !Planted("recover.forgets_a_proposal");
+}
+
+// The slots were sent on again before they were complete, and no disk has an epoch in between. The
+// map no longer says who its members were. If one of them had a sound disk here, that would have
+// the epoch's writes, perhaps in a copy that was carried on. So it takes three that have nothing.
+bool MayAMiddleEpochHaveVanished(const Context& context, const Tablet& tablet,
+                                 const std::vector<Holder>& holders) {
+  std::set<Epoch> on_disks;
+  std::set<std::string_view> with_copies;
+  for (const Holder& holder : holders) {
+    on_disks.insert(holder.holding.epoch);
+    // A disk that had hung may still have a copy from long before.
+    if (holder.holding.epoch < tablet.settled) continue;
+    with_copies.insert(context.Server(holder.node.server).name);
+  }
+  const auto before = [](Epoch epoch) { return Epoch{static_cast<uint32_t>(epoch) - 1}; };
+  Epoch missing = before(LastStarted(tablet).epoch);
+  while (on_disks.contains(missing)) missing = before(missing);
+  if (missing <= tablet.settled || HoldAllSince(holders, tablet.slots, missing)) return false;
+
+  std::set<std::string_view> without_copies;
+  bool is_any_missed = false;
+  for (const Nodes& nodes : {tablet.members, DonorsNotGivenUp(tablet)}) {
+    for (const NodeId node : nodes) {
+      const std::string& name = context.Server(node.server).name;
+      if (StillRuns(context, node) || with_copies.contains(name)) continue;
+      without_copies.insert(name);
+      is_any_missed |= BringsNothing(context, node);
+    }
+  }
+  return is_any_missed && without_copies.size() >= kCopies &&
+         !Planted("recover.forgets_a_middle_epoch");
 }
 
 absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet) {
@@ -203,7 +273,9 @@ bool IsAllOnDisks(const Context& context, const Tablet& tablet) {
   std::erase_if(holders,
                 [&](const Holder& one) { return IsOfAReplacedServer(context, tablet, one); });
   return CountUnheld(holders, tablet.slots, tablet.settled) <= CountRecovered(context, tablet) &&
-         !HasAnEpochVanished(context, tablet, holders);
+         !HasAnEpochVanished(context, tablet, holders) &&
+         !MayAProposalHaveVanished(context, tablet, holders) &&
+         !MayAMiddleEpochHaveVanished(context, tablet, holders);
 }
 
 bool NeedsAnAcceptance(const Context& context, const Tablet& tablet) {
@@ -216,7 +288,12 @@ absl::StatusOr<std::vector<SlotRange>> RecoverFromDisks(const Context& context, 
   if (context.map().tablets().empty()) return RebuildMap(context);
   for (const auto& [id, server] : context.map().servers()) {
     if (server.state == ServerState::kDown || context.reports.Hears(id)) continue;
-    return Refusal("{} is not back, nor known to be down yet", server.name);
+    const bool is_missing = server.state != ServerState::kStopping &&
+                            context.detector.VerdictOn(id) == ServerVerdict::kMissing;
+    return Refusal("{} is not back, nor known to be down yet{}", server.name,
+                   is_missing ? ". If half of the servers or more stay away, go on without them by "
+                                "`gimbal accept-loss`"
+                              : "");
   }
   std::vector<Tablet> lost;
   for (const Tablet& tablet : context.map().tablets()) {

@@ -7,6 +7,7 @@
 
 #include "base/marks.h"
 #include "coordinator/decide/proposal.h"
+#include "coordinator/decide/refusal.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -25,6 +26,9 @@ constexpr Duration kRestartTime = 30s;
 constexpr size_t kTabletsOfAQuickRound = 2048;
 // It is less than a machine that falls silent may be given, so the wait adds nothing to the worst.
 constexpr Duration kCrashesAreJoinedUntil = 2 * kUnheard;
+
+// A coordinator that has just started has been found by every server that runs well before this.
+constexpr Duration kMissingAreGivenUpAfter = 5s;
 
 constexpr Duration kRemovalInterval = 500ms;
 // Forgetting a server ends its drain, which a short pause should not.
@@ -120,6 +124,35 @@ void Roster::ForceDrain(ServerId id) {
   SetDraining(id, true);
   forced_.insert(id);
   context_.draft.PutNote(kForcedNote, ToStored(forced_));
+}
+
+absl::Status Roster::GiveUpTheMissing(SlotRange slots) {
+  // One that was told to stop is waited for in its own way.
+  std::set<ServerId> missing;
+  for (const auto& [id, server] : context_.map().servers()) {
+    if (context_.map().IsLive(id) && server.state != ServerState::kStopping &&
+        !context_.reports.Hears(id) && context_.detector.VerdictOn(id) == ServerVerdict::kMissing) {
+      missing.insert(id);
+    }
+  }
+  const auto has_only_the_missing = [&](const Tablet& tablet) {
+    const Nodes live = context_.Live(tablet.members);
+    return !live.empty() &&
+           std::ranges::all_of(live, [&](NodeId node) { return missing.contains(node.server); });
+  };
+  if (std::ranges::none_of(context_.map().Overlapping(slots), has_only_the_missing) ||
+      Planted("loss.awaits_the_missing")) {
+    return absl::OkStatus();
+  }
+  if (context_.Willing().size() < kCopies) {
+    return Refusal("a tablet needs three live servers that reach each other");
+  }
+  for (const ServerId id : missing) {
+    if (context_.reports.Unheard(id) >= kMissingAreGivenUpAfter) continue;
+    return Refusal("{} is not back, nor known to be down yet", context_.Server(id).name);
+  }
+  for (const ServerId id : missing) Eject(id, "it is missing, and an operator has given it up");
+  return absl::OkStatus();
 }
 
 void Roster::AwaitTheStopped() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/status/status.h>
+
 #include <optional>
 #include <set>
 #include <string_view>
@@ -25,6 +27,11 @@ class Roster {
   // nothing it is forgotten, so that its machine is no longer missed.
   void ForceDrain(ServerId id);
   const std::set<ServerId>& forced() const { return forced_; }
+
+  // Servers that no peer accuses stay in the map while most are unheard, since the coordinator may
+  // be the one that is cut off. If some of these slots have only such members, the operator's word
+  // declares them all down. It gives the reason if that cannot be done yet.
+  absl::Status GiveUpTheMissing(SlotRange slots);
 
   // Many servers were down and are coming back, so the rest may be about to.
   bool IsRegrouping() const { return awaits_stopped_ || context_.clock.Now() < regrouping_until_; }

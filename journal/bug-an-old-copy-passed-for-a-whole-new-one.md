@@ -1,0 +1,29 @@
+# An old complete copy and a new partial one passed for a complete new one
+
+- Row: L10
+- State: fixed
+- Found by: an independent tester
+- Cost: `gimbal recover` waits for the donors in more cases, and `gimbal accept-loss` calls a slot lost in two more. A report, and the status, may list a range of a disk twice. No field is added
+
+A slow move to three new servers took writes and was cancelled, and the power failed while the old members caught up. The new servers were slow to boot.
+The status showed three complete copies of the newest epoch, and `gimbal recover` exited with 0 without the 15,000 writes of the move.
+The same happened in a repair with one server away, when two members had restarted and been recruited again.
+
+A shard reported one holding for each slot. It took the epoch from its newest loaded copy, and called it complete if any of them was. The recovery then saw no reason to wait for the donors.
+
+It now reports the two copies apart. `story/recover-awaits-the-donors-of-a-cancelled-move` fails with `disk.lists_two_copies_as_one` planted. Both of the tester's runs, with real processes, now lose nothing.
+A server of format 3 still reports the two as one, so the fix holds only for the disks that a newer server has loaded.
+
+The status could also say that the disks had all of a tablet when they lacked a whole epoch, and `gimbal accept-loss` then gave the time of the cut. Two such cases are now called lost:
+
+- The slots were sent on again before they were complete, and no disk has an epoch in between. The map does not keep that epoch's members, so the test is that three members or donors have no copy, and one of them is away or back empty.
+  The stories are `the-disks-lack-a-middle-epoch-whose-members-are-away`, `the-disks-lack-a-middle-epoch-beside-one-that-had-hung` and `one-sound-disk-has-a-middle-epoch`.
+  The first version of the rule failed the second, since the disk that hung still had a copy from before the settled epoch.
+- An epoch served though its start was never recorded, and all of its members are away or back empty. The story is `the-disks-lack-an-epoch-whose-start-was-not-recorded`.
+
+The second story also showed that a disk which hangs just after that epoch has reached it counts as having the epoch. So `gimbal accept-loss` now dates a slot by the best disk of every epoch back to its newest complete copy,
+and takes the oldest of those times. That can be earlier than the truth, if a filler crashed and the others carried on. `test_accept_loss_dates_a_slot_by_a_part_in_the_middle` checks it.
+
+Neither rule is exact, since a disk that hung looks like one that a young epoch never reached. By reading, the time can still be too late if such an epoch's only members that are back had hung disks,
+and either its start was not recorded or those disks have a copy of another epoch from the settled one on. `gimbal recover` waits for the absent servers in those cases too.
+To count every proposal with one absent member would call many slots lost after an ordinary cut, and their restore would bring deleted keys back.
