@@ -13,3 +13,5 @@ The proxy also gave up one `INCR` in each of two runs after 1.8 s, once behind a
 
 We have not established how much of this is the servers'. No fix was tried. The scenarios `move`, `brim` and `fills-up` of `tools/promises` showed it beside seven other runs at once.
 `tests/known/scripts/saturated_cores_give_an_outage.py` shows it with the servers and the clients all on one core. With only the servers on one core, beside 30 busy loops, the longest gap was 0.16 s.
+
+In `brim` and `fills-up`, one cause is that [a nearly full tablet admits about one write per round trip](bug-writes-queue-for-claims-near-the-memory-limit.md).
