@@ -19,6 +19,8 @@ The status could also say that the disks had all of a tablet when they lacked a 
 - The slots were sent on again before they were complete, and no disk has an epoch in between. The map does not keep that epoch's members, so the test is that three members or donors have no copy, and one of them is away or back empty.
   The stories are `the-disks-lack-a-middle-epoch-whose-members-are-away`, `the-disks-lack-a-middle-epoch-beside-one-that-had-hung` and `one-sound-disk-has-a-middle-epoch`.
   The first version of the rule failed the second, since the disk that hung still had a copy from before the settled epoch.
+  The next took the proposals that a power cut leaves for such epochs, and refused a second recovery in `known/a-second-recovery-ends-after-many-writes`. Epochs before an accepted loss no longer count.
+  By reading, other proposals that never started can still make `gimbal recover` refuse needlessly, if every member is filling and a server is back empty.
 - An epoch served though its start was never recorded, and all of its members are away or back empty. The story is `the-disks-lack-an-epoch-whose-start-was-not-recorded`.
 
 The second story also showed that a disk which hangs just after that epoch has reached it counts as having the epoch. So `gimbal accept-loss` now dates a slot by the best disk of every epoch back to its newest complete copy,

@@ -139,7 +139,11 @@ bool MayAMiddleEpochHaveVanished(const Context& context, const Tablet& tablet,
   const auto before = [](Epoch epoch) { return Epoch{static_cast<uint32_t>(epoch) - 1}; };
   Epoch missing = before(LastStarted(tablet).epoch);
   while (on_disks.contains(missing)) missing = before(missing);
-  if (missing <= tablet.settled || HoldAllSince(holders, tablet.slots, missing)) return false;
+  // An operator has already weighed the epochs before a recovery, of which most never started.
+  if (missing <= tablet.settled || (tablet.recovery && missing < tablet.recovery->epoch) ||
+      HoldAllSince(holders, tablet.slots, missing)) {
+    return false;
+  }
 
   std::set<std::string_view> without_copies;
   bool is_any_missed = false;
