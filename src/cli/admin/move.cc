@@ -99,7 +99,10 @@ absl::Status Run(const Flags& flags) {
   absl::Status printed = flags.Print(move, Describe);
   if (IsIn(*move, MoveState::kCancelled)) return absl::AbortedError("the move was cancelled");
   if (!IsIn(*move, MoveState::kOvertaken)) return printed;
-  return absl::AbortedError("the move was overtaken: " + move->at("why").get<std::string>());
+  return absl::AbortedError(
+      fmt::format("the move was overtaken: {}. Any tablets that this did not touch go on moving, "
+                  "and `gimbal cancel {}` sends them back",
+                  move->at("why").get<std::string>(), id));
 }
 
 // Each of these forces one way. They are off because a move chooses its way from what it measures,
@@ -157,7 +160,11 @@ const Subcommand kMove("move", "Move a range of slots to another server while it
 std::string DescribeCancelled(const Json& move) {
   if (IsIn(move, MoveState::kDone)) return "Too late: moved " + Subject(move) + " already.";
   const char* outcome = IsIn(move, MoveState::kRunning) ? "Cancelling" : "Cancelled";
-  return fmt::format("{} the move of {}.", outcome, Subject(move));
+  const std::string why = move["why"];
+  const size_t remark = why.find("; ");
+  const bool has_remark = IsIn(move, MoveState::kCancelled) && remark != std::string::npos;
+  return fmt::format("{} the move of {}{}.", outcome, Subject(move),
+                     has_remark ? why.substr(remark) : "");
 }
 
 void AddIdArgument(CLI::App& app, uint64_t& id) {
@@ -175,7 +182,7 @@ absl::Status Cancel(const Flags& flags) {
   });
   if (!move.ok() || !IsIn(*move, MoveState::kOvertaken))
     return flags.Print(move, DescribeCancelled);
-  return absl::AbortedError("a fault overtook the move: " + move->at("why").get<std::string>());
+  return absl::AbortedError("the move was overtaken: " + move->at("why").get<std::string>());
 }
 
 Action DefineCancel(CLI::App& app) {

@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::string_view kNotePrefix = "move/";
 
+constexpr std::string_view kSuperseded = "a later move took";
+
 // For a handover or a failover of the same slots, which takes less.
 constexpr Duration kWaitMax = 1500ms;
 // Each running move is looked at in every round of decisions.
@@ -82,6 +84,7 @@ void Moves::Begin(const MoveRequest& request, MoveId id, MovePlan plan) {
                 .target = plan.target,
                 .began_at = context_.clock.WallNow(),
                 .course = std::move(plan.course)};
+  record.origins = OriginsOf(record);
   for (const Tablet& piece : plan.proposals) {
     const Tablet& old = *context_.map().FindTablet(piece.slots.first);
     if (piece.slots.first == old.slots.first) Supersede(old, request);
@@ -98,37 +101,6 @@ void Moves::Begin(const MoveRequest& request, MoveId id, MovePlan plan) {
 
 void Moves::AnnounceWay(SlotRange slots, const Course& course) const {
   context_.events.Add("move", "{} move by {}: {}", Describe(slots), NameOf(course.way), course.why);
-}
-
-absl::Status Moves::Cancel(MoveId id) {
-  const auto found = records_.find(id);
-  if (found == records_.end()) return absl::NotFoundError("there is no such move");
-  Record& record = found->second;
-  if (record.course.cancelled) return absl::OkStatus();
-  if (record.status.state != MoveState::kRunning) return Refusal("the move has already ended");
-  const auto has_arrived = [&](const Tablet& tablet) {
-    return tablet.move != id || (tablet.filling.empty() && tablet.next_members.empty());
-  };
-  if (std::ranges::all_of(context_.map().Overlapping(record.status.request.slots), has_arrived)) {
-    return absl::OkStatus();
-  }
-  if (record.course.legs.empty()) return Refusal("an older coordinator has handled this move");
-  Mark("move.cancelled");
-  for (const Leg& leg : record.course.legs) {
-    if (leg.from.front().server == record.target) continue;
-    for (const Tablet& tablet : context_.map().Overlapping(leg.slots)) {
-      if (tablet.move == id)
-        OvertakeSuperseded(tablet, "a later move took over, and was cancelled");
-    }
-  }
-  record.course.Cancel();
-  record.status.why = "an operator cancelled it";
-  record.status.request.rate_max = 0;
-  Save(record);
-  context_.events.Add("move", "{} go back: an operator asked",
-                      Describe(record.status.request.slots));
-  KeepOnCourse(id, record.course);
-  return absl::OkStatus();
 }
 
 absl::Status Moves::SetWay(MoveId id, Way way) {
@@ -217,7 +189,7 @@ void Moves::Supersede(const Tablet& tablet, const MoveRequest& later) {
   Record* record = FindRunning(tablet.move);
   if (record == nullptr) return;
   Mark("coordinator.move_superseded");
-  const std::string why = fmt::format("a later move took {} to {}",
+  const std::string why = fmt::format("{} {} to {}", kSuperseded,
                                       Describe(tablet.slots.Intersect(later.slots)), later.to);
   if (!tablet.next_members.empty() && later.to != record->status.request.to) {
     return Overtake(tablet, why);
@@ -312,6 +284,13 @@ void Moves::Follow(Record& record, MapVersion recorded) {
     why += fmt::format("{}{} had not yet given all the memory back", why.empty() ? "" : "; ",
                        context_.List(freeing));
   }
+  // The lineage has ended, but a later move may have ended it somewhere else.
+  const auto is_elsewhere = [&](const Tablet& one) { return one.Owner().server != record.target; };
+  const std::span<const Tablet> tablets = context_.map().Overlapping(record.status.request.slots);
+  if (record.status.why.starts_with(kSuperseded) &&
+      (record.course.cancelled || std::ranges::any_of(tablets, is_elsewhere))) {
+    return Finish(record, MoveState::kOvertaken);
+  }
   if (record.course.cancelled) return Finish(record, MoveState::kCancelled);
   record.status.handed_over = true;
   Finish(record, MoveState::kDone);
@@ -324,7 +303,9 @@ void Moves::MeasureAfter(Record& record) {
     record.review.ReviewAfter(context_, record.course);
     return;
   }
+  if (HasTablets(record)) return;
   record.course.legs.clear();
+  record.origins.clear();
   Save(record);
 }
 
@@ -409,6 +390,8 @@ Nodes Moves::StillFreeing(const Record& record) const {
 void Moves::Finish(Record& record, MoveState state) {
   record.status = StatusOf(record);
   record.copy_time = record.status.copy_time;
+  // The legs of a move that does not count as cancelled must point forwards, for the next cancel.
+  if (record.course.cancelled && state != MoveState::kCancelled) record.course.Cancel();
   record.course.cancelled = state == MoveState::kCancelled;
   record.status.state = state == MoveState::kCancelled ? MoveState::kOvertaken : state;
   if (state == MoveState::kDone) {
@@ -429,6 +412,7 @@ void Moves::ForgetTheOld() {
     const auto entry = next++;
     if (entry->second.status.state == MoveState::kRunning) continue;
     if (records_.size() <= kRecordsMax && IsPinned(entry->second)) return;
+    if (HasTablets(entry->second)) continue;
     context_.draft.PutNote(NoteName(entry->first), "");
     unsaved_.erase(entry->first);
     records_.erase(entry);

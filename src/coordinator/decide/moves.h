@@ -74,7 +74,11 @@ class Moves {
     Course course;
     // Zero until the last member is complete.
     Duration copy_time{};
-    GIMBAL_FIELDS(status, target, began_at, pieces, donors, settled_in, course, copy_time)
+    // If it repeats an unfinished move, then for each leg the members that the slots had before
+    // that one, which is where a cancel sends them.
+    std::vector<Nodes> origins;
+    GIMBAL_FIELDS(status, target, began_at, pieces, donors, settled_in, course, copy_time, origins)
+    static constexpr size_t kFieldsAdded = 1;
     // Not recorded: a new coordinator measures and waits afresh.
     WayReview review;
     std::optional<Instant> freed_by;
@@ -95,6 +99,13 @@ class Moves {
   // False if it has to wait longer.
   bool TryToStart(const Waiting& waiting);
   void Begin(const MoveRequest& request, MoveId id, MovePlan plan);
+  // Call it while the map still has the tablets that the record's move replaces.
+  std::vector<Nodes> OriginsOf(const Record& record) const;
+  absl::Status CheckCancel(const Record& record) const;
+  // Makes an overtaken move run again, with the tablets that it still has.
+  void Reopen(Record& record);
+  // An overtaken move may have some too, since those that no fault touched go on.
+  bool HasTablets(const Record& record) const;
   void Supersede(const Tablet& tablet, const MoveRequest& later);
   // Ends the earlier moves that have left it to the tablet's present one to finish their work.
   void OvertakeSuperseded(const Tablet& tablet, std::string_view why);

@@ -147,7 +147,7 @@ TEST_F(Move, ThereAndBackBeforeTheFirstHasFinishedAndThenTheTabletIsWholeAgain) 
 
   server(old.owner).fills = true;
   EXPECT_EQ(EndOf(back).state, MoveState::kDone);
-  EXPECT_EQ(EndOf(there).state, MoveState::kDone);
+  EXPECT_EQ(EndOf(there).state, MoveState::kOvertaken);
   EXPECT_THAT(EndOf(there).why, HasSubstr("a later move"));
   EXPECT_TRUE(RunUntil([&] { return TabletAt(100).slots == old.slots; }, 15s));
   EXPECT_EQ(TabletAt(100).epoch, Epoch{4});

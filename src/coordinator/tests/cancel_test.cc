@@ -1,0 +1,175 @@
+// Cancelling a move that was repeated, sent on or overtaken.
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "coordinator/tests/rig.h"
+
+namespace gimbal::coordination {
+namespace {
+
+using namespace testing;
+
+class Cancels : public Rig {
+ protected:
+  static constexpr SlotRange kRange{100, 199};
+
+  void SetUp() override {
+    Form(6, 2);
+    before_ = TabletAt(100);
+    target_ = Outsider(100);
+    other_ = Outsider(100, 1);
+    server(target_).fills = server(other_).fills = false;
+  }
+
+  MoveId Start(SlotRange slots, const std::string& to, Way way = Way::kOwnershipFirst) {
+    const MoveId id = *StartMove({.slots = slots, .to = to, .way = way, .rate_max = 3000});
+    Run(200ms);
+    return id;
+  }
+
+  absl::Status Cancel(MoveId id) {
+    return Call([&](auto done) { admin().CancelMove(id, done); });
+  }
+
+  void ExpectBack(Slot slot) {
+    EXPECT_EQ(TabletAt(slot).owner, before_.owner);
+    EXPECT_THAT(TabletAt(slot).backups, UnorderedElementsAreArray(before_.backups));
+    EXPECT_EQ(TabletAt(slot).state, TabletState::kOk);
+  }
+
+  static auto NamesMove(MoveId id) {
+    return HasSubstr(fmt::format("gimbal cancel {}", static_cast<uint64_t>(id)));
+  }
+
+  // A move of two tablets, of which a crash touches only the first.
+  MoveId StartAndOvertake() {
+    for (Slot slot = 0; slot < kSlotCount - 1; slot = TabletAt(slot).slots.last + 1) {
+      const Slot last = TabletAt(slot).slots.last;
+      const Nodes second = map().FindTablet(last + 1)->members;
+      for (const std::string& backup : TabletAt(slot).backups) {
+        const auto has = [&](const std::string& name) {
+          return std::ranges::count(second, server(name).info.id, &NodeId::server) > 0;
+        };
+        if (has(backup) || has(target_) || backup == target_) continue;
+        untouched_ = last + 1;
+        before_ = TabletAt(untouched_);
+        const MoveId id = Start({last, untouched_}, target_);
+        Kill(backup);
+        EXPECT_EQ(EndOf(id).state, MoveState::kOvertaken);
+        EXPECT_EQ(TabletAt(untouched_).state, TabletState::kMoving);
+        return id;
+      }
+    }
+    ADD_FAILURE() << "no such tablets";
+    return {};
+  }
+
+  TabletStatus before_;
+  std::string target_;
+  std::string other_;
+  Slot untouched_ = 0;
+};
+
+TEST_F(Cancels, ARepeatGoesBackToWhereTheFirstMoveBeganWhateverTheirWays) {
+  constexpr Way kWays[] = {Way::kOwnershipFirst, Way::kThroughBackups, Way::kCopyFirst};
+  for (const Way first_way : kWays) {
+    for (const Way way : kWays) {
+      SCOPED_TRACE(fmt::format("{}, then {}", NameOf(first_way), NameOf(way)));
+      const MoveId first = Start(kRange, target_, first_way);
+      Start(kRange, target_, way);
+      const MoveId last = Start(kRange, target_, way);
+      EXPECT_THAT(Cancel(first).ToString(), NamesMove(last));
+      ASSERT_TRUE(Cancel(last).ok());
+      ASSERT_EQ(EndOf(last).state, MoveState::kCancelled);
+      EXPECT_EQ(EndOf(first).state, MoveState::kOvertaken);
+      ExpectBack(100);
+    }
+  }
+}
+
+TEST_F(Cancels, TheNextCoordinatorKnowsWhereARepeatCameFrom) {
+  Start(kRange, target_);
+  const MoveId repeat = Start(kRange, target_);
+  Active()->running = false;
+  Run(2s);
+  ASSERT_TRUE(Cancel(repeat).ok());
+  EXPECT_EQ(EndOf(repeat).state, MoveState::kCancelled);
+  ExpectBack(100);
+}
+
+TEST_F(Cancels, AMoveThatWasPartlyRepeatedGoesBackInTwoSteps) {
+  const MoveId first = Start(kRange, target_);
+  const MoveId repeat = Start({150, 249}, target_);
+  EXPECT_THAT(Cancel(first).ToString(), NamesMove(repeat));
+  ASSERT_TRUE(Cancel(repeat).ok());
+  ASSERT_TRUE(Cancel(first).ok());
+  EXPECT_EQ(EndOf(repeat).state, MoveState::kCancelled);
+  EXPECT_EQ(EndOf(first).state, MoveState::kCancelled);
+  for (const Slot slot : {100, 150, 249}) ExpectBack(slot);
+}
+
+TEST_F(Cancels, AMoveThatWasSentOnNamesTheLaterOneAndIsNotDone) {
+  const MoveId first = Start(kRange, target_);
+  const MoveId later = Start(kRange, other_);
+  EXPECT_THAT(Cancel(first).ToString(), NamesMove(later));
+  server(other_).fills = true;
+  EXPECT_EQ(EndOf(later).state, MoveState::kDone);
+  EXPECT_EQ(EndOf(first).state, MoveState::kOvertaken);
+}
+
+TEST_F(Cancels, ARepeatedMoveThatArrivesIsDoneTwice) {
+  const MoveId first = Start(kRange, target_);
+  const MoveId repeat = Start(kRange, target_);
+  server(target_).fills = true;
+  EXPECT_EQ(EndOf(repeat).state, MoveState::kDone);
+  EXPECT_EQ(EndOf(first).state, MoveState::kDone);
+}
+
+TEST_F(Cancels, OneThatARepeatUndoesDoesNotSayThatTheSlotsAreBack) {
+  const MoveId first = Start(kRange, target_);
+  server(before_.owner).fills = false;
+  ASSERT_TRUE(Cancel(first).ok());
+  Run(200ms);
+  const MoveId repeat = Start(kRange, target_);
+  server(target_).fills = server(before_.owner).fills = true;
+  EXPECT_EQ(EndOf(repeat).state, MoveState::kDone);
+  EXPECT_EQ(EndOf(first).state, MoveState::kOvertaken);
+}
+
+TEST_F(Cancels, WhatGoesOnOfAnOvertakenMoveGoesBackEvenMuchLater) {
+  const MoveId id = StartAndOvertake();
+  // The newest record is kept in any case.
+  EndOf(*StartMove({{16383, 16383}, TabletAt(16383).owner}));
+  Run(11min);
+  Active()->running = false;
+  Run(2s);
+  ASSERT_TRUE(Cancel(id).ok());
+  EXPECT_EQ(EndOf(id).state, MoveState::kCancelled);
+  EXPECT_THAT(EndOf(id).why, HasSubstr("is down"));
+  ExpectBack(untouched_);
+}
+
+TEST_F(Cancels, ARepeatOfAnOvertakenMoveGoesBack) {
+  StartAndOvertake();
+  const MoveId repeat = Start({untouched_, untouched_}, target_);
+  ASSERT_TRUE(Cancel(repeat).ok());
+  EXPECT_EQ(EndOf(repeat).state, MoveState::kCancelled);
+  ExpectBack(untouched_);
+}
+
+TEST_F(Cancels, OneThatWasOvertakenDoesNotTurnRoundWhenItIsGivenAgain) {
+  const MoveId id = Start(kRange, target_);
+  server(before_.owner).fills = false;
+  ASSERT_TRUE(Cancel(id).ok());
+  Run(200ms);
+  Start({100, 109}, other_);
+  ASSERT_EQ(EndOf(id).state, MoveState::kOvertaken);
+  ASSERT_TRUE(Cancel(id).ok());
+  server(before_.owner).fills = true;
+  EXPECT_EQ(EndOf(id).state, MoveState::kCancelled);
+  ExpectBack(199);
+}
+
+}  // namespace
+}  // namespace gimbal::coordination
