@@ -323,7 +323,7 @@ def check_through_losses(ops, losses):
         return found + check_through_losses([nameless(o) for o in early] + late, rest) if late else found
     late += [nameless(o) for o in early if o["out"] == "unknown" and o["t1"] > dead - 1]  # these may still be on their way
     old = {o["v"] for o in early if "v" in o and o["out"] in ("ok", "unknown")}
-    starts = [*dict.fromkeys(o["got"] for o in sorted(late, key=lambda o: o["t1"]) if o.get("got") in old)][:2] + [None] + ["survivor/1"] * bool(old)
+    starts = [*dict.fromkeys(o["got"] for o in sorted(late, key=lambda o: o["t1"]) if o.get("got") in old)] + [None] + ["survivor/1"] * bool(old)
     verdicts = []
     for v in starts if late else ():
         seed = [{"f": "set", "k": ops[0]["k"], "slot": ops[0]["slot"], "v": v, "out": "ok", "t0": dead - 9, "t1": dead - 9, "role": "survivor"}] * bool(v)
