@@ -41,7 +41,10 @@ std::vector<Case> AllCases() {
   all.push_back({"swarm-of-full-clusters", RunFullSwarm});
   all.push_back({"swarm-of-full-machines", RunFullMachinesSwarm});
   all.push_back({"swarm-of-restarts", RunRestartSwarm});
-  all.push_back({"swarm-of-power-cuts", RunPowerCutSwarm});
+  all.push_back(
+      {"swarm-of-power-cuts", [](World& w) { return RunPowerCutSwarm(w, DiskBacklog::kSmall); }});
+  all.push_back({"swarm-of-power-cuts-strict",
+                 [](World& w) { return RunPowerCutSwarm(w, DiskBacklog::kReal); }});
   all.push_back({"swarm-of-gaps", RunGapSwarm});
   all.push_back({"swarm-of-losses", [](World& w) { return RunLossSwarm(w, Loss::kOfServers); }});
   all.push_back({"swarm-of-recoveries", [](World& w) { return RunLossSwarm(w, Loss::kOfPower); }});

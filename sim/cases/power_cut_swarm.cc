@@ -22,11 +22,12 @@ constexpr size_t kBallastBytes = 100'000;
 // time. So a write that got no answer may not take effect after its key was seen without it.
 // The disks have not had their time if every member's had an alarm from then until the cut, without
 // a break, and some disk has really fallen behind. That is less than the promise excuses, which
-// asks only about alarms at the cut.
+// asks only about alarms at the cut. With the backlog of a real disk, no alarm excuses anything.
 class PowerCutSwarm {
  public:
-  explicit PowerCutSwarm(World& world)
+  PowerCutSwarm(World& world, DiskBacklog backlog)
       : random_(world.random),
+        backlog_(backlog),
         is_tight_(random_.Chance(0.15)),
         scenario_(world, DrawShape()),
         cluster_(scenario_.cluster) {}
@@ -67,6 +68,7 @@ class PowerCutSwarm {
     Shape shape{.servers = random_.OneOf<size_t>({3, 4, 7}),
                 .chunk_bytes = is_tight_ ? 65536 : random_.OneOf<size_t>({256, 2048})};
     if (is_tight_) shape.memory_budget = 16 << 20;
+    if (backlog_ == DiskBacklog::kReal) shape.backlog_bytes = DiskLimits{}.backlog_bytes;
     return shape;
   }
 
@@ -81,7 +83,7 @@ class PowerCutSwarm {
       ServerProcess& server = scenario_.ServerOf(member);
       return server.alive() && server.loop(member.shard).shard().disk()->Status().trouble.empty();
     };
-    if (!scenario_.HasReached("disk.fell_behind") ||
+    if (backlog_ == DiskBacklog::kReal || !scenario_.HasReached("disk.fell_behind") ||
         std::ranges::any_of(cluster_.TabletOf(kSlots.first).members, has_none)) {
       without_alarm_at_ = scenario_.world.now();
     }
@@ -194,6 +196,7 @@ class PowerCutSwarm {
   }
 
   Random& random_;
+  const DiskBacklog backlog_;
   const bool is_tight_;
   DiskScenario scenario_;
   Cluster& cluster_;
@@ -206,6 +209,8 @@ class PowerCutSwarm {
 
 }  // namespace
 
-Tally RunPowerCutSwarm(World& world) { return PowerCutSwarm(world).Run(); }
+Tally RunPowerCutSwarm(World& world, DiskBacklog backlog) {
+  return PowerCutSwarm(world, backlog).Run();
+}
 
 }  // namespace gimbal::sim

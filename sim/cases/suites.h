@@ -31,8 +31,11 @@ Tally RunFullSwarm(World& world);
 // The same with two servers to a machine. The copies must also return to three machines.
 Tally RunFullMachinesSwarm(World& world);
 
+// How much may wait for a disk: so little that recoveries overrun it, or as much as in a server.
+enum class DiskBacklog { kSmall, kReal };
+
 // Losses of power in a row, each during the recovery from the last or just after it.
-Tally RunPowerCutSwarm(World& world);
+Tally RunPowerCutSwarm(World& world, DiskBacklog backlog);
 
 // Power is lost while slots are being copied, and the old members' disks are behind.
 Tally RunGapSwarm(World& world);

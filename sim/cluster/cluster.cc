@@ -84,7 +84,7 @@ ServerProcess& Cluster::StartNamesake(ServerNumber number) {
       world_, number,
       ShardOptions{
           .server = info, .coordinators = shape_.coordinators, .chunk_bytes = shape_.chunk_bytes},
-      disks_[number]);
+      disks_[number], shape_.backlog_bytes);
   ServerProcess& started = *process;
   every_process_.push_back(std::move(process));
   return started;

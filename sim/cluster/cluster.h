@@ -25,6 +25,8 @@ struct Shape {
   size_t chunk_bytes = 256;
   uint64_t memory_budget = uint64_t{1} << 30;
   bool disks = false;
+  // What may wait for a disk. It is small, so that in a short run disks fall behind.
+  size_t backlog_bytes = 256 * 1024;
 };
 
 // Servers are numbered from 0, and server n runs on host n under the name "sn".

@@ -5,23 +5,23 @@
 namespace gimbal::sim {
 namespace {
 
-// Small, so that a short run sweeps, removes files and falls behind.
-constexpr DiskLimits kDiskLimits{.block_bytes = 8 * 1024,
-                                 .backlog_bytes = 256 * 1024,
-                                 .slack_bytes = 64 * 1024,
-                                 .closing_bytes = 256};
+// Small, so that a short run sweeps and removes files.
+constexpr DiskLimits kDiskLimits{
+    .block_bytes = 8 * 1024, .slack_bytes = 64 * 1024, .closing_bytes = 256};
 constexpr size_t kFileBytes = 32 * 1024;
 
 }  // namespace
 
 ShardLoop::ShardLoop(Process& process, const ShardOptions& options, MemoryPool& pool,
-                     FakeFolder* folder)
+                     FakeFolder* folder, size_t backlog_bytes)
     : Loop(process, {options.server.id, options.index}), folder_(folder) {
   if (folder == nullptr) {
     shard_ = std::make_unique<Shard>(options, process, *this, pool);
     return;
   }
-  const ShardDisk::Setup setup{*folder, blocks_, kDiskLimits};
+  DiskLimits limits = kDiskLimits;
+  limits.backlog_bytes = backlog_bytes;
+  const ShardDisk::Setup setup{*folder, blocks_, limits};
   shard_ = std::make_unique<Shard>(options, process, *this, pool, &setup);
   scribe_.emplace(*folder, blocks_, rooms_found_, kFileBytes);
   WriteNowAndThen();
@@ -56,13 +56,14 @@ void ShardLoop::OnCrash() {
   shard_.reset();
 }
 
-ServerProcess::ServerProcess(World& world, Host host, ShardOptions options, Disk& disk)
+ServerProcess::ServerProcess(World& world, Host host, ShardOptions options, Disk& disk,
+                             size_t backlog_bytes)
     : Process(world, host, options.server.name),
       info_(options.server),
       pool_(info_.memory_budget, MemoryPool::Backing::kHeap) {
   for (options.index = 0; options.index < info_.shards; ++options.index) {
     FakeFolder* folder = disk.empty() ? nullptr : &disk[options.index];
-    loops_.push_back(std::make_unique<ShardLoop>(*this, options, pool_, folder));
+    loops_.push_back(std::make_unique<ShardLoop>(*this, options, pool_, folder, backlog_bytes));
   }
 }
 

@@ -23,7 +23,8 @@ class Socket {
 class ShardLoop : public Loop {
  public:
   // `folder` is null on a server without a disk.
-  ShardLoop(Process& process, const ShardOptions& options, MemoryPool& pool, FakeFolder* folder);
+  ShardLoop(Process& process, const ShardOptions& options, MemoryPool& pool, FakeFolder* folder,
+            size_t backlog_bytes);
   ~ShardLoop() override;
 
   // Only while the process is alive.
@@ -53,7 +54,7 @@ class ShardLoop : public Loop {
 class ServerProcess : public Process {
  public:
   // `options.index` is ignored.
-  ServerProcess(World& world, Host host, ShardOptions options, Disk& disk);
+  ServerProcess(World& world, Host host, ShardOptions options, Disk& disk, size_t backlog_bytes);
 
   // As on SIGTERM. It goes on serving; the caller calls StopToLeave() once MayStop() holds.
   void Terminate();

@@ -239,6 +239,31 @@ void ASlotIsNamedIfARecoveryLosesTheDiskThatItChose(Story& s) {
   Expect(kIsLost || !IsNamedAsTorn(s, Story::kSlot), "a whole slot is named as torn");
 }
 
+// Only the owner's disk has the second write. The first recovery serves a third on top of it.
+void ASlotIsNamedIfARecoveryLosesTheOldOwnersDisk(Story& s) {
+  SetBoth(s, "a", "b", "1");
+  LetTheDisksCatchUp(s);
+  const ServerNumber best = NumberOf(s.tablet().Owner());
+  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
+  SetHealth(s.cluster.disk(best), FakeFolder::Health::kSound);
+  SetBoth(s, "a", "b", "2");
+  s.RunFor(1s);
+  CutPower(s);
+  auto records = LoseTheSlotsRecords(s);
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  s.Recover();
+  s.RunFor(2 * kRecoveryBound);
+  s.See("GET b", "2");
+  SetBoth(s, "a", "c", "3");
+  s.RunFor(3s);
+  CutPower(s);
+  s.cluster.disk(best) = Disk(1);
+  records.Lift();
+  Recover(s);
+  ExpectWholeOrNamed(s);
+}
+
 // The first recovery takes a write that needs nothing older, and has chosen no state yet.
 void ASlotIsNotNamedIfARecoveryHadNotChosen(Story& s) {
   SetBoth(s, "a", "b", "1");
@@ -441,6 +466,8 @@ std::vector<Script> GapStories() {
        ASlotIsNamedIfARecoveryLosesTheDiskThatItChose<false, true>, kDisks},
       {"a-slot-is-named-if-a-recovery-loses-its-deciders-disk",
        ASlotIsNamedIfARecoveryLosesTheDiskThatItChose<true, true>, kDisks},
+      {"a-slot-is-named-if-a-recovery-loses-the-old-owners-disk",
+       ASlotIsNamedIfARecoveryLosesTheOldOwnersDisk, kDisks},
       {"a-slot-is-not-named-if-a-recovery-keeps-the-disk-that-it-chose",
        ASlotIsNamedIfARecoveryLosesTheDiskThatItChose<false, false>, kDisks},
       {"a-slot-is-not-named-if-a-recovery-had-not-chosen", ASlotIsNotNamedIfARecoveryHadNotChosen,
