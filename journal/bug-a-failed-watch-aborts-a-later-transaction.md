@@ -16,4 +16,4 @@ But a watch can guard only a transaction of its own slot. So the server and the 
 ## What is left
 
 In the same slot the two clients cannot be told apart, and nil is the answer that loses no write. It is also given to a transaction without keys, and in every slot after watches have failed in two.
-`tests/known/scripts/failed_watch_aborts_a_later_plain_transaction.py` now uses the same slot, and is expected to fail.
+`tests/known/scripts/failed_watch_aborts_a_later_plain_transaction.py` now uses the same slot, and is expected to fail. `tests/known/test_mended.py` runs it with another slot, and then it must pass.

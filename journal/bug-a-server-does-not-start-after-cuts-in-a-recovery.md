@@ -13,7 +13,7 @@ A filler logs every write to its partial copy, and saves an image of the copy on
 
 The image is now merged into the partial copy, which has missed nothing but the pulled records. If the image never ends, those are erased again, so that the copy is no larger than it used to be.
 Both tests of `ASlotThatWasWrittenWhileItFilled` in `src/disk/shard_disk_test.cc` fail without that. The second tester's script now passes. So did the first tester's, but it passed now and then before too,
-so it is likely and not shown that this was its cause.
+so it is likely and not shown that this was its cause. `tests/known/test_mended.py` keeps the first tester's script.
 
 ## After a gap
 

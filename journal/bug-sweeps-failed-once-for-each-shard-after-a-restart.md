@@ -18,4 +18,5 @@ them as lost for as long as it does not own it. It also assumes that its ancesto
 We first looked in the first map for what the earlier process at this address owned. That failed, since a process that is not listed finds no address of its own there.
 
 **What remains.** A rolling restart really moves every node's slots, and `gimbal recover` may. For ten minutes after either, each node fails one sweep, so a stock client
-may need as many attempts as there are shards. This is by reading. The proxy, Gimbal's client and `gimbal flush` are not affected.
+may need as many attempts as there are shards. `test_a_sweep_that_begins_after_a_rolling_restart_needs_no_attempt_for_each_shard` shows that, and is expected to fail:
+after a rolling restart and `gimbal rebalance`, each of five nodes failed one `SCAN`. That `gimbal recover` may do so is by reading. The proxy, Gimbal's client and `gimbal flush` are not affected.

@@ -93,3 +93,5 @@ def test_a_server_whose_host_is_another_name_for_a_second_servers_is_given_no_sl
     cluster.wait_for(lambda status: [s["address"] for s in status["servers"] if s["unreachable"]] == [f"127.1:{cluster['s1'].port}"],
                      "the address to be found wrong")
     assert "cannot be reached" in cluster.gimbal("move", "0-99", "--to", "s6").stderr
+    cluster.admin("rebalance")
+    assert cluster.server_status("s6")["copies"] == 0

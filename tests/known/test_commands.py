@@ -1,5 +1,6 @@
 """Known issues that need no script. Each test is expected to fail."""
 
+import signal
 import time
 
 import pytest
@@ -19,6 +20,20 @@ def test_a_move_without_faults_shows_a_sweep_no_error(new_cluster, command):
     connection = cluster.connect(target)
     wait_until(lambda: connection.call("EXISTS", next(iter(records))) == 1, "the handover")
     assert not isinstance(connection.call(command), Error)
+
+
+def test_a_sweep_that_begins_after_a_rolling_restart_needs_no_attempt_for_each_shard(new_cluster):
+    cluster = new_cluster()
+    for server in cluster.servers:
+        server.kill(signal.SIGTERM)
+        server.start()
+        cluster.wait_for(lambda status: status["healthy"] and all(each["state"] == "up" for each in status["servers"]),
+                         f"{server.name} to be back")
+    cluster.admin("rebalance")
+    cluster.wait_settled()
+    # A stock client stops at the first error, so each of these costs it an attempt.
+    replies = [cluster.connect(name).call("SCAN", 0) for name in {tablet["owner"] for tablet in cluster.status()["tablets"]}]
+    assert len([reply for reply in replies if isinstance(reply, Error)]) <= 1, replies
 
 
 def test_a_full_cluster_deletes_under_the_callers_own_name(new_cluster):

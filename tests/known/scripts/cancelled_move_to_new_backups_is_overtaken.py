@@ -14,7 +14,7 @@ with Cluster(*["--no-disk"] * ("NO_DISK" in os.environ), "--memory", "256M", ser
     number = move(c, slot, slot, target, wait=False, way="ownership-first", max_rate=2_000_000, new_backups=True)
     expect("the handover", lambda: (t := c.tablet("a"))["owner"] == target and t["started"])
     with c.connect(target) as link:
-        store(link, [(f"{{a}}{i}", "w" * 1000) for i in range(25_000)])
+        store(link, [(f"{{a}}{i}", "w" * 1000) for i in range(int(os.environ.get("REWRITTEN_KEYS", 25_000)))])
     cancel = subprocess.Popen([GIMBAL, "cancel", str(number), "--at", f"127.0.0.1:{PORT + 400}"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     replies, until = [], time.time() + 40
     with c.connect(source) as link:

@@ -3,6 +3,7 @@ Later, on the healthy cluster, a plain MULTI/EXEC on another key of that slot ta
 import redis
 from rig_proxy import *
 
+LATER_KEY = os.environ.get("LATER_KEY", "{budget}visits")
 private_network()
 with Cluster() as c, Proxy() as proxy:
     client = redis.Redis(port=proxy.port)
@@ -20,7 +21,7 @@ with Cluster() as c, Proxy() as proxy:
     time.sleep(2)
     wait_for("health", lambda: c.api("status")["healthy"])
     try:
-        later = client.pipeline().incr("{budget}visits").execute()
+        later = client.pipeline().incr(LATER_KEY).execute()
     except redis.WatchError as error:
         later = repr(error)
-verdict(later != [1], f"WATCH got {first}; a later MULTI, INCR in that slot, EXEC with no WATCH got {later}")
+verdict(later != [1], f"WATCH got {first}; a later MULTI, INCR {LATER_KEY}, EXEC with no WATCH got {later}")
