@@ -1,7 +1,7 @@
 # An old complete copy and a new partial one passed for a complete new one
 
 - Row: L10
-- State: fixed
+- State: partly fixed
 - Found by: an independent tester
 - Cost: `gimbal recover` waits for the donors in more cases, and `gimbal accept-loss` calls a slot lost in two more. A report, and the status, may list a range of a disk twice. No field is added
 
@@ -29,3 +29,5 @@ and takes the oldest of those times. That can be earlier than the truth, if a fi
 Neither rule is exact, since a disk that hung looks like one that a young epoch never reached. By reading, the time can still be too late if such an epoch's only members that are back had hung disks,
 and either its start was not recorded or those disks have a copy of another epoch from the settled one on. `gimbal recover` waits for the absent servers in those cases too.
 To count every proposal with one absent member would call many slots lost after an ordinary cut, and their restore would bring deleted keys back.
+
+**What is left** is that late time, the needless refusal, and the reports of format 3. All three are known only by reading, and none has a test.

@@ -3,7 +3,7 @@
 - Row: H25
 - State: partly fixed
 - Found by: the outside review of 3e19b13
-- Cost: coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets and own none; `gimbal init` waits for the dials, which behind a firewall take 1.5 s for every 32 servers
+- Cost: coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets and own none; `gimbal init` waits for the dials, which behind a firewall take 1.5 s for every 32 servers; a sound server that has no tablets yet gets none while another's wrong `--host` leads to it, and `gimbal init` counts neither
 
 A server whose `--host` did not resolve joined, since it dials everyone itself. The balancer gave it slots that no client could reach.
 
@@ -25,6 +25,7 @@ A tester found that a pause of 0.5 s gave such a server its slots back for 3 s, 
 A `--host` that is another name for a second server's host used to pass, since the dial reached that server. Now a dial does not count if it led to the same address and port as another server's, unless its own server has tablets.
 So if neither has any, neither is believed until one has stopped or its name leads elsewhere, as with [two that announce one address](bug-several-wrong-addresses-passed-for-a-firewall.md).
 The tests are `TwoNames.NeitherIsBelievedUntilTheOtherHasGone` and `test_a_server_whose_host_is_another_name_for_a_second_servers_is_given_no_slots`.
+`tests/known/test_mended.py` keeps the script that first showed it. That now accepts that `gimbal init` refuses five servers and names the wrong one, and then asks for three. Its reads and its verdict are unchanged.
 
 **What is left.** If a third or more of the servers cannot be dialled, that cannot be told from a firewall, and nobody is blamed. `Planning.AThirdOfTheServersWithWrongAddressesAreExpectedToFailToBeNoticed` shows it.
 The check cannot tell what clients can reach. And a dial only connects, so a wrong host still passes if it is a second address of a machine whose server listens on all of them, or if a repair has given its server tablets before the check.

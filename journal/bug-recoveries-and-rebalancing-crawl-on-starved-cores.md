@@ -3,7 +3,7 @@
 - Row: none
 - State: partly fixed
 - Found by: an independent tester
-- Cost: between throttled servers a move now builds a queue on a slow link, which a tester saw peak at 86 to 316 ms on links of 8 to 16 Mbit/s, against 8 to 214 before; the effect on requests is unmeasured
+- Cost: between throttled servers a move now builds a queue on a slow link, which a tester saw peak at 86 to 316 ms on links of 8 to 16 Mbit/s, against 8 to 214 before; the effect on requests is unmeasured. In a recovery, a tablet whose decider has not finished gets its other copies after the other repairs; that is unmeasured too
 
 These were seen under load, on a virtual machine whose cores were saturated and whose host took up to 38% of their time away. Moves and cancellations copied 15 to 150 kB/s. In four of seven recoveries of a few megabytes, at most a fifth of the tablets had three copies after 60 s.
 Twice `gimbal rebalance` did not end in time on a healthy cluster, since the balancer kept planning new moves for the share of the requests.
@@ -29,6 +29,8 @@ Recoveries crawled for another reason, which a trace of `tools/promises/run.py r
 The change was left out at first, because seed 7 of `swarm-of-power-cuts` then failed. That was [a mistake of the swarm's judge](bug-a-deletion-in-a-recovery-seemed-lost.md).
 
 ## What stays open
+
+**Recoveries.** The story counts round trips. No run on starved cores is recorded since the change, so a recovery there may still be slow. That has no test.
 
 **Long stops.** A move between servers that stop for 135 ms in every 160 does not end within the 15 s of `known/servers-that-stop-for-long-move-at-a-useful-rate`. The cause is not established; it fails in the same way without the rule about slow probes.
 
