@@ -275,11 +275,26 @@ void ABackupAnswersForAKeyThatHasJustExpired(Story& s) {
   s.Saw("read.waited_for_an_expiry");
 }
 
-void ABackupWhoseClockIsFarAheadSendsAReadToTheOwner(Story& s) {
+void ABackupWhoseClockIsAheadGoesByTheOwners(Story& s) {
   // The workload's keys must have expired before a clock is that wrong.
   s.traffic.Hush();
   s.RunFor(6s);
   const NodeId backup = s.tablet().members[1];
+  s.See("SET k alive EX 10", "+OK");
+  s.ServerOf(backup).StepWallClock(1min);
+  s.See(s.BeginAt(backup, "GET k"), "alive");
+  s.RunFor(9700ms);
+  s.See(s.BeginAt(backup, "GET k"), "alive");
+  s.RunFor(400ms);
+  s.See(s.BeginAt(backup, "GET k"), Story::kNil);
+  s.ServerOf(backup).StepWallClock(-1min);
+}
+
+void ABackupThatGetsNoAnswerAboutAKeySendsTheReadToTheOwner(Story& s) {
+  s.traffic.Hush();
+  s.RunFor(6s);
+  const NodeId backup = s.tablet().members[1];
+  const auto lost = s.Lose<ExpiryWanted>();
   s.See("SET k alive EX 10", "+OK");
   s.ServerOf(backup).StepWallClock(1min);
   s.See(s.BeginAt(backup, "GET k"), "-MOVED");
@@ -373,8 +388,9 @@ std::vector<Script> HandoverStories() {
       {"inherited-entry-is-not-read-past", InheritedEntryIsNotReadPast},
       {"expiry-is-the-owners-decision", ExpiryIsTheOwnersDecision},
       {"a-backup-answers-for-a-key-that-has-just-expired", ABackupAnswersForAKeyThatHasJustExpired},
-      {"a-backup-whose-clock-is-far-ahead-sends-a-read-to-the-owner",
-       ABackupWhoseClockIsFarAheadSendsAReadToTheOwner},
+      {"a-backup-whose-clock-is-ahead-goes-by-the-owners", ABackupWhoseClockIsAheadGoesByTheOwners},
+      {"a-backup-that-gets-no-answer-about-a-key-sends-the-read-to-the-owner",
+       ABackupThatGetsNoAnswerAboutAKeySendsTheReadToTheOwner},
       {"an-install-replaces-pending-entries", AnInstallReplacesPendingEntries},
       {"an-inherited-entry-is-not-pulled", AnInheritedEntryIsNotPulled},
       {"a-target-that-hears-no-old-member-is-replaced", ATargetThatHearsNoOldMemberIsReplaced},

@@ -104,6 +104,12 @@ bool Executor::Execute(const Call& call, Args args, View view, const WorkBudget&
   const SlotState& state = tablets_.slots()[slot];
   Reply reply(out, call.protocol);
   transaction_.Begin(*state.replica, slot, *state.copy, view);
+  if (!state.replica->IsOwner()) {
+    // The owner has said that this server's clock is ahead of its own, which is the one that
+    // counts.
+    const std::optional<WallMs> time = expiry_waits_.TimeAt(state.replica->members().front());
+    if (time) transaction_.SetNow(std::min(*time, transaction_.Now()));
+  }
   const MeteredRun run = Commands::RunOnSlot(call.route, args, transaction_, reply,
                                              call.small_only ? Small(budget) : budget);
   work_ += run.work;

@@ -84,12 +84,14 @@ void Expirer::LogDeletions(Owner& owner) {
   tablets_.replicas().Touch(owner);
 }
 
-void Expirer::Expire(Slot slot, const Key& key) {
+bool Expirer::Expire(Slot slot, const Key& key) {
   Owner* owner = OwnerThatMayLog(slot);
-  if (owner == nullptr) return;
+  if (owner == nullptr) return false;
   transaction_.Begin(*owner, slot, *tablets_.slots()[slot].copy, SlotTransaction::View::kLatest);
-  transaction_.Get(key);
+  const std::optional<Record> record = transaction_.Get(key);
+  const bool lives = record && record->expires_at != 0;
   LogDeletions(*owner);
+  return lives;
 }
 
 void Expirer::ExpireSome(Slot slot, WallMs now) {

@@ -25,8 +25,9 @@ class Expirer {
   bool HasUrgentWork() const;
   void Work();
 
-  // Logs the key's deletion at once, if this shard owns it and it has expired.
-  void Expire(Slot slot, const Key& key);
+  // Logs the key's deletion at once, if this shard owns it and it has expired. Returns true
+  // if it owns the key and that has a time to live left.
+  bool Expire(Slot slot, const Key& key);
 
  private:
   bool IsMemoryShort() const;

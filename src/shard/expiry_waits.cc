@@ -5,14 +5,16 @@
 namespace gimbal {
 namespace {
 
-// The owner's wall clock may be behind, or it may have been too busy to log the deletion.
+// The owner may have been too busy to log the deletion.
 constexpr Duration kAskInterval = 20ms;
 constexpr Duration kWaitMax = 500ms;
-// Until then, reads of a key that the owner did not delete go to the owner without waiting.
+// Until then, reads of a key that the owner did not answer for go to the owner without waiting.
 constexpr Duration kOverdueUntil = 2s;
 // These allow for 4,096 short keys. They bound the work of a round too.
 constexpr size_t kBytesMax = size_t{1} << 20;
 constexpr size_t kBytesPerKey = 256;
+// The owner's clock may be stepped, so a reading of it is not used for long.
+constexpr Duration kReadingLifetime = 500ms;
 constexpr uint32_t kFirstFormatThatExpires = 4;
 
 }  // namespace
@@ -25,7 +27,8 @@ std::optional<Wait> ExpiryWaits::Await(Slot slot, std::string_view deletions) {
     const std::string_view key = record->key.bytes;
     const uint64_t hash = HashOf(record->key);
     if (const auto found = keys_.find({slot, hash}); found == keys_.end()) {
-      if (bytes_ + key.size() + kBytesPerKey > kBytesMax || !Ask(slot, key)) break;
+      if (bytes_ + key.size() + kBytesPerKey > kBytesMax) return wait ? wait : AwaitRoom();
+      if (!Ask(slot, key)) return std::nullopt;
       bytes_ += key.size() + kBytesPerKey;
       keys_[{slot, hash}] = {std::string(key), now};
     } else if (found->second.is_overdue) {
@@ -36,12 +39,37 @@ std::optional<Wait> ExpiryWaits::Await(Slot slot, std::string_view deletions) {
   return wait;
 }
 
+std::optional<Wait> ExpiryWaits::AwaitRoom() const {
+  for (const auto& [place, asked] : keys_) {
+    if (!asked.is_overdue) return Wait{Wait::For::kKey, place.first, place.second};
+  }
+  return std::nullopt;
+}
+
+std::optional<WallMs> ExpiryWaits::TimeAt(NodeId owner) const {
+  const auto found = readings_.find(owner.server);
+  if (found == readings_.end()) return std::nullopt;
+  const Duration age = context_.clock.Now() - found->second.asked_at;
+  if (age < Duration{} || age > kReadingLifetime) return std::nullopt;
+  return found->second.time + age / 1ms;
+}
+
+void ExpiryWaits::OnRefused(NodeId owner, const ExpiryRefused& refused) {
+  const ExpiryWanted& wanted = refused.wanted;
+  const Instant oldest = context_.clock.Now() - kReadingLifetime;
+  std::erase_if(readings_, [&](const auto& entry) { return entry.second.asked_at < oldest; });
+  if (wanted.sent_at < oldest) return;
+  readings_[owner.server] = {wanted.sent_at, refused.owners_time};
+  const auto found = keys_.find({wanted.slot, HashOf(Key{wanted.key})});
+  if (found != keys_.end()) Forget(found);
+}
+
 bool ExpiryWaits::Ask(Slot slot, std::string_view key) {
   const Replica* replica = slots_[slot].replica;
   if (replica == nullptr || replica->IsOwner()) return false;
   const NodeId owner = replica->members().front();
   if (context_.outbox.IsBeforeFormat(owner, kFirstFormatThatExpires)) return false;
-  context_.outbox.Send(owner, ExpiryWanted{slot, key});
+  context_.outbox.Send(owner, ExpiryWanted{slot, key, context_.clock.Now()});
   return true;
 }
 

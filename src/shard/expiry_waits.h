@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstddef>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -22,10 +23,14 @@ class ExpiryWaits {
       : context_(context), slots_(slots), waitlist_(waitlist) {}
 
   // Asks for the deletions in that run of records, and returns what the read must wait for. Returns
-  // nothing if the owner has not agreed in time, or cannot be asked.
+  // nothing if the owner has not answered in time, or cannot be asked.
   std::optional<Wait> Await(Slot slot, std::string_view deletions);
 
+  // The latest that the owner's wall clock can show, if it has just said that some key lives.
+  std::optional<WallMs> TimeAt(NodeId owner) const;
+
   void OnAppend(const Append& append);
+  void OnRefused(NodeId owner, const ExpiryRefused& refused);
   void Advance(Instant now);
   Instant NextDeadline() const { return keys_.empty() ? Instant::max() : next_round_at_; }
 
@@ -35,9 +40,15 @@ class ExpiryWaits {
     Instant since;
     bool is_overdue = false;
   };
+  struct Reading {
+    Instant asked_at;
+    WallMs time = 0;
+  };
   // By slot and hash.
   using Keys = absl::flat_hash_map<std::pair<Slot, uint64_t>, Asked>;
 
+  // For any other key, whose answer will make room.
+  std::optional<Wait> AwaitRoom() const;
   bool Ask(Slot slot, std::string_view key);
   void Forget(Keys::iterator entry);
 
@@ -46,6 +57,7 @@ class ExpiryWaits {
   Waitlist& waitlist_;
   Keys keys_;
   size_t bytes_ = 0;
+  std::map<ServerId, Reading> readings_;
   Instant next_round_at_;
 };
 

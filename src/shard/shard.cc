@@ -172,8 +172,9 @@ void Shard::On(NodeId from, const Append& append) {
   expiry_waits_.OnAppend(append);
 }
 
-void Shard::On(NodeId /*from*/, const ExpiryWanted& wanted) {
-  expirer_.Expire(wanted.slot, {wanted.key});
+void Shard::On(NodeId from, const ExpiryWanted& wanted) {
+  if (!expirer_.Expire(wanted.slot, {wanted.key})) return;
+  context_.outbox.Send(from, ExpiryRefused{wanted, context_.clock.WallNow()});
 }
 
 void Shard::On(NodeId from, const Ping& ping) {

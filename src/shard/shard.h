@@ -127,6 +127,7 @@ class Shard : private TabletEvents, private NodeView {
   void On(NodeId from, const StopAnyway& order);
   void On(NodeId from, const Append& append);
   void On(NodeId from, const ExpiryWanted& wanted);
+  void On(NodeId from, const ExpiryRefused& refused) { expiry_waits_.OnRefused(from, refused); }
   void On(NodeId from, const Outcome& outcome);
   void On(NodeId from, const Ping& ping);
   void On(NodeId from, const Seal& seal);

@@ -89,13 +89,21 @@ struct Ack {
 };
 
 // Backup to owner: a read has met this key, which has expired by the backup's wall clock. If it has
-// by the owner's too, the owner logs its deletion. There is no other answer.
+// by the owner's too, the owner logs its deletion.
 struct ExpiryWanted {
   Slot slot = 0;
   std::string_view key;
-  GIMBAL_FIELDS(slot, key)
+  Instant sent_at;
+  GIMBAL_FIELDS(slot, key, sent_at)
 
   bool Valid() const { return slot < kSlotCount; }
+};
+
+// The answer if the key still lives by the owner's wall clock.
+struct ExpiryRefused {
+  ExpiryWanted wanted;
+  WallMs owners_time = 0;
+  GIMBAL_FIELDS(wanted, owners_time)
 };
 
 // Tests a link, and asks for a promise for each of the tablets.

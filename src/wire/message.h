@@ -28,7 +28,7 @@ using Message =
     std::variant<Append, Ack, Ping, Pong, Seal, Sealed, Install, Outcome, KeyPull, KeyReply,
                  SlotPull, SlotChunk, Report, LoadReport, MapWanted, MapUpdate, Probe, Echo,
                  Relayed, LatencyReport, MapCheck, MapChecked, Piece, SizeQuery, SizeReply,
-                 LinkReport, StopAnyway, ScansGoOn, RepairOutlook, ExpiryWanted>;
+                 LinkReport, StopAnyway, ScansGoOn, RepairOutlook, ExpiryWanted, ExpiryRefused>;
 
 // The longest message is the Install or Sealed of a merge. A backup may hold two of the owner's
 // windows, since it hears of commits late, and encoding less than triples the smallest entries.

@@ -31,6 +31,8 @@ class SlotTransaction final : public Transaction {
       : clock_(clock), slots_(slots), deletions_(slots.deletions()), glimpses_(slots.glimpses()) {}
 
   void Begin(const Replica& replica, Slot slot, const Copy& copy, View view);
+  // For the rest of this run, in place of this server's wall clock.
+  void SetNow(WallMs now) { now_ = now; }
 
   uint64_t StampOf(const Key& key) override;
   std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
