@@ -275,6 +275,14 @@ void ABackupAnswersForAKeyThatHasJustExpired(Story& s) {
   s.Saw("read.waited_for_an_expiry");
 }
 
+void AnOwnerPullsAKeyThatABackupWantsExpired(Story& s) {
+  s.See("SET k alive PX 2000", "+OK");
+  const auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider());
+  s.RunFor(2100ms);
+  s.See(s.BeginAt(s.tablet().members[1], "GET k"), Story::kNil);
+}
+
 void ABackupWhoseClockIsAheadGoesByTheOwners(Story& s) {
   // The workload's keys must have expired before a clock is that wrong.
   s.traffic.Hush();
@@ -388,6 +396,7 @@ std::vector<Script> HandoverStories() {
       {"inherited-entry-is-not-read-past", InheritedEntryIsNotReadPast},
       {"expiry-is-the-owners-decision", ExpiryIsTheOwnersDecision},
       {"a-backup-answers-for-a-key-that-has-just-expired", ABackupAnswersForAKeyThatHasJustExpired},
+      {"an-owner-pulls-a-key-that-a-backup-wants-expired", AnOwnerPullsAKeyThatABackupWantsExpired},
       {"a-backup-whose-clock-is-ahead-goes-by-the-owners", ABackupWhoseClockIsAheadGoesByTheOwners},
       {"a-backup-that-gets-no-answer-about-a-key-sends-the-read-to-the-owner",
        ABackupThatGetsNoAnswerAboutAKeySendsTheReadToTheOwner},

@@ -90,6 +90,10 @@ bool Expirer::Expire(Slot slot, const Key& key) {
   transaction_.Begin(*owner, slot, *tablets_.slots()[slot].copy, SlotTransaction::View::kLatest);
   const std::optional<Record> record = transaction_.Get(key);
   const bool lives = record && record->expires_at != 0;
+  // An owner that is filling may lack the key. It will have it when the backup asks again.
+  if (!transaction_.missed().empty() && !tablets_.key_puller().IsFull()) {
+    tablets_.key_puller().Want(slot, transaction_.missed().front(), KeyPuller::Use::kLasting);
+  }
   LogDeletions(*owner);
   return lives;
 }
