@@ -16,4 +16,7 @@ The backup redirects as before only if the owner has format 3 or has not answere
 The first form of the fix failed beside pipelined writers, because the owner [counted their entries against expiry](bug-a-busy-writer-stopped-expiry.md). The second still redirected when the backup's clock was far ahead, which a reviewer pointed out.
 
 `story/a-backup-answers-for-a-key-that-has-just-expired` and `story/a-backup-whose-clock-is-ahead-goes-by-the-owners` fail without the two parts, and
-`story/a-backup-that-gets-no-answer-about-a-key-sends-the-read-to-the-owner` tests the last resort. The tester's three scripts now pass.
+`story/a-backup-that-gets-no-answer-about-a-key-sends-the-read-to-the-owner` tests the last resort. The tester's scripts passed after the first part; they were not kept, so the later parts were tried on real processes with a script like them.
+
+A tester then showed that the fix made such reads stall for 0.5 to 1 s in a move: a new owner that was still filling did not have the key, and ignored the backup's request. It now pulls the key, and deletes it when the backup asks again.
+`story/an-owner-pulls-a-key-that-a-backup-wants-expired` fails without that. The same tester noted that a program built between the opening of format 4 and this fix takes the new messages for damage. No such program was released.
