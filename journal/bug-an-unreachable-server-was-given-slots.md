@@ -26,6 +26,7 @@ A `--host` that is another name for a second server's host used to pass, since t
 So if neither has any, neither is believed until one has stopped or its name leads elsewhere, as with [two that announce one address](bug-several-wrong-addresses-passed-for-a-firewall.md).
 The tests are `TwoNames.NeitherIsBelievedUntilTheOtherHasGone` and `test_a_server_whose_host_is_another_name_for_a_second_servers_is_given_no_slots`.
 `tests/known/test_mended.py` keeps the script that first showed it. That now accepts that `gimbal init` refuses five servers and names the wrong one, and then asks for three. Its reads and its verdict are unchanged.
+At first [a stale name blamed a sound server for good](bug-a-stale-name-blamed-a-sound-server.md).
 
 **What is left.** If a third or more of the servers cannot be dialled, that cannot be told from a firewall, and nobody is blamed. `Planning.AThirdOfTheServersWithWrongAddressesAreExpectedToFailToBeNoticed` shows it.
 The check cannot tell what clients can reach. And a dial only connects, so a wrong host still passes if it is a second address of a machine whose server listens on all of them, or if a repair has given its server tablets before the check.

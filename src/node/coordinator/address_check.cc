@@ -14,13 +14,17 @@ constexpr Duration kAttemptMax = 1500ms;
 // Each takes a descriptor, or a thread that looks the name up.
 constexpr size_t kAttemptsMax = 32;
 
+std::string BytesOf(const Address& address) {
+  return {reinterpret_cast<const char*>(&address.storage), address.size};
+}
+
 // Empty unless it is connected.
 std::string PeerOf(const Socket& socket) {
   Address peer{.size = sizeof peer.storage};
   if (getpeername(socket.fd(), reinterpret_cast<sockaddr*>(&peer.storage), &peer.size) != 0) {
     return "";
   }
-  return {reinterpret_cast<const char*>(&peer.storage), peer.size};
+  return BytesOf(peer);
 }
 
 // Of servers whose dials lead to one place, only such a one is believed.
@@ -53,9 +57,13 @@ void AddressCheck::Look(const ClusterMap& map, Instant now,
   unreached.resize(std::min(unreached.size(), kAttemptsMax));
   for (const ServerId id : unreached) {
     const ServerInfo& server = *map.FindServer(id);
+    RedialRivalsThatMoved(map, server);
     const std::optional<bool> reached = Try(map, server, dials_[id], now);
     if (!reached) continue;
-    dials_[id] = {.led_to = dials_[id].led_to, .reached = *reached, .last_ended_at = now};
+    dials_[id] = {.resolved_to = dials_[id].resolved_to,
+                  .led_to = dials_[id].led_to,
+                  .reached = *reached,
+                  .last_ended_at = now};
     on_dialled(id, *reached);
     // The one that was dialled first may be the wrong one.
     for (const ServerId rival : RivalsOf(map, server)) {
@@ -76,9 +84,20 @@ std::optional<bool> AddressCheck::Try(const ClusterMap& map, const ServerInfo& s
   if (is_over) return false;
   if (dial.socket) return std::nullopt;
   if (const std::optional<Address> address = resolver_.Find({server.host, server.PeerPort(0)})) {
+    dial.resolved_to = BytesOf(*address);
     if (auto socket = Socket::Connect(*address); socket.ok()) dial.socket = *std::move(socket);
   }
   return std::nullopt;
+}
+
+// A rival may have been dialled on a stale answer from the name server. One whose answer stands is
+// not dialled again, since a failure during a cut would let the server pass in its place.
+void AddressCheck::RedialRivalsThatMoved(const ClusterMap& map, const ServerInfo& server) {
+  for (const ServerId id : RivalsOf(map, server)) {
+    const ServerInfo& rival = *map.FindServer(id);
+    const std::optional<Address> address = resolver_.Find({rival.host, rival.PeerPort(0)});
+    if (address && BytesOf(*address) != dials_[id].resolved_to) dials_[id].reached = false;
+  }
 }
 
 // The coordinator needs no dial to see that two servers have one name, or announce one address.

@@ -30,7 +30,9 @@ class AddressCheck {
     std::optional<Socket> socket;
     // Of the present attempt, if there is one.
     std::optional<Instant> began_at;
-    // Where the latest attempt led, as the bytes of a socket address. Empty if it led nowhere.
+    // What the name stood for when it was last dialled, as the bytes of a socket address.
+    std::string resolved_to;
+    // Where the latest attempt led, in the same form. Empty if it led nowhere.
     std::string led_to;
     bool reached = false;
     std::optional<Instant> last_ended_at;
@@ -38,6 +40,7 @@ class AddressCheck {
 
   // Nothing until the attempt has ended.
   std::optional<bool> Try(const ClusterMap& map, const ServerInfo& server, Dial& dial, Instant now);
+  void RedialRivalsThatMoved(const ClusterMap& map, const ServerInfo& server);
   // The other servers whose dials led to the same place.
   std::vector<ServerId> RivalsOf(const ClusterMap& map, const ServerInfo& server) const;
 

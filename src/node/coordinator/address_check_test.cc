@@ -34,14 +34,26 @@ class TwoNames : public testing::Test {
   static constexpr ServerId kSecond{2};
   using Outcomes = std::map<ServerId, bool>;
 
-  void Put(ServerId id, ServerState state) {
+  void Put(ServerId id, ServerState state, const char* first_host = "127.0.0.1") {
     MapUpdate update{.cluster = 1, .from = map_.version(), .to = map_.version() + 1};
     update.servers.push_back({.id = id,
                               .name = id == kFirst ? "a" : "b",
-                              .host = id == kFirst ? "127.0.0.1" : "127.1",
+                              .host = id == kFirst ? first_host : "127.1",
                               .port = static_cast<uint16_t>(listener_.LocalPort() - 1),
                               .state = state});
     ASSERT_TRUE(map_.Apply(update));
+  }
+
+  // The first has tablets, so it alone is believed.
+  void BlameTheSecond() {
+    Put(kFirst, ServerState::kUp);
+    ASSERT_TRUE(map_.Apply({.cluster = 1,
+                            .from = map_.version(),
+                            .to = map_.version() + 1,
+                            .tablets = {{kAllSlots, Epoch{1}, {NodeId{kFirst, 0}}}}}));
+    ASSERT_TRUE(ComesTo({{kFirst, true}}));
+    Put(kSecond, ServerState::kUp);
+    ASSERT_TRUE(ComesTo({{kFirst, true}, {kSecond, false}}));
   }
 
   // Time passes as the connections, and the look-up of a name, allow.
@@ -66,6 +78,21 @@ TEST_F(TwoNames, NeitherIsBelievedUntilTheOtherHasGone) {
   Put(kSecond, ServerState::kUp);
   ASSERT_TRUE(ComesTo({{kFirst, false}, {kSecond, false}}));
   Put(kFirst, ServerState::kDown);
+  EXPECT_TRUE(ComesTo({{kFirst, false}, {kSecond, true}}));
+}
+
+// Another host in the map stands for another answer from the name server.
+TEST_F(TwoNames, TheSecondIsBelievedOnceTheFirstsNameLeadsElsewhere) {
+  ASSERT_NO_FATAL_FAILURE(BlameTheSecond());
+  const auto elsewhere = Socket::Listen({"127.0.0.2", listener_.LocalPort()});
+  ASSERT_TRUE(elsewhere.ok());
+  Put(kFirst, ServerState::kUp, "127.0.0.2");
+  EXPECT_TRUE(ComesTo({{kFirst, true}, {kSecond, true}}));
+}
+
+TEST_F(TwoNames, TheFirstIsBlamedInsteadIfItsNameThenLeadsNowhere) {
+  ASSERT_NO_FATAL_FAILURE(BlameTheSecond());
+  Put(kFirst, ServerState::kUp, "127.0.0.3");
   EXPECT_TRUE(ComesTo({{kFirst, false}, {kSecond, true}}));
 }
 
