@@ -30,6 +30,15 @@ const Nodes* OriginOf(const Moves::Record& record, Slot slot) {
   return record.course.cancelled ? &leg->to : &leg->from;
 }
 
+// For a tablet of that move which no cancel can send back.
+std::string WayBack(const ClusterMap& map, const Moves::Record& record, const Tablet& tablet) {
+  const SlotRange slots = tablet.slots.Intersect(record.status.request.slots);
+  const Nodes* origin = OriginOf(record, slots.first);
+  const ServerInfo* owner = origin == nullptr ? nullptr : map.FindServer(origin->front().server);
+  if (owner == nullptr) return "`gimbal move`";
+  return fmt::format("`gimbal move {}-{} --to {}`", slots.first, slots.last, owner->name);
+}
+
 }  // namespace
 
 std::vector<Nodes> Moves::OriginsOf(const Record& record) const {
@@ -60,6 +69,13 @@ absl::Status Moves::CheckCancel(const Record& record) const {
     if (tablet.move <= record.status.id || later == records_.end() || HasArrived(tablet)) continue;
     if (later->second.course.cancelled) continue;
     if (is_under_way && later->second.target != record.target) continue;
+    if (later->second.course.legs.empty()) {
+      return Refusal(
+          "move {} is now taking {} to {}, and cannot be cancelled since an older coordinator has "
+          "handled it; send them back with {}",
+          static_cast<uint64_t>(tablet.move), Describe(tablet.slots),
+          later->second.status.request.to, WayBack(context_.map(), record, tablet));
+    }
     return Refusal("move {0} is now taking {1} to {2}; give `gimbal cancel {0}` first",
                    static_cast<uint64_t>(tablet.move), Describe(tablet.slots),
                    later->second.status.request.to);
@@ -68,7 +84,8 @@ absl::Status Moves::CheckCancel(const Record& record) const {
     return Refusal("the move has already ended");
   }
   if (is_under_way && record.course.legs.empty()) {
-    return Refusal("an older coordinator has handled this move");
+    return Refusal(
+        "an older coordinator has handled this move; send its slots back with `gimbal move`");
   }
   return absl::OkStatus();
 }

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "coordinator/decide/moves.h"
+#include "coordinator/ledger/schema.h"
 #include "coordinator/tests/rig.h"
 
 namespace gimbal::coordination {
@@ -40,6 +42,18 @@ class Cancels : public Rig {
 
   static auto NamesMove(MoveId id) {
     return HasSubstr(fmt::format("gimbal cancel {}", static_cast<uint64_t>(id)));
+  }
+
+  // The next coordinator finds the move's record as an older one may have left it.
+  void TakeOverWithoutTheLegsOf(MoveId id) {
+    Active()->running = false;
+    const Keys keys{CoordinatorConfig().key_prefix};
+    std::string& note = stored_.at(keys.NoteKey(fmt::format("move/{}", static_cast<uint64_t>(id))));
+    Moves::Record record = FromStored<Moves::Record>(note).value();
+    record.course.legs.clear();
+    record.origins.clear();
+    note = ToStored(record);
+    Run(2s);
   }
 
   // A move of two tablets, of which a crash touches only the first.
@@ -107,6 +121,24 @@ TEST_F(Cancels, AMoveThatWasPartlyRepeatedGoesBackInTwoSteps) {
   EXPECT_EQ(EndOf(repeat).state, MoveState::kCancelled);
   EXPECT_EQ(EndOf(first).state, MoveState::kCancelled);
   for (const Slot slot : {100, 150, 249}) ExpectBack(slot);
+}
+
+TEST_F(Cancels, ARefusalNamesAWayBackIfTheLaterMoveCannotBeCancelled) {
+  const MoveId first = Start(kRange, target_);
+  const MoveId repeat = Start({150, 199}, target_);
+  TakeOverWithoutTheLegsOf(repeat);
+  EXPECT_THAT(Cancel(repeat).ToString(), HasSubstr("`gimbal move`"));
+  const std::string refusal = Cancel(first).ToString();
+  EXPECT_THAT(refusal, Not(NamesMove(repeat)));
+  EXPECT_THAT(refusal, HasSubstr(fmt::format("`gimbal move 150-199 --to {}`", before_.owner)));
+
+  const MoveId back = Start({150, 199}, before_.owner);
+  ASSERT_TRUE(Cancel(first).ok());
+  server(target_).fills = true;
+  EXPECT_EQ(EndOf(back).state, MoveState::kDone);
+  EXPECT_EQ(EndOf(first).state, MoveState::kCancelled);
+  ExpectBack(100);
+  EXPECT_EQ(TabletAt(150).owner, before_.owner);
 }
 
 TEST_F(Cancels, AMoveThatWasSentOnNamesTheLaterOneAndIsNotDone) {
