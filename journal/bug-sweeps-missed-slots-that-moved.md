@@ -25,7 +25,7 @@ A story of that length is more than the simulator allows. By hand, on real proce
 [A restart of the cluster](bug-sweeps-failed-once-for-each-shard-after-a-restart.md) hides no loss either.
 
 **Sweeps from several machines.** At first each loss failed only one sweep on a new connection, so of two that overlapped, the second missed the slot. But a sweep stays on one machine.
-B now remembers which client addresses have had the error, up to 4,096 of them, and gives it once to each. A job that gets a new address for each try fails until the ten minutes are over.
+B now remembers which client addresses have had the error, up to 4,096 of them, and gives it once to each. A job that gets a new address for each try fails until the ten minutes are over, [which they never are while the cluster is scanned](bug-scans-from-new-addresses-keep-failing.md).
 `EachHostIsWarnedOnce` and `test_the_second_of_two_scans_fails_too_if_it_comes_from_another_host` fail without this.
 
 **Why the rest cannot be mended.** No request says which sweep it belongs to. Take two histories. In the first, a client asks A, the slot moves, and at some later time the client connects to B and asks it.

@@ -173,5 +173,41 @@ TEST_F(SweepGuardTest, ALossCountsForScansUntilAllHaveEnded) {
   EXPECT_FALSE(warns(Sweep::kScan, older_connection));
 }
 
+// Slots left half an hour ago, the cluster has been scanned ever since, and host 1 has been warned.
+class OldLoss : public SweepGuardTest {
+ protected:
+  void SetUp() override {
+    Give(kSelf);
+    Give(kOther);
+    ASSERT_TRUE(WarnsAScan(1));
+    for (Duration time = 1min; time <= 30min; time += 1min) {
+      guard_.OnScansGoOn(time, now_ + time);
+      guard_.Advance(now_ + time);
+    }
+  }
+
+  bool WarnsAScan(uint64_t host) {
+    SweepGuard::Known known = guard_.KnownToANewConnection(host);
+    return guard_.TakeWarning(Sweep::kScan, known);
+  }
+};
+
+TEST_F(OldLoss, FailsALongScanThatArrivesOnlyNowFromAnotherHost) {
+  EXPECT_FALSE(WarnsAScan(1));
+  EXPECT_TRUE(WarnsAScan(2));
+  EXPECT_FALSE(WarnsAScan(2));
+}
+
+TEST_F(OldLoss, FailsNoNewHostOnceAllScansHaveRested) {
+  guard_.Advance(now_ + 41min);
+  EXPECT_FALSE(WarnsAScan(2));
+}
+
+// A known issue, so this is expected to fail. The node cannot tell these tries from long scans:
+// see journal/bug-scans-from-new-addresses-keep-failing.md.
+TEST_F(OldLoss, LetsAJobWithANewAddressForEachTryThrough) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(WarnsAScan(2) && WarnsAScan(3) && WarnsAScan(4)), "");
+}
+
 }  // namespace
 }  // namespace gimbal
