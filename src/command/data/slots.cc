@@ -96,8 +96,8 @@ void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
     const std::optional<Record> existing = keeps_any ? transaction.Get(record->key) : std::nullopt;
     if (existing && (!keeps_newer || existing->version >= record->version)) continue;
     if (record->ExpiredAt(transaction.Now())) {
-      // The saved record had replaced this older one before it expired.
-      if (existing) transaction.Delete(record->key);
+      // The saved record takes the key's place, and has expired since.
+      if (existing || (!keeps_any && transaction.Get(record->key))) transaction.Delete(record->key);
       continue;
     }
     transaction.Put(record->key, record->type, record->value, record->expires_at);

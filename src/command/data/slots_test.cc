@@ -56,6 +56,19 @@ TEST(Slots, ALoadThatKeepsNewerKeysDeletesOlderOnesIfTheSavedOneHasExpired) {
   EXPECT_EQ(node("mget {k}old {k}new"), "*2\r\n$-1\r\n$5\r\nlater\r\n");
 }
 
+TEST(Slots, ALoadThatReplacesKeysDeletesThemIfTheSavedOnesHaveExpired) {
+  FakeNode node;
+  node("set k wrong");
+  Record record{{"k"}, "saved", Version{1}};
+  record.expires_at = node.now - 1;
+  std::string run;
+  AppendRecord(record, run);
+  EXPECT_EQ(node.Run(std::vector<std::string_view>{"slotload", "k", "nx", run}), ":0\r\n");
+  EXPECT_EQ(node("exists k"), ":1\r\n");
+  EXPECT_EQ(node.Run(std::vector<std::string_view>{"slotload", "k", "replace", run}), ":0\r\n");
+  EXPECT_EQ(node("exists k"), ":0\r\n");
+}
+
 TEST(Slots, AHashThatNoCommandCouldMakeIsNotLoaded) {
   FakeNode node;
   const auto load = [&](std::string_view fields) {
