@@ -120,6 +120,13 @@ absl::Status Moves::Cancel(MoveId id) {
             ? "an operator cancelled it"
             : fmt::format("an operator cancelled it; some slots had left it before: {}", why);
   if (record.status.state != MoveState::kRunning) Reopen(record);
+  // What a later move has taken does not go back, so the cancel does not wait for it.
+  for (const Piece& piece : std::exchange(record.pieces, {})) {
+    for (const Tablet& tablet : context_.map().Overlapping(piece.slots)) {
+      if (tablet.move > id) continue;
+      record.pieces.push_back({piece.slots.Intersect(tablet.slots), piece.epoch, piece.fillers});
+    }
+  }
 
   std::vector<Leg>& legs = record.course.legs;
   if (const auto origins = std::exchange(record.origins, {}); origins.size() == legs.size()) {

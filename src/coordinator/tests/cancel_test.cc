@@ -150,6 +150,17 @@ TEST_F(Cancels, AMoveThatWasSentOnNamesTheLaterOneAndIsNotDone) {
   EXPECT_EQ(EndOf(first).state, MoveState::kOvertaken);
 }
 
+TEST_F(Cancels, ACancelDoesNotWaitForWhatALaterMoveHasTaken) {
+  const MoveId first = Start(kRange, target_);
+  const MoveId later = Start({150, 199}, other_);
+  ASSERT_TRUE(Cancel(first).ok());
+  EXPECT_EQ(EndOf(first).state, MoveState::kCancelled);
+  ExpectBack(100);
+  EXPECT_EQ(TabletAt(150).state, TabletState::kMoving);
+  server(other_).fills = true;
+  EXPECT_EQ(EndOf(later).state, MoveState::kDone);
+}
+
 TEST_F(Cancels, ARepeatedMoveThatArrivesIsDoneTwice) {
   const MoveId first = Start(kRange, target_);
   const MoveId repeat = Start(kRange, target_);
