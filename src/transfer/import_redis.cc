@@ -108,10 +108,21 @@ absl::Status Source::Copy(const std::string& key, WallMs asked_at) {
                     .expires_at = lives_for < 0 ? 0 : asked_at + lives_for});
 }
 
+// For a Redis before 6.0. Either of these commands may have been renamed.
+absl::StatusOr<bool> IsInAClusterWithoutHello(Link& link) {
+  const auto cluster = link.Call({"CLUSTER", "INFO"});
+  if (!cluster.ok()) return cluster.status();
+  if ((*cluster)->type != kError) return true;
+  const auto info = link.Call({"INFO", "cluster"});
+  if (!info.ok()) return info.status();
+  return (*info)->text.find("cluster_enabled:1") != std::string_view::npos;
+}
+
 // Unlike CLUSTER and INFO, HELLO is allowed to every user.
 absl::StatusOr<bool> IsInACluster(Link& link) {
   const auto hello = link.Call({"HELLO", "2"});
   if (!hello.ok()) return hello.status();
+  if ((*hello)->type == kError) return IsInAClusterWithoutHello(link);
   const std::vector<RespValue>& words = (*hello)->elements;
   return std::ranges::adjacent_find(words, [](const RespValue& name, const RespValue& value) {
            return name.text == "mode" && value.text == "cluster";
