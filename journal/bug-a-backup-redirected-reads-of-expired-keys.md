@@ -10,7 +10,7 @@ redis-py took that `MOVED` for a failover and marked the owner as a replica. Its
 
 Only a deletion that the owner logs makes a key absent. The backup did not tell the owner what it had met, so it went on redirecting until the owner's round of expiry came by, up to 3 s later.
 
-The backup now asks the owner to delete the key, every 20 ms, and holds the read until a write to that key arrives (`ExpiryWaits`). If the key lives by the owner's clock, the owner answers with its time, and the backup goes by that for 500 ms.
+The backup now asks the owner to delete the key, again after 2, 4, 8 and 16 ms and then every 20 ms, and holds the read until a write to that key arrives (`ExpiryWaits`). If the key lives by the owner's clock, the owner answers with its time, and the backup goes by that for 500 ms.
 The backup redirects as before only if the owner has format 3 or has not answered for 500 ms. That is an upgrade or a fault, in which a stock client must expect `MOVED`; the setting that [clients.md](../docs/clients.md) gives for redis-py makes it harmless.
 
 The first form of the fix failed beside pipelined writers, because the owner [counted their entries against expiry](bug-a-busy-writer-stopped-expiry.md). The second still redirected when the backup's clock was far ahead, which a reviewer pointed out.
@@ -20,3 +20,7 @@ The first form of the fix failed beside pipelined writers, because the owner [co
 
 A tester then showed that the fix made such reads stall for 0.5 to 1 s in a move: a new owner that was still filling did not have the key, and ignored the backup's request. It now pulls the key, and deletes it when the backup asks again.
 `story/an-owner-pulls-a-key-that-a-backup-wants-expired` fails without that. The same tester noted that a program built between the opening of format 4 and this fix takes the new messages for damage. No such program was released.
+
+Another tester broke that twice. The backup asked again only after 20 ms, so 89 of 100 auctions with a budget of 20 ms still failed in a move; none does now that it asks again after 2 ms, and the story demands less than 20 ms.
+And when 300,000 keys expired at once, the owner dropped requests while 256 of its deletions were pending, so a tenth of the reads at backups got `MOVED`. A deletion that a read waits for now counts as a client's write,
+as it does when the read is at the owner. `story/many-keys-expire-at-once-under-a-backups-reader` fails without that, with seed 1.

@@ -280,7 +280,26 @@ void AnOwnerPullsAKeyThatABackupWantsExpired(Story& s) {
   const auto bulk = s.Lose<SlotPull>();
   s.MoveTo(s.Outsider());
   s.RunFor(2100ms);
+  const Instant start = s.world.now();
   s.See(s.BeginAt(s.tablet().members[1], "GET k"), Story::kNil);
+  Expect(s.world.now() < start + 20ms, "the read took {} ms", (s.world.now() - start) / 1ms);
+}
+
+void ManyKeysExpireAtOnceUnderABackupsReader(Story& s) {
+  s.traffic.Hush();
+  constexpr int kKeys = 4000;
+  Command read{"MGET"};
+  std::vector<Awaited> writes;
+  for (int i = 0; i < kKeys; ++i) {
+    read.push_back(KeyIn(Story::kSlot, std::to_string(i)));
+    writes.push_back(s.Begin(fmt::format("SET {} alive PX 2000", i)));
+    if (writes.size() % 200 == 0) s.See(writes.back(), "+OK");
+  }
+  s.RunFor(2010ms);
+  const Instant start = s.world.now();
+  s.See(s.console.Send(Address::Of(s.tablet().members[1]), read, /*read_only=*/true), "*4000");
+  // A backup gives up after 500 ms, and its owner has two of them.
+  Expect(s.world.now() < start + 200ms, "the read took {} ms", (s.world.now() - start) / 1ms);
 }
 
 void ABackupWhoseClockIsAheadGoesByTheOwners(Story& s) {
@@ -397,6 +416,7 @@ std::vector<Script> HandoverStories() {
       {"expiry-is-the-owners-decision", ExpiryIsTheOwnersDecision},
       {"a-backup-answers-for-a-key-that-has-just-expired", ABackupAnswersForAKeyThatHasJustExpired},
       {"an-owner-pulls-a-key-that-a-backup-wants-expired", AnOwnerPullsAKeyThatABackupWantsExpired},
+      {"many-keys-expire-at-once-under-a-backups-reader", ManyKeysExpireAtOnceUnderABackupsReader},
       {"a-backup-whose-clock-is-ahead-goes-by-the-owners", ABackupWhoseClockIsAheadGoesByTheOwners},
       {"a-backup-that-gets-no-answer-about-a-key-sends-the-read-to-the-owner",
        ABackupThatGetsNoAnswerAboutAKeySendsTheReadToTheOwner},

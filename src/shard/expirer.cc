@@ -19,8 +19,8 @@ constexpr size_t kSlotsPerHurriedGrant = 4 * kSlotsPerGrant;
 constexpr size_t kSlotsPerSlice = 64;
 // One turn's requests can write several times as many keys as one step deletes.
 constexpr int kStepsInAnUrgentSlice = 16;
-// Of its own entries in one tablet, which leaves most of the log to clients. Theirs do not count,
-// or a busy writer would keep anything from expiring.
+// Of the round's entries in one tablet, which leaves most of the log to clients. Theirs do not
+// count, or a busy writer would keep anything from expiring. Nor do those that a read waits for.
 constexpr size_t kPendingEntriesMax = 256;
 
 }  // namespace
@@ -69,17 +69,19 @@ void Expirer::Step() {
 Owner* Expirer::OwnerThatMayLog(Slot slot) {
   const Replica* replica = tablets_.slots()[slot].replica;
   Owner* owner = replica == nullptr ? nullptr : tablets_.replicas().FindOwner(replica->ref());
-  if (owner == nullptr || !owner->CanOrder()) return nullptr;
-  std::deque<Version>& pending = logged_[owner->ref()];
-  while (!pending.empty() && pending.front() <= owner->commit()) pending.pop_front();
-  return pending.size() < kPendingEntriesMax ? owner : nullptr;
+  return owner != nullptr && owner->CanOrder() ? owner : nullptr;
+}
+
+bool Expirer::HasTakenItsShare(const Owner& owner) {
+  std::deque<Version>& pending = logged_[owner.ref()];
+  while (!pending.empty() && pending.front() <= owner.commit()) pending.pop_front();
+  return pending.size() >= kPendingEntriesMax;
 }
 
 void Expirer::LogDeletions(Owner& owner) {
   if (!transaction_.wrote()) return;
   Mark("expiry.logged");
   owner.Order(transaction_.TakeEntry());
-  logged_[owner.ref()].push_back(owner.last());
   finds_keys_until_ = context_.clock.Now() + kRoundTime;
   tablets_.replicas().Touch(owner);
 }
@@ -101,6 +103,7 @@ bool Expirer::Expire(Slot slot, const Key& key) {
 void Expirer::ExpireSome(Slot slot, WallMs now) {
   const SlotState& state = tablets_.slots()[slot];
   Owner* owner = OwnerThatMayLog(slot);
+  if (owner != nullptr && HasTakenItsShare(*owner)) owner = nullptr;
 
   std::vector<std::string> once_keys;
   const Version old_through = ages_.OldThrough(slot);
@@ -116,7 +119,9 @@ void Expirer::ExpireSome(Slot slot, WallMs now) {
     }
   });
   for (const std::string& key : once_keys) state.copy->records->Erase({key, KeySpace::kOnce});
-  if (owner != nullptr) LogDeletions(*owner);
+  if (owner == nullptr || !transaction_.wrote()) return;
+  LogDeletions(*owner);
+  logged_[owner->ref()].push_back(owner->last());
 }
 
 }  // namespace gimbal

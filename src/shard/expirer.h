@@ -34,6 +34,7 @@ class Expirer {
   void Step();
   // The slot's owner, if that is here and has room in its log.
   Owner* OwnerThatMayLog(Slot slot);
+  bool HasTakenItsShare(const Owner& owner);
   void LogDeletions(Owner& owner);
   void ExpireSome(Slot slot, WallMs now);
 
@@ -41,7 +42,7 @@ class Expirer {
   Tablets& tablets_;
   SlotTransaction transaction_;
   LogAges ages_;
-  // Its own entries that were not committed when it last looked.
+  // The round's entries that were not committed when it last looked.
   std::map<TabletRef, std::deque<Version>> logged_;
   Slot next_slot_ = 0;
   size_t slots_due_ = 0;

@@ -1,12 +1,16 @@
 #include "shard/expiry_waits.h"
 
+#include <algorithm>
+
 #include "base/marks.h"
 
 namespace gimbal {
 namespace {
 
-// The owner may have been too busy to log the deletion.
-constexpr Duration kAskInterval = 20ms;
+// The owner may have had to pull the key first, or have been too busy to log the deletion. The
+// time between two requests doubles from the one bound to the other.
+constexpr Duration kAskIntervalMin = 2ms;
+constexpr Duration kAskIntervalMax = 20ms;
 constexpr Duration kWaitMax = 500ms;
 // Until then, reads of a key that the owner did not answer for go to the owner without waiting.
 constexpr Duration kOverdueUntil = 2s;
@@ -21,7 +25,7 @@ constexpr uint32_t kFirstFormatThatExpires = 4;
 
 std::optional<Wait> ExpiryWaits::Await(Slot slot, std::string_view deletions) {
   const Instant now = context_.clock.Now();
-  if (keys_.empty()) next_round_at_ = now + kAskInterval;
+  if (keys_.empty()) next_round_at_ = now + kAskIntervalMin;
   std::optional<Wait> wait;
   while (const std::optional<Record> record = TakeRecord(deletions)) {
     const std::string_view key = record->key.bytes;
@@ -30,7 +34,7 @@ std::optional<Wait> ExpiryWaits::Await(Slot slot, std::string_view deletions) {
       if (bytes_ + key.size() + kBytesPerKey > kBytesMax) return wait ? wait : AwaitRoom();
       if (!Ask(slot, key)) return std::nullopt;
       bytes_ += key.size() + kBytesPerKey;
-      keys_[{slot, hash}] = {std::string(key), now};
+      keys_[{slot, hash}] = {std::string(key), now, now + kAskIntervalMin};
     } else if (found->second.is_overdue) {
       return std::nullopt;
     }
@@ -89,11 +93,13 @@ void ExpiryWaits::OnAppend(const Append& append) {
 
 void ExpiryWaits::Advance(Instant now) {
   if (now < NextDeadline()) return;
-  next_round_at_ = now + kAskInterval;
+  next_round_at_ = now + kAskIntervalMin;
   for (auto next = keys_.begin(); next != keys_.end();) {
     const auto entry = next++;
     const auto [slot, hash] = entry->first;
     Asked& asked = entry->second;
+    if (now < asked.next_at) continue;
+    asked.next_at = now + std::min(now - asked.since, kAskIntervalMax);
     if (now >= asked.since + kOverdueUntil) {
       Forget(entry);
     } else if (!asked.is_overdue && (now >= asked.since + kWaitMax || !Ask(slot, asked.key))) {

@@ -38,6 +38,7 @@ class ExpiryWaits {
   struct Asked {
     std::string key;
     Instant since;
+    Instant next_at;
     bool is_overdue = false;
   };
   struct Reading {
