@@ -52,6 +52,7 @@ else()
                 "a-member-that-is-restarted-while-it-catches-up-ends:waited in vain for the member to be complete"
                 "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced"
                 "servers-that-stop-for-long-move-at-a-useful-rate:waited in vain for the move"
+                "a-hung-disk-does-not-vouch-for-an-unrecorded-epoch:no disk here has is called saved"
                 "an-accepted-loss-keeps-a-transaction-whole:half of an MSET is left"
                 "a-long-gap-leaves-a-state-that-was:a write is kept without the one before"
                 "a-second-recovery-ends-after-many-writes:waited in vain for the second decider")
@@ -61,6 +62,10 @@ else()
     add_test(NAME sim.known.${story} COMMAND gimbal-sim --cases known/${story})
     set_tests_properties(sim.known.${story} PROPERTIES PASS_REGULAR_EXPRESSION ${failure})
   endforeach()
+  # In one seed of ten the donors become members again, which keeps this bug from showing.
+  set(story a-proposal-that-never-started-stops-no-recovery)
+  add_test(NAME sim.known.${story} COMMAND gimbal-sim --cases known/${story} --script-seeds 8)
+  set_tests_properties(sim.known.${story} PROPERTIES PASS_REGULAR_EXPRESSION "whole on the disks is refused")
   add_test(NAME sim.large COMMAND gimbal-sim --cases large)
   add_test(NAME sim.determinism
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/determinism_test.sh $<TARGET_FILE:gimbal-sim>)

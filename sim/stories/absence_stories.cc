@@ -107,6 +107,29 @@ void RecoverAwaitsTheDonorsOfACancelledMove(Story& s) {
   s.See("GET k", "new");
 }
 
+// Every server reports as one of format 3 does, with one holding for a slot.
+Obstacle ReportInFormat3(Story& s) {
+  return s.Lose<Report>([&s](const Envelope& envelope) {
+    if (!envelope.As<Report>()->lists_copies_apart) return false;
+    Report report = *envelope.As<Report>();
+    report.lists_copies_apart = false;
+    std::vector<Holding> joined;
+    for (const Holding& held : report.disk.holdings) {
+      if (joined.empty() || joined.back().slots != held.slots) joined.push_back(held);
+      joined.back().complete |= held.complete;
+    }
+    report.disk.holdings = std::move(joined);
+    s.Forge(envelope, std::move(report));
+    return true;
+  });
+}
+
+template <void (*kTell)(Story&)>
+void InFormat3(Story& s) {
+  const auto older = ReportInFormat3(s);
+  kTell(s);
+}
+
 // The last of the new members has a disk that hung, if it comes back.
 template <size_t kAway>
 void TheDisksLackAMiddleEpochWhoseMembersAreAway(Story& s) {
@@ -164,11 +187,80 @@ void HalfOfTheServersAreGivenUp(Story& s) {
 
 }  // namespace
 
+// A known issue. As above, but one of the new members comes back, with a disk that had hung.
+void AHungDiskDoesNotVouchForAnUnrecordedEpoch(Story& s) {
+  SetSlotApart(s);
+  auto bulk = StallTheSlot(s);
+  auto news = s.Lose<Report>();
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kHung);
+  OrderTheSlotToMoveAlone(s);
+  s.RunFor(10ms);
+  s.faults.CrashEveryCoordinator();
+  news.Lift();
+  const Tablet moving = s.tablet();
+  Expect(!moving.started, "the start was recorded");
+  Nodes away = moving.members;
+  away.pop_back();
+  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
+    if (server == NumberOf(moving.members.back())) continue;
+    SetHealth(s.cluster.disk(server), FakeFolder::Health::kSound);
+  }
+  s.See(s.BeginAt(moving.Owner(), "SET k new"), "+OK");
+  const WallMs written_at = s.ServerOf(moving.Owner()).WallNow();
+  s.RunFor(5s);
+  CutThePower(s);
+  StartAllBut(s, ServersOf(away));
+  const TabletStatus status = StatusOfTheSlot(s);
+  const auto is_later = [&](const auto& copy) { return copy.saved_at > written_at + 1000; };
+  Expect(!status.all_on_disks || std::ranges::none_of(status.disks, is_later),
+         "a write that no disk here has is called saved");
+  bulk.Lift();
+  Recover(s);
+  s.See("GET k", "new");
+}
+
+// A known issue. Two new members crash before a move has started, and are replaced. After the power
+// cut a third is back empty, but the other two and the donors have every write.
+void AProposalThatNeverStartedStopsNoRecovery(Story& s) {
+  SetSlotApart(s);
+  auto bulk = StallTheSlot(s);
+  auto unstarted = s.Lose<Seal>();
+  OrderTheSlotToMoveAlone(s);
+  s.RunFor(10ms);
+  const Tablet proposal = s.tablet();
+  Expect(!proposal.started, "the move has started");
+  for (const NodeId member : {proposal.members[1], proposal.members[2]}) s.Crash(member);
+  s.Await("their successors", [&] {
+    return std::ranges::all_of(s.tablet().members,
+                               [&](NodeId one) { return s.cluster.IsRunning(one); });
+  });
+  unstarted.Lift();
+  s.AwaitEpochAfter(proposal.epoch);
+  s.See("SET k new", "+OK");
+  s.RunFor(2 * kRecoveryBound);
+  const ServerNumber emptied = NumberOf(s.tablet().members.back());
+  CutThePower(s);
+  for (FakeFolder& folder : s.cluster.disk(emptied)) folder = {};
+  StartAllBut(s, {});
+  bulk.Lift();
+  const absl::Status status = TryToRecover(s);
+  Expect(status.message().find("partial copies of slots 100-100") == std::string::npos,
+         "a slot that is whole on the disks is refused");
+  Expect(status.ok(), "recover said {}", status.ToString());
+  s.Await("a map", [&] { return s.cluster.IsRunning(s.tablet().Owner()); });
+  s.AwaitSettled();
+  s.See("GET k", "new");
+}
+
 std::vector<Script> AbsenceStories() {
   constexpr Shape kDisks{.disks = true};
   return {
       {"recover-awaits-the-donors-of-a-cancelled-move", RecoverAwaitsTheDonorsOfACancelledMove,
        kDisks},
+      {"recover-awaits-the-donors-of-servers-of-format-3",
+       InFormat3<RecoverAwaitsTheDonorsOfACancelledMove>, kDisks},
+      {"disks-of-format-3-lack-a-middle-epoch",
+       InFormat3<TheDisksLackAMiddleEpochWhoseMembersAreAway<3>>, kDisks},
       {"the-disks-lack-a-middle-epoch-whose-members-are-away",
        TheDisksLackAMiddleEpochWhoseMembersAreAway<3>, kDisks},
       {"the-disks-lack-a-middle-epoch-beside-one-that-had-hung",

@@ -151,6 +151,8 @@ void AServerThatIsCutOffNamesNoReplacedOwner(Story& s) {
 
 }  // namespace
 
+void AHungDiskDoesNotVouchForAnUnrecordedEpoch(Story& s);
+void AProposalThatNeverStartedStopsNoRecovery(Story& s);
 void ServersThatStopForLongMoveAtAUsefulRate(Story& s);
 
 std::vector<Script> KnownStories() {
@@ -165,6 +167,12 @@ std::vector<Script> KnownStories() {
       {"a-member-that-is-restarted-while-it-catches-up-ends",
        AMemberThatIsRestartedWhileItCatchesUpEnds,
        {.chunk_bytes = 32 * 1024, .memory_budget = 4 * kBudget, .disks = true}},
+      {"a-hung-disk-does-not-vouch-for-an-unrecorded-epoch",
+       AHungDiskDoesNotVouchForAnUnrecordedEpoch,
+       {.disks = true}},
+      {"a-proposal-that-never-started-stops-no-recovery",
+       AProposalThatNeverStartedStopsNoRecovery,
+       {.disks = true}},
       {"an-accepted-loss-keeps-a-transaction-whole", AnAcceptedLossKeepsATransactionWhole},
       {"a-server-that-is-cut-off-names-no-replaced-owner", AServerThatIsCutOffNamesNoReplacedOwner},
       {"a-long-gap-leaves-a-state-that-was", ALongGapLeavesAStateThatWas, {.disks = true}},

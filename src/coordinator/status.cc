@@ -188,7 +188,7 @@ TabletStatus DescribeTablet(const Context& context, const Tablet& tablet) {
   }
   if (status.state != TabletState::kUnavailable) return status;
   status.all_on_disks = IsAllOnDisks(context, tablet);
-  for (const Holder& holder : HoldersOf(context, tablet.slots)) {
+  for (const Holder& holder : BelievedHoldersOf(context, tablet)) {
     status.disks.push_back(
         {context.Server(holder.node.server).name, holder.holding, holder.saved_at});
   }

@@ -128,7 +128,8 @@ void Reporter::SendReport(Instant now) {
                 .ahead_of_its_map = tablets_.IsAheadOfItsMap(),
                 .lists_as_of = lists_as_of_,
                 .apart = tablets_.peers().PeersApart(),
-                .torn = tablets_.fills().TornSlots(now)};
+                .torn = tablets_.fills().TornSlots(now),
+                .lists_copies_apart = true};
   if (disk_ != nullptr) report.disk = disk_->Status();
   if (now >= next_lists_at_) {
     AddLists(report);

@@ -106,10 +106,13 @@ struct Report {
   std::vector<ServersApart> apart;
   // Slots whose recovery it has lately decided, and in which it kept writes above a gap.
   std::vector<SlotRange> torn;
+  // False from a server of format 3, whose disk lists a partial copy and an older complete one as
+  // one complete copy of the later epoch.
+  bool lists_copies_apart = false;
   GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
                 freeing, disk, leaving, interval, scanned, memory_committed, copy_sizes,
-                ahead_of_its_map, lists_as_of, apart, torn)
-  static constexpr size_t kFieldsAdded = 4;
+                ahead_of_its_map, lists_as_of, apart, torn, lists_copies_apart)
+  static constexpr size_t kFieldsAdded = 5;
 };
 
 struct SlotLoad {

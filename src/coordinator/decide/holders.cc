@@ -4,6 +4,7 @@
 #include <span>
 #include <tuple>
 
+#include "base/marks.h"
 #include "coordinator/decide/proposal.h"
 
 namespace gimbal::coordination {
@@ -27,14 +28,36 @@ void AddHolders(const Context& context, ServerId id, SlotRange slots,
   }
 }
 
+void SortNewestFirst(std::vector<Holder>& holders) {
+  std::ranges::stable_sort(holders, std::greater(), [](const Holder& holder) {
+    return std::tuple(holder.holding.epoch, holder.holding.complete, holder.saved_at);
+  });
+}
+
 }  // namespace
 
 std::vector<Holder> HoldersOf(const Context& context, SlotRange slots) {
   std::vector<Holder> holders;
   for (const auto& [id, server] : context.map().servers()) AddHolders(context, id, slots, holders);
-  std::ranges::stable_sort(holders, std::greater(), [](const Holder& holder) {
-    return std::tuple(holder.holding.epoch, holder.holding.complete, holder.saved_at);
-  });
+  SortNewestFirst(holders);
+  return holders;
+}
+
+std::vector<Holder> BelievedHoldersOf(const Context& context, const Tablet& tablet) {
+  std::vector<Holder> holders = HoldersOf(context, tablet.slots);
+  // With no donors, no member has left since the settled epoch, so none can have missed one.
+  if (tablet.donors.empty() || Planted("recover.believes_format_3")) return holders;
+  for (size_t i = 0, reported = holders.size(); i < reported; ++i) {
+    Holder older = holders[i];
+    if (!older.holding.complete || older.holding.epoch <= tablet.settled ||
+        context.reports.Latest(older.node)->lists_copies_apart) {
+      continue;
+    }
+    holders[i].holding.complete = false;
+    older.holding.epoch = tablet.settled;
+    holders.push_back(older);
+  }
+  SortNewestFirst(holders);
   return holders;
 }
 

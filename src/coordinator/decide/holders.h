@@ -24,6 +24,10 @@ struct Holder {
 // cluster's disks count.
 std::vector<Holder> HoldersOf(const Context& context, SlotRange slots);
 
+// The same for one tablet, but without taking the word of a server of format 3 that a copy of an
+// epoch after the settled one is complete. That is listed as partial, above a settled complete one.
+std::vector<Holder> BelievedHoldersOf(const Context& context, const Tablet& tablet);
+
 // The shard of that server that has loaded some of the slots.
 std::optional<NodeId> HolderOn(const Context& context, ServerId server, SlotRange slots);
 

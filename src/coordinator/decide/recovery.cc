@@ -160,7 +160,7 @@ bool MayAMiddleEpochHaveVanished(const Context& context, const Tablet& tablet,
 }
 
 absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet) {
-  for (const NodeId node : LastHolders(tablet, HoldersOf(context, tablet.slots))) {
+  for (const NodeId node : LastHolders(tablet, BelievedHoldersOf(context, tablet))) {
     const std::string& name = context.Server(node.server).name;
     if (context.reports.Hears(context.FindByName(name)->id)) continue;
     return Refusal(
@@ -273,7 +273,7 @@ absl::StatusOr<std::vector<SlotRange>> RebuildMap(const Context& context) {
 }  // namespace
 
 bool IsAllOnDisks(const Context& context, const Tablet& tablet) {
-  std::vector<Holder> holders = HoldersOf(context, tablet.slots);
+  std::vector<Holder> holders = BelievedHoldersOf(context, tablet);
   std::erase_if(holders,
                 [&](const Holder& one) { return IsOfAReplacedServer(context, tablet, one); });
   return CountUnheld(holders, tablet.slots, tablet.settled) <= CountRecovered(context, tablet) &&
