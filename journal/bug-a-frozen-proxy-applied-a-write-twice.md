@@ -30,5 +30,6 @@ A write waits for a witness only if three servers' clocks were read in the two m
 So the fault remains for a write that a client begins in its first round trip, or after it has not been polled for two minutes, or while it reaches fewer than three servers, unless it happens to see a leap first.
 `AFrozenClientWithoutWitnessesRepeatsNothingAtANewServer` is expected to fail. Holding such first attempts until three servers have answered would narrow this further, but would delay the first write of every client; we did not build it.
 
-By reading, a repeat under the caller's own `ONCE` that waits in the socket of a frozen proxy is a first attempt to that proxy, and can run after its outcome is forgotten. It has no test.
+A repeat under the caller's own `ONCE` that waits in the socket of a frozen proxy is a first attempt to that proxy, and can run after its outcome is forgotten.
+`tests/known/scripts/frozen_proxy_repeats_under_the_callers_own_name.py` shows it, and is expected to fail. Its proxy has been idle for 30 s, and so reads the server's clock afresh. One that had just written went by its old reading, and answered `UNCERTAIN`.
 A server could refuse a repeat that is older than the outcomes which its slot has forgotten. That needs a mark that every copy, pull and file carries, and we did not build it.

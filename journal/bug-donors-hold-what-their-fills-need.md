@@ -32,3 +32,4 @@ The swarm used to count all that donors hold against the cluster, and delete dat
 No donor can be released there. A fix would have to trade other tablets, piece by piece, for the parts of the slot that have been copied.
 
 The cleaner may leave a 256th of the memory as garbage, and a fill gets only half of that back, since deletions need the rest. So a granted fill can still stop short, and then depends on the coordinator to find it another server.
+`known/a-granted-copy-is-not-stopped-by-much-garbage` shows it, and is expected to fail.

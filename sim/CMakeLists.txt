@@ -53,6 +53,7 @@ else()
                 "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced"
                 "servers-that-stop-for-long-move-at-a-useful-rate:waited in vain for the move"
                 "a-hung-disk-does-not-vouch-for-an-unrecorded-epoch:no disk here has is called saved"
+                "a-granted-copy-is-not-stopped-by-much-garbage:waited in vain for the granted copy"
                 "an-accepted-loss-keeps-a-transaction-whole:half of an MSET is left"
                 "a-long-gap-leaves-a-state-that-was:a write is kept without the one before"
                 "a-second-recovery-ends-after-many-writes:waited in vain for the second decider")

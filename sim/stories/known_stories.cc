@@ -154,6 +154,7 @@ void AServerThatIsCutOffNamesNoReplacedOwner(Story& s) {
 void AHungDiskDoesNotVouchForAnUnrecordedEpoch(Story& s);
 void AProposalThatNeverStartedStopsNoRecovery(Story& s);
 void ServersThatStopForLongMoveAtAUsefulRate(Story& s);
+void AGrantedCopyIsNotStoppedByMuchGarbage(Story& s);
 
 std::vector<Script> KnownStories() {
   const Shape small{.chunk_bytes = 32 * 1024, .memory_budget = kBudget};
@@ -173,6 +174,8 @@ std::vector<Script> KnownStories() {
       {"a-proposal-that-never-started-stops-no-recovery",
        AProposalThatNeverStartedStopsNoRecovery,
        {.disks = true}},
+      {"a-granted-copy-is-not-stopped-by-much-garbage", AGrantedCopyIsNotStoppedByMuchGarbage,
+       small},
       {"an-accepted-loss-keeps-a-transaction-whole", AnAcceptedLossKeepsATransactionWhole},
       {"a-server-that-is-cut-off-names-no-replaced-owner", AServerThatIsCutOffNamesNoReplacedOwner},
       {"a-long-gap-leaves-a-state-that-was", ALongGapLeavesAStateThatWas, {.disks = true}},

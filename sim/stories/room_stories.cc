@@ -283,6 +283,43 @@ void ARepairThatCannotEndLeavesEveryServerRoom(Story& s) {
 
 }  // namespace
 
+// A known issue. The target has more garbage than a fill may take of the headroom, and less than
+// the cleaner minds.
+void AGrantedCopyIsNotStoppedByMuchGarbage(Story& s) {
+  constexpr int kRecords = 72;
+  constexpr int kDeletedAtTheTarget = 9;
+  const std::string value(1000, 'x');
+  for (int i = 0; i < kRecords; ++i) s.See(fmt::format("SET record-{} {}", i, value), "+OK");
+  auto stalled = s.Lose<SlotPull>();
+  auto unmeasured = s.Lose<SizeReply>();
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider())});
+  s.RunFor(100ms);
+  const NodeId target = s.tablet().Owner();
+  const Slot own = std::ranges::find_if(s.cluster.map().tablets(), [&](const Tablet& tablet) {
+                     return Includes(tablet.members, target) && tablet.IsSettled();
+                   })->slots.last;
+  const auto key = [&](int i) { return KeyIn(own, fmt::format("garbage-{}", i)); };
+  for (int i = 0; i < kDeletedAtTheTarget; ++i)
+    s.See(s.console.Send({"SET", key(i), value}), "+OK");
+  auto undecided = s.Lose<MapUpdate>();
+  FillUp(s, target);
+  unmeasured.Lift();
+  s.RunFor(5s);
+  for (int i = 0; i < kDeletedAtTheTarget; ++i) s.See(s.console.Send({"DEL", key(i)}), ":1");
+  const MemoryPool& pool = s.ServerOf(target).pool();
+  for (int i = 0; i < kRecords && pool.Incoming() == 0; ++i) {
+    s.See(fmt::format("DEL record-{}", i), ":1");
+    s.RunFor(1100ms);
+  }
+  Expect(pool.Incoming() > 0, "the copy has not been granted its room");
+  stalled.Lift();
+  const SlotTable& slots = s.cluster.ShardOf(target).tablets().slots();
+  s.Await(
+      "the granted copy", [&] { return slots[Story::kSlot].copy->IsComplete(); }, 20s);
+  ExpectWithinBudgets(s);
+  undecided.Lift();
+}
+
 std::vector<Script> RoomStories() {
   const Shape small{.chunk_bytes = 32 * 1024, .memory_budget = kBudget};
   return {
