@@ -32,6 +32,6 @@ Several owners may also each claim half of the same room, since they learn of on
 
 An eighth came closest, but with stops of 80 ms the script still got 224 `TRYAGAIN` in 4 s.
 With it, the story `an-owner-that-makes-room-hands-over-to-a-backup` also failed at seeds 3, 6 and 9 of the first 12, with "no owner had to make room". Without it, only seed 9 fails so.
-That looks like a set-up that depends on chance, but we did not establish it.
+Seed 9 was a fault of the story, which watched only some of the copies that the server could give away. It now watches them all. The eighth was not tried again with it.
 
 A sound fix probably needs members to report the room that claims hold apart from the room that is gone, so that a write waits for the former, and a rule by which owners that each hold a part of a claim give way. That was not tried.

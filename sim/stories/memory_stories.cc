@@ -274,18 +274,30 @@ void OtherCopiesMakeRoomForARepair(Story& s) {
 void AnOwnerThatMakesRoomHandsOverToABackup(Story& s) {
   CrashWithASlotThatFitsNowhere(s);
   s.AwaitEpochAfter(s.tablet().epoch);
-  // The filler is made the owner of the copies that it could give away.
+  // The filler is made the owner of the copies that it could give away. Those of the tablets that
+  // the crash has put under repair join them as they settle.
   const NodeId filler = s.tablet().filling.front();
   std::vector<Tablet> owned;
-  std::ranges::copy_if(
-      s.cluster.map().tablets(), std::back_inserter(owned),
-      [&](const Tablet& tablet) { return tablet.IsSettled() && Includes(tablet.members, filler); });
-  for (const Tablet& tablet : owned) {
-    if (tablet.Owner() == filler) continue;
-    s.OrderMove({.slots = tablet.slots, .to = NameOf(NumberOf(filler))});
+  const auto is_new = [&](const Tablet& tablet) {
+    return tablet.IsSettled() && Includes(tablet.members, filler) &&
+           std::ranges::none_of(owned, [&](const Tablet& known) {
+             return known.slots.Contains(tablet.slots.first);
+           });
+  };
+  while (!s.HasReached("coordinator.made_room_for_a_repair")) {
+    const auto map = s.cluster.SharedMap();
+    for (const Tablet& tablet : map->tablets()) {
+      if (!is_new(tablet)) continue;
+      owned.push_back(tablet);
+      if (tablet.Owner() == filler) continue;
+      s.OrderMove({.slots = tablet.slots, .to = NameOf(NumberOf(filler))});
+    }
+    s.Await("room to be made, or another repair to end", [&] {
+      return s.HasReached("coordinator.made_room_for_a_repair") ||
+             std::ranges::any_of(s.cluster.map().tablets(), is_new);
+    });
   }
   s.AwaitSettled();
-  s.Saw("coordinator.made_room_for_a_repair");
 
   bool an_owner_left = false;
   for (const Tablet& before : owned) {
