@@ -32,4 +32,4 @@ There was no time for a further attempt at the three cases.
 At b96584e, `tests/known/mended/server_does_not_start_after_cuts_in_a_recovery.py`, which cuts the power five times in a row under load, failed in three of nine runs on a busy machine. In one, `gimbal recover` had not returned after 120 s, and
 another had no verdict after 200 s. No status was taken in those. In the third it was not the decider that waited. `gimbal recover` failed with "some slots are unavailable again", and a minute later the owner was complete,
 but both backups were still filling, with nearly all of their memory used. So the slot had one complete copy. Its keys were not judged in those three rounds, and no other round had a wrong one.
-That case has not been explained, and no fix has been tried. Only this script shows it, now and then.
+That case [is fixed](bug-a-backups-loaded-copies-blocked-its-fill.md). The script still fails now and then because the decider waits, as in one of twelve runs after that fix: the writes of several short recoveries add up.

@@ -316,27 +316,29 @@ void ADeepPipelineIsAnsweredInTime(Story& s) {
   s.Saw("request.refused_behind_a_time_out");
 }
 
+void SaveEverything(Story& s) {
+  LetTheDisksCatchUp(s);
+  const auto is_behind = [&](NodeId member) {
+    return !s.ServerOf(member).loop(0).shard().disk()->Status().trouble.empty();
+  };
+  const bool has_saved =
+      s.RunUntil([&] { return std::ranges::none_of(s.tablet().members, is_behind); }, 60s);
+  Expect(has_saved, "the disks did not catch up");
+  s.RunFor(1s);
+}
+
 // The power goes again when only the decider of a recovery is complete, and no server has room for
 // the slot twice. It may decide again, with a copy that overlaps the backups' unfinished ones. If
 // its disk is gone a backup decides, whose unfinished copy lies above its complete one.
-template <bool kDecidesAgain, size_t kKeysRewritten = 0>
+// If many keys were added, a backup's loaded copies leave it no room for what it lacks.
+template <bool kDecidesAgain, size_t kKeysRewritten = 0, size_t kKeysAdded = 0>
 void ASecondRecoveryNeedsNoSlotTwice(Story& s) {
   const std::string value(20'000, 'v');
   const size_t count = kTight.memory_budget * 6 / 10 / value.size();
   const auto key = [](size_t i) { return KeyIn(Story::kSlot, std::to_string(i)); };
-  const auto save = [&] {
-    LetTheDisksCatchUp(s);
-    const auto is_behind = [&](NodeId member) {
-      return !s.ServerOf(member).loop(0).shard().disk()->Status().trouble.empty();
-    };
-    const bool has_saved =
-        s.RunUntil([&] { return std::ranges::none_of(s.tablet().members, is_behind); }, 60s);
-    Expect(has_saved, "the disks did not catch up");
-    s.RunFor(1s);
-  };
   for (size_t i = 0; i < count; ++i) s.See(s.console.Send({"SET", key(i), value}), "+OK");
   for (const char* line : {"SET k old", "SET early old", "SET late old"}) s.See(line, "+OK");
-  save();
+  SaveEverything(s);
   CrashEveryServer(s);
   s.faults.EndAll();
   s.RunFor(kRecoveryBound);
@@ -349,26 +351,31 @@ void ASecondRecoveryNeedsNoSlotTwice(Story& s) {
           [&] { return s.tablet().recovery && !s.tablet().NeedsItsDecider(); });
   const ServerNumber decider = NumberOf(s.tablet().Owner());
   for (size_t i = 0; i != kKeysRewritten; ++i) s.See(s.console.Send({"SET", key(i), value}), "+OK");
+  // The backups hear no size but that of the second decider, which has these keys.
+  auto unmeasured = s.Lose<SizeReply>([](const Envelope&) { return kKeysAdded > 0; });
+  for (size_t i = count; i != count + kKeysAdded; ++i) {
+    s.See(s.console.Send({"SET", key(i), value}), "+OK");
+  }
   s.See("SET k first", "+OK");
   s.See("DEL early", ":1");
-  save();
+  SaveEverything(s);
   Disk behind = s.cluster.disk(decider);
   if (!kDecidesAgain) {
     for (FakeFolder& folder : behind) folder.files.clear();
   }
   s.See("SET k second", "+OK");
   s.See("DEL late", ":1");
-  save();
+  SaveEverything(s);
   CrashEveryServer(s);
   // So the next coordinator meets all the servers at once, and leaves the owner as it is.
   s.faults.CrashEveryCoordinator();
-  s.cluster.disk(decider) = behind;
+  if (kKeysAdded == 0) s.cluster.disk(decider) = behind;
   bulk.Lift();
   const auto see_it_all = [&] {
     s.See("GET k", "second");
     s.See("GET early", Story::kNil);
     s.See("GET late", Story::kNil);
-    for (size_t i = 0; i < count; ++i) s.See(s.console.Send({"GET", key(i)}), value);
+    for (size_t i = 0; i < count + kKeysAdded; ++i) s.See(s.console.Send({"GET", key(i)}), value);
   };
   s.faults.EndAll();
   s.RunFor(2 * kRecoveryBound);
@@ -376,11 +383,16 @@ void ASecondRecoveryNeedsNoSlotTwice(Story& s) {
   s.Await("the recovery to start", [&] { return s.tablet().recovery && s.tablet().started; });
   Expect((NumberOf(s.tablet().Owner()) == decider) == kDecidesAgain, "the wrong server decides");
   s.Await("the second decider to be complete", [&] { return !s.tablet().NeedsItsDecider(); });
+  unmeasured.Lift();
+  const NodeId first_backup = s.tablet().members[1];
   s.AwaitSettled();
-  // A cluster of three would have nobody to replace it with.
-  Expect(!s.HasReached("coordinator.replaced_a_full_member"), "a member ran out of memory");
+  // A cluster of three would have nobody to replace it with. Here a full backup that waits for its
+  // turn may be replaced meanwhile.
+  Expect(Includes(s.tablet().members, first_backup), "the first backup ran out of memory");
+  Expect(kKeysAdded > 0 || !s.HasReached("coordinator.replaced_a_full_member"),
+         "a member ran out of memory");
   see_it_all();
-  save();
+  SaveEverything(s);
   CrashEveryServer(s);
   Recover(s);
   see_it_all();
@@ -404,6 +416,8 @@ std::vector<Script> LossStories() {
       {"a-second-recovery-by-the-same-decider-ends", ASecondRecoveryNeedsNoSlotTwice<true>,
        kTightWithDisks},
       {"a-second-recovery-by-a-backup-ends", ASecondRecoveryNeedsNoSlotTwice<false>,
+       kTightWithDisks},
+      {"backups-make-way-in-a-second-recovery", ASecondRecoveryNeedsNoSlotTwice<true, 0, 180>,
        kTightWithDisks},
       {"three-members-return", ThreeMembersReturn},
       {"three-members-are-given-up", ThreeMembersAreGivenUp},

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/marks.h"
+#include "tablet/fill/turns.h"
 #include "wire/timing.h"
 
 namespace gimbal {
@@ -37,14 +38,6 @@ constexpr size_t kShortOfRoomShare = 8;
 uint64_t RateMaxOf(const Context& context, const Fill& fill, const Tablet& lineage) {
   const bool is_short = context.pool.Room() < context.pool.Budget() / kShortOfRoomShare;
   return fill.has_many_tombstones && is_short ? 0 : context.map.RateMaxOf(lineage);
-}
-
-// No member before it is still filling.
-bool IsFirstToFill(const Tablet& tablet, NodeId self) {
-  const auto first = std::ranges::find_if(tablet.members, [&](NodeId member) {
-    return member == self || Includes(tablet.filling, member);
-  });
-  return first == tablet.members.end() || *first == self;
 }
 
 }  // namespace
@@ -265,7 +258,6 @@ bool BulkPuller::MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPa
   const Tablet* lineage = fills_.Lineage(fill);
   const bool recovers = lineage != nullptr && lineage->recovery;
   const bool decides = recovers && lineage->IsDecider(context_.self);
-  // In a recovery the members give up their copies in turn, so that two servers always have one.
   const bool has_its_turn = !recovers || decides || Planted("disk.all_make_way_at_once") ||
                             IsFirstToFill(*lineage, context_.self);
   const bool donor_has_it_all = part.version == Version{} && pull.donor != context_.self;

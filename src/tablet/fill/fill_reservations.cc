@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "tablet/fill/turns.h"
 #include "wire/memory_limits.h"
 
 namespace gimbal {
@@ -42,6 +43,29 @@ bool ReleasesADonor(const ClusterMap& map, const Tablet& tablet) {
          });
 }
 
+// One that waits only to hear its size is not short of memory. Replacing it would begin that wait
+// again for every filler of the tablet.
+bool LacksMemory(const Context& context, const Fills& fills, const Fill& fill) {
+  return (fill.waits_for_memory && fill.bytes_whole) ||
+         context.clock.Now() < fills.lacked_room_at() + kShortOfMemoryFor;
+}
+
+// Loaded copies make way when a pull shows a complete copy. But a fill that lacks memory does not
+// pull, and those that an interrupted recovery has left may hold all of that memory. So in a
+// recovery they also make way when a complete member answers such a fill with its size.
+void FreeLoadedCopiesInTheWay(const Context& context, SlotTable& slots, const Fill& fill,
+                              const Tablet* tablet) {
+  if (tablet == nullptr || !tablet->recovery || tablet->NeedsItsDecider() ||
+      tablet->IsDecider(context.self) || context.map.CountCompleteCopies(*tablet) == 0 ||
+      !IsFirstToFill(*tablet, context.self) || Planted("disk.makes_way_only_when_it_pulls")) {
+    return;
+  }
+  for (const Slot slot : fill.tablet.slots.Each()) {
+    const Copy& copy = *slots[slot].copy;
+    if (copy.MayLackKeys() && copy.older != nullptr) slots.FreeLoadedCopiesThatAreBehind(slot);
+  }
+}
+
 }  // namespace
 
 void FillReservations::OnQuery(NodeId from, const SizeQuery& query) {
@@ -60,6 +84,9 @@ void FillReservations::OnQuery(NodeId from, const SizeQuery& query) {
 void FillReservations::OnReply(const SizeReply& reply) {
   Fill* fill = fills_.Find(reply.tablet);
   if (fill == nullptr || fill->slots_incomplete == 0) return;
+  if (LacksMemory(context_, fills_, *fill)) {
+    FreeLoadedCopiesInTheWay(context_, slots_, *fill, fills_.Lineage(*fill));
+  }
   // The bound keeps the pool's sums from overflowing.
   fill->bytes_whole = std::min<uint64_t>(reply.bytes, 16 * context_.pool.Budget());
   fill->keys_whole = reply.keys;
@@ -214,17 +241,13 @@ std::vector<CopySize> FillReservations::CopySizes() const {
   std::vector<CopySize> sizes;
   for (const auto& [first, size] : kept_) sizes.push_back(size);
   if (!fills_.AnyIncomplete()) return sizes;
-  const bool hit_the_limit = context_.clock.Now() < fills_.lacked_room_at() + kShortOfMemoryFor;
   for (const auto& [ref, fill] : fills_.all()) {
     if (fill.slots_incomplete == 0) continue;
     const uint64_t whole = fill.bytes_whole.value_or(0);
-    // One that waits only to hear its size is not short of memory. Replacing it would begin that
-    // wait again for every filler of the tablet.
-    const bool was_refused = fill.waits_for_memory && fill.bytes_whole;
     sizes.push_back({.tablet = ref,
                      .bytes_held = whole - fill.reservation->bytes(),
                      .bytes_whole = whole,
-                     .lacks_memory = was_refused || hit_the_limit});
+                     .lacks_memory = LacksMemory(context_, fills_, fill)});
   }
   return sizes;
 }
