@@ -24,4 +24,4 @@ Three promises meet here: a deletion is on three servers, it is never refused, a
 but they need a new format for peers and for files, and were not built.
 
 While no member is complete, the overdraft also needs tombstones for half of the donor's size, since it [took a server past its budget](bug-donors-hold-what-their-fills-need.md) otherwise.
-A move with a `--max-rate` could fill even an empty server with tombstones, which [is fixed](bug-a-capped-move-filled-its-target-with-tombstones.md). We had no time for another attempt at the rest.
+A move with a `--max-rate` could fill even an empty server with tombstones, which [is partly fixed](bug-a-capped-move-filled-its-target-with-tombstones.md). We had no time for another attempt at the rest.

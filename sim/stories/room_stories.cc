@@ -67,6 +67,26 @@ void ACappedMoveDoesNotFillItsTargetWithTombstones(Story& s) {
   s.OrderCancel();
 }
 
+// No tombstone goes before all of the slot has come, and at any pace that takes longer than the
+// last eighth of the memory lasts.
+void ACappedMoveOfALargeSlotDoesNotFillItsTarget(Story& s) {
+  const SlotRange slots{Story::kSlot, Story::kSlot};
+  for (int i = 0; i < 1000; ++i) {
+    s.See(s.console.Send({"SET", LongKey(slots, i), std::string(8000, 'v')}), "+OK");
+  }
+  s.Move({.slots = slots, .to = NameOf(s.Outsider()), .rate_max = 20'000});
+  s.RunFor(1s);
+  const MemoryPool& pool = s.ServerOf(s.tablet().Owner()).pool();
+  Expect(pool.Incoming() > pool.Budget() / 2, "the cap does not hold");
+  for (int i = 0; !s.tablet().IsSettled(); ++i) {
+    Expect(i < 10'000, "the move does not end");
+    const std::string key = KeyIn(Story::kSlot, fmt::format("{:x<16000}", i));
+    s.See(s.console.Send({"SET", key, "1"}), "+OK");
+    s.See(s.console.Send({"DEL", key}), ":1");
+    Expect(pool.Room() > pool.Budget() / 64, "tombstones have filled the target");
+  }
+}
+
 // The target fills up before it learns the size, and deletions then take it past its budget. No
 // other server can be given its place.
 void AFullFillerGetsRidOfItsTombstones(Story& s) {
@@ -338,6 +358,9 @@ std::vector<Script> RoomStories() {
       {"a-move-keeps-the-room-for-its-tombstones", AMoveKeepsTheRoomForItsTombstones, small},
       {"a-capped-move-does-not-fill-its-target-with-tombstones",
        ACappedMoveDoesNotFillItsTargetWithTombstones, small},
+      {"a-capped-move-of-a-large-slot-does-not-fill-its-target",
+       ACappedMoveOfALargeSlotDoesNotFillItsTarget,
+       {.chunk_bytes = 32 * 1024, .memory_budget = 4 * kBudget}},
       {"a-full-filler-gets-rid-of-its-tombstones", AFullFillerGetsRidOfItsTombstones, small}};
 }
 

@@ -32,12 +32,21 @@ constexpr Duration kRestWhenBehind = 20ms;
 constexpr Duration kStuckRetryInterval = 250ms;
 // A server is short of room when writes may take less than this share of its budget.
 constexpr size_t kShortOfRoomShare = 8;
+// One slot has many tombstones when they take this share of all that its fill still lacks.
+constexpr size_t kManyInOneSlotShare = 16;
 
 // A slot keeps the tombstone of every key that is deleted or expires until it is complete. So a cap
 // gives way while those are filling the server, or a long move would get its writes refused.
-uint64_t RateMaxOf(const Context& context, const Fill& fill, const Tablet& lineage) {
-  const bool is_short = context.pool.Room() < context.pool.Budget() / kShortOfRoomShare;
-  return fill.has_many_tombstones && is_short ? 0 : context.map.RateMaxOf(lineage);
+// If they are in the slot that is being pulled, nothing may come back before the fill ends. Then it
+// keeps as much room as it lacks, which lasts if tombstones come more slowly than records do.
+uint64_t RateMaxOf(const Context& context, const SlotTable& slots, const Fill& fill,
+                   const Tablet& lineage) {
+  const size_t room = context.pool.Room();
+  if (fill.has_many_tombstones && room < context.pool.Budget() / kShortOfRoomShare) return 0;
+  const size_t lacking = fill.reservation->bytes();
+  const SlotStore& next = *slots[fill.ready.front().slot].copy->records;
+  if (room < lacking && next.TombstoneBytes() > lacking / kManyInOneSlotShare) return 0;
+  return context.map.RateMaxOf(lineage);
 }
 
 }  // namespace
@@ -115,7 +124,7 @@ bool BulkPuller::MayPull(Fill& fill, Instant now) {
   const Tablet* tablet =
       fill.ready.empty() || fill.waits_for_memory ? nullptr : fills_.Lineage(fill);
   if (tablet == nullptr || fills_.RoomFor(fill) <= room_lacked_) return false;
-  const auto rate_max = static_cast<double>(RateMaxOf(context_, fill, *tablet));
+  const auto rate_max = static_cast<double>(RateMaxOf(context_, slots_, fill, *tablet));
   Instant allowed = rate_max == 0 ? now : fill.rate_cap.ReadyAt(rate_max, now);
   if (tablet->AwaitsAnAbsentee()) allowed = fill.began_at + kAbsenteeWait;
   allowed = std::max(allowed, fill.rests_until);
@@ -149,7 +158,7 @@ void BulkPuller::ChooseNextFills(Instant now) {
 
 void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) {
   const Tablet& lineage = *fills_.Lineage(fill);
-  const uint64_t rate_max = RateMaxOf(context_, fill, lineage);
+  const uint64_t rate_max = RateMaxOf(context_, slots_, fill, lineage);
   if (rate_max != 0) bytes = std::clamp<size_t>(rate_max / (1s / kRateStep), 1, bytes);
   Pull pull{.tablet = fill.tablet,
             .donor = donor,
