@@ -31,4 +31,4 @@ At first [a stale name blamed a sound server for good](bug-a-stale-name-blamed-a
 **What is left.** If a third or more of the servers cannot be dialled, that cannot be told from a firewall, and nobody is blamed. `Planning.AThirdOfTheServersWithWrongAddressesAreExpectedToFailToBeNoticed` shows it.
 The check cannot tell what clients can reach. And a dial only connects, so a wrong host still passes if it is a second address of a machine whose server listens on all of them, or if a repair has given its server tablets before the check.
 The dial would have to ask who answers, which needs the peers' handshake and TLS, and was not built.
-`tests/known/scripts/wrong_address_is_a_second_one_of_another_server.py` shows the second address, and is expected to fail.
+`tests/known/scripts/wrong_address_is_a_second_one_of_another_server.py` shows the second address, and `TwoNames.OneThatAlreadyHasTabletsIsExpectedToFailToBeNoticed` the repair. Both are expected to fail.

@@ -1,5 +1,6 @@
 #include "node/coordinator/address_check.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -44,14 +45,18 @@ class TwoNames : public testing::Test {
     ASSERT_TRUE(map_.Apply(update));
   }
 
-  // The first has tablets, so it alone is believed.
-  void BlameTheSecond() {
+  void BelieveTheFirst() {
     Put(kFirst, ServerState::kUp);
     ASSERT_TRUE(map_.Apply({.cluster = 1,
                             .from = map_.version(),
                             .to = map_.version() + 1,
                             .tablets = {{kAllSlots, Epoch{1}, {NodeId{kFirst, 0}}}}}));
     ASSERT_TRUE(ComesTo({{kFirst, true}}));
+  }
+
+  // The first has tablets, so it alone is believed.
+  void BlameTheSecond() {
+    ASSERT_NO_FATAL_FAILURE(BelieveTheFirst());
     Put(kSecond, ServerState::kUp);
     ASSERT_TRUE(ComesTo({{kFirst, true}, {kSecond, false}}));
   }
@@ -94,6 +99,18 @@ TEST_F(TwoNames, TheFirstIsBlamedInsteadIfItsNameThenLeadsNowhere) {
   ASSERT_NO_FATAL_FAILURE(BlameTheSecond());
   Put(kFirst, ServerState::kUp, "127.0.0.3");
   EXPECT_TRUE(ComesTo({{kFirst, false}, {kSecond, true}}));
+}
+
+// A known issue: a repair has given the second a tablet before its address was checked.
+TEST_F(TwoNames, OneThatAlreadyHasTabletsIsExpectedToFailToBeNoticed) {
+  ASSERT_NO_FATAL_FAILURE(BelieveTheFirst());
+  Put(kSecond, ServerState::kUp);
+  ASSERT_TRUE(
+      map_.Apply({.cluster = 1,
+                  .from = map_.version(),
+                  .to = map_.version() + 1,
+                  .tablets = {{kAllSlots, Epoch{2}, {NodeId{kFirst, 0}, NodeId{kSecond, 0}}}}}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ComesTo({{kFirst, true}, {kSecond, true}})), "");
 }
 
 }  // namespace
