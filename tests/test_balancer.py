@@ -95,3 +95,12 @@ def test_a_server_whose_host_is_another_name_for_a_second_servers_is_given_no_sl
     assert "cannot be reached" in cluster.gimbal("move", "0-99", "--to", "s6").stderr
     cluster.admin("rebalance")
     assert cluster.server_status("s6")["copies"] == 0
+
+
+def test_a_rebalance_does_not_wait_for_a_capped_move(cluster):
+    load(cluster.client(), ALL_SLOTS, 60_000, value_bytes=1000)
+    cluster.add_server()
+    cluster.wait_for(lambda status: len(status["servers"]) == 6, "s6 to join")
+    cluster.admin("move", "0-500", "--to", "s6", "--max-rate", "1K", "--no-wait")
+    assert cluster.admin("rebalance")["moves"]
+    assert cluster.tablet(0)["state"] == "moving"

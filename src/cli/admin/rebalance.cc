@@ -24,10 +24,21 @@ std::string Describe(const Json& result) {
   return ShowTable(rows);
 }
 
+// Such a move is an operator's, and may last for days.
+bool IsInACappedMove(const Json& tablet, const Json& moves) {
+  return std::ranges::any_of(moves, [&](const Json& move) {
+    return move["state"] == NameOf(MoveState::kRunning) && move["max_rate"] != 0 &&
+           move["slots"][0] <= tablet["slots"][0] && tablet["slots"][1] <= move["slots"][1];
+  });
+}
+
 absl::Status AwaitMoves(AdminClient& client, ProgressLine& line, size_t left, size_t planned) {
+  const auto ordered = client.Get("/v1/moves");
+  if (!ordered.ok()) return ordered.status();
   const auto status = Follow(client, "/v1/status", [&](const Json& now) {
-    const auto moving = std::ranges::count_if(now["tablets"], [](const Json& tablet) {
-      return tablet["state"] == NameOf(TabletState::kMoving);
+    const auto moving = std::ranges::count_if(now["tablets"], [&](const Json& tablet) {
+      return tablet["state"] == NameOf(TabletState::kMoving) &&
+             !IsInACappedMove(tablet, ordered->at("moves"));
     });
     line.Show(1 - static_cast<double>(left) / static_cast<double>(std::max(left, planned)),
               fmt::format("{} moves to go, {} running", left, moving));
