@@ -166,6 +166,25 @@ void ARestartedNodeFailsASweepThoughItHasSlotsAgain(Story& s) {
   s.See(ScanFrom(s, owner), "*2");
 }
 
+// Until the failover, every map gives the dead process's slots to the new one's address.
+void ANodeRefusesSweepsUntilItsPredecessorIsReplaced(Story& s) {
+  const NodeId dead = s.tablet().Owner();
+  const auto ask = [&](Command command) {
+    return s.Await(s.console.Send(Address::Of(dead), std::move(command)));
+  };
+  s.Crash(dead);
+  s.faults.EndAll();
+  int refusals = 0;
+  while (s.tablet().Owner() == dead) {
+    const std::string reply = ask({"SCAN", "0"});
+    Expect(!reply.starts_with('*'), "a scan passed over the dead process's slots");
+    Expect(!ask({"DBSIZE"}).starts_with(':') || s.tablet().Owner() != dead, "so did a count");
+    refusals += reply.find("earlier process") != std::string::npos;
+    s.RunFor(5ms);
+  }
+  Expect(refusals > 1, "the new process had no map before the failover");
+}
+
 // The number in a reply to SLOTCOUNT.
 int64_t CountIn(std::string_view reply) {
   Expect(reply.starts_with("*2\r\n"), "SLOTCOUNT answered {}", reply);
@@ -288,6 +307,8 @@ std::vector<Script> CompoundStories() {
           {"a-scan-fails-if-a-slot-ahead-of-it-leaves", AScanFailsIfASlotAheadOfItLeaves},
           {"a-restarted-node-fails-a-sweep-though-it-has-slots-again",
            ARestartedNodeFailsASweepThoughItHasSlotsAgain},
+          {"a-node-refuses-sweeps-until-its-predecessor-is-replaced",
+           ANodeRefusesSweepsUntilItsPredecessorIsReplaced},
           {"a-slot-moves-to-a-node-that-was-swept", ASlotMovesToANodeThatWasSwept},
           {"a-count-waits-for-a-filling-slot", ACountWaitsForAFillingSlot},
           {"a-count-sees-pending-writes", ACountSeesPendingWrites},

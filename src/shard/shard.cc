@@ -134,6 +134,7 @@ void Shard::On(NodeId from, const MapUpdate& update) {
   const bool only_tablets = update.servers.empty() && update.servers_removed.empty();
   commands_.sweep_guard().OnMapChanged(
       context_.self, map(), only_tablets ? update.tablets : map().tablets(), context_.clock.Now());
+  commands_.sweep_guard().LookForPredecessor(options_.server, map(), context_.clock.Now());
   if (stopped_) return;
   if (!has_seen_full_replication_ && map().IsLive(options_.server.id)) {
     has_seen_full_replication_ = IsFullyReplicated(map()) || Planted("ready.ignores_repairs");

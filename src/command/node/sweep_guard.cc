@@ -60,6 +60,21 @@ void SweepGuard::OnMapChanged(NodeId self, const ClusterMap& map, std::span<cons
   swept_at_.fill(now);
 }
 
+void SweepGuard::LookForPredecessor(const ServerInfo& self, const ClusterMap& map, Instant now) {
+  const auto is_shown_here = [&](const auto& entry) {
+    const ServerInfo& other = entry.second;
+    if (other.port != self.port || other.id == self.id || other.host != self.host) return false;
+    // One with no tablets may be a server that announces this address by mistake.
+    return map.IsLive(other.id) && std::ranges::any_of(map.tablets(), [&](const Tablet& tablet) {
+             return std::ranges::count(tablet.members, other.id, &NodeId::server) > 0;
+           });
+  };
+  const bool awaited =
+      std::exchange(awaits_failover_, std::ranges::any_of(map.servers(), is_shown_here));
+  // Its slots leave this address only now, however long ago this process began.
+  if (awaited && !awaits_failover_ && !inherited_) losses_[kPredecessors] = {now, ++losses_seen_};
+}
+
 std::vector<SlotRange> SweepGuard::ExpectedSlots() const {
   if (parts_.empty()) return inherited_.value_or(std::vector{kAllSlots});
   std::vector<bool> expected(kSlotCount);

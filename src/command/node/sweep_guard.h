@@ -51,6 +51,10 @@ class SweepGuard {
 
   void OnMapChanged(NodeId self, const ClusterMap& map, std::span<const Tablet> changed,
                     Instant now);
+  // After OnMapChanged(). `self` need not be in the map yet.
+  void LookForPredecessor(const ServerInfo& self, const ClusterMap& map, Instant now);
+  // The map still has a dead process at this address, so clients look for its slots here.
+  bool AwaitsFailover() const { return awaits_failover_; }
   void OnSeal(const Seal& seal, Instant now);
   void OnMapShown() { shown_as_stand_in_ |= stands_in_; }
   void OnSwept(Sweep sweep) { swept_at_[static_cast<size_t>(sweep)] = Instant::max(); }
@@ -91,6 +95,7 @@ class SweepGuard {
   // By slot. Empty until there are tablets.
   std::vector<Part> parts_;
   bool stands_in_ = false;
+  bool awaits_failover_ = false;
   // A client may have a map that names this node for slots which it does not own.
   bool shown_as_stand_in_ = false;
   // Since when clients have known it as a primary.
@@ -101,7 +106,7 @@ class SweepGuard {
   Instant scans_began_at_ = Instant::min();
   Instant scans_seen_at_ = Instant::min();
 
-  // It matters only until the first map.
+  // Empty unless this process is an heir.
   std::optional<std::vector<SlotRange>> inherited_;
   std::map<TabletRef, Loss> losses_;
   uint64_t losses_seen_ = 0;

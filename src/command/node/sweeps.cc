@@ -35,6 +35,13 @@ bool RefuseWithoutAMap(const NodeView& node, Reply& reply) {
   return true;
 }
 
+// The same for a sweep of this node's own slots.
+bool RefuseUntilSlotsAreKnown(const NodeView& node, const SweepGuard& guard, Reply& reply) {
+  if (!guard.AwaitsFailover()) return RefuseWithoutAMap(node, reply);
+  ReplyTryAgain(reply, "an earlier process at this address has not been replaced yet");
+  return true;
+}
+
 // Not TRYAGAIN, which clients would repeat at this node alone.
 constexpr std::string_view kScanMissesSlots =
     "ERR slots have left this node, so the scan may miss keys: load the map again and scan every "
@@ -75,7 +82,10 @@ class ScanKeys final : public Procedure {
   }
 
   std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) override {
-    if (RefuseWithoutAMap(node_, reply)) return {};
+    if (scope_ == Scope::kNode ? RefuseUntilSlotsAreKnown(node_, guard_, reply)
+                               : RefuseWithoutAMap(node_, reply)) {
+      return {};
+    }
     const bool is_stuck = scope_ == Scope::kCluster && steps_ == 1 && !last.error.empty();
     if (is_stuck || last.error.starts_with("-CLUSTERDOWN") || last.error.starts_with("-ERR")) {
       reply.Raw(last.error);
@@ -175,7 +185,7 @@ class FlushSlots final : public Procedure {
         deadline_(call.client.writes_deadline) {}
 
   std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) override {
-    if (RefuseWithoutAMap(node_, reply)) return {};
+    if (!has_begun_ && RefuseUntilSlotsAreKnown(node_, guard_, reply)) return {};
     if (!std::exchange(has_begun_, true)) Begin();
     if (!last.error.empty()) {
       const std::string_view why = std::string_view(last.error).substr(1, last.error.size() - 3);
@@ -245,10 +255,10 @@ class FlushSlots final : public Procedure {
 // Takes one step for each tablet, so that each count is a read under that tablet's promises.
 class CountKeys final : public Procedure {
  public:
-  explicit CountKeys(const NodeView& node) : node_(node) {}
+  explicit CountKeys(const NodeCall& call) : node_(call.node), guard_(call.sweep_guard) {}
 
   std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) override {
-    if (RefuseWithoutAMap(node_, reply)) return {};
+    if (RefuseUntilSlotsAreKnown(node_, guard_, reply)) return {};
     // A tablet that has moved away meanwhile is its new owner's to count.
     if (!last.error.empty() && !last.error.starts_with("-MOVED")) {
       reply.Raw(last.error);
@@ -273,6 +283,7 @@ class CountKeys final : public Procedure {
 
  private:
   const NodeView& node_;
+  const SweepGuard& guard_;
   size_t from_ = 0;
   size_t keys_ = 0;
   std::optional<Transaction::KeyCount> step_;
@@ -334,7 +345,7 @@ void FlushAll(NodeCall& call) {
 void DbSize(NodeCall& call) {
   if (RefuseToStandIn(call)) return;
   if (call.AtBackup()) return call.reply.Integer(0);
-  call.client.procedure = std::make_unique<CountKeys>(call.node);
+  call.client.procedure = std::make_unique<CountKeys>(call);
 }
 
 void Wait(NodeCall& call) {
