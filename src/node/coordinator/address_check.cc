@@ -79,7 +79,8 @@ std::optional<bool> AddressCheck::Try(const ClusterMap& map, const ServerInfo& s
   dial.began_at = dial.began_at.value_or(now);
   const std::string peer = dial.socket ? PeerOf(*dial.socket) : "";
   const bool is_over = now - *dial.began_at >= kAttemptMax;
-  if (!peer.empty() || is_over) dial.led_to = peer;
+  // One that has tablets keeps its place while its name leads nowhere, or a rival would pass.
+  if (!peer.empty() || (is_over && !HasTablets(map, server.id))) dial.led_to = peer;
   if (!peer.empty() && (RivalsOf(map, server).empty() || HasTablets(map, server.id))) return true;
   if (is_over) return false;
   if (dial.socket) return std::nullopt;

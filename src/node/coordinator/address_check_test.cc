@@ -62,8 +62,8 @@ class TwoNames : public testing::Test {
   }
 
   // Time passes as the connections, and the look-up of a name, allow.
-  bool ComesTo(const Outcomes& wanted) {
-    for (int i = 0; i < 20'000 && outcomes_ != wanted; ++i, now_ += 50ms) {
+  bool ComesTo(const Outcomes& wanted, int looks = 20'000) {
+    for (int i = 0; i < looks && outcomes_ != wanted; ++i, now_ += 50ms) {
       check_.Look(map_, now_, [&](ServerId id, bool reached) { outcomes_[id] = reached; });
       std::this_thread::sleep_for(1ms);
     }
@@ -95,10 +95,13 @@ TEST_F(TwoNames, TheSecondIsBelievedOnceTheFirstsNameLeadsElsewhere) {
   EXPECT_TRUE(ComesTo({{kFirst, true}, {kSecond, true}}));
 }
 
-TEST_F(TwoNames, TheFirstIsBlamedInsteadIfItsNameThenLeadsNowhere) {
+TEST_F(TwoNames, TheSecondStaysBlamedWhileTheFirstsNameLeadsNowhere) {
   ASSERT_NO_FATAL_FAILURE(BlameTheSecond());
   Put(kFirst, ServerState::kUp, "127.0.0.3");
-  EXPECT_TRUE(ComesTo({{kFirst, false}, {kSecond, true}}));
+  EXPECT_TRUE(ComesTo({{kFirst, false}, {kSecond, false}}));
+  EXPECT_FALSE(ComesTo({{kFirst, false}, {kSecond, true}}, /*looks=*/200));
+  Put(kFirst, ServerState::kUp);
+  EXPECT_TRUE(ComesTo({{kFirst, true}, {kSecond, false}}));
 }
 
 // A known issue: a repair has given the second a tablet before its address was checked.
