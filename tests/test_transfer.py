@@ -208,16 +208,23 @@ def test_import_says_that_it_left_other_databases_out(new_redis, rights):
     assert result.returncode == 1 and "2 keys of other databases" in result.stderr
 
 
-@pytest.mark.parametrize("missing", [[], ["HELLO"], ["HELLO", "INFO"]], ids="-".join)
-def test_import_refuses_a_cluster_that_is_migrating_a_slot(new_redis, missing):
+@pytest.mark.parametrize("missing, denied, refusal", [
+    ([], [], "a slot is migrating"),
+    (["HELLO"], [], "a slot is migrating"),
+    (["HELLO", "INFO"], [], "a slot is migrating"),
+    (["HELLO"], ["-info", "-cluster|info"], "a slot is migrating"),
+    (["HELLO"], ["-info", "-cluster"], "must allow"),
+])
+def test_import_refuses_a_cluster_that_is_migrating_a_slot(new_redis, missing, denied, refusal):
     renames = [word for command in missing for word in ("--rename-command", command, "")]
     (address, old), (new_address, new) = (new_redis("--cluster-enabled", "yes", "--cluster-config-file", name, *renames)
                                           for name in ("old.conf", "new.conf"))
     port, new_id = int(new_address.split(":")[1]), new.call("CLUSTER", "MYID")
     assert old.call("CLUSTER", "ADDSLOTSRANGE", 0, 16383) == old.call("CLUSTER", "MEET", "127.0.0.1", port, port + 1) == "OK"
     wait_until(lambda: old.call("CLUSTER", "SETSLOT", 7, "MIGRATING", new_id) == "OK", "the nodes to meet")
+    assert old.call("ACL", "SETUSER", "default", *denied) == "OK"
     result = run_gimbal("import", "--redis", address, *NOWHERE)
-    assert result.returncode == 1 and "a slot is migrating" in result.stderr
+    assert result.returncode == 1 and refusal in result.stderr
 
 
 def test_import_says_when_the_sources_slots_moved_under_its_scan(new_cluster):

@@ -108,13 +108,18 @@ absl::Status Source::Copy(const std::string& key, WallMs asked_at) {
                     .expires_at = lives_for < 0 ? 0 : asked_at + lives_for});
 }
 
-// For a Redis before 6.0. Either of these commands may have been renamed.
+// For a Redis before 6.0. Either of these commands may have been renamed or forbidden.
 absl::StatusOr<bool> IsInAClusterWithoutHello(Link& link) {
-  const auto cluster = link.Call({"CLUSTER", "INFO"});
+  const auto cluster = link.Call({"CLUSTER", "SLOTS"});
   if (!cluster.ok()) return cluster.status();
   if ((*cluster)->type != kError) return true;
+  const bool is_forbidden = (*cluster)->text.starts_with("NOPERM");
   const auto info = link.Call({"INFO", "cluster"});
   if (!info.ok()) return info.status();
+  if (is_forbidden && (*info)->type == kError) {
+    return absl::FailedPreconditionError(
+        "the source must allow HELLO, INFO or CLUSTER SLOTS, which show whether it is a cluster");
+  }
   return (*info)->text.find("cluster_enabled:1") != std::string_view::npos;
 }
 
