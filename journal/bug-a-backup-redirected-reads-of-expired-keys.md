@@ -24,3 +24,6 @@ A tester then showed that the fix made such reads stall for 0.5 to 1 s in a move
 Another tester broke that twice. The backup asked again only after 20 ms, so 89 of 100 auctions with a budget of 20 ms still failed in a move; none does now that it asks again after 2 ms, and the story demands less than 20 ms.
 And when 300,000 keys expired at once, the owner dropped requests while 256 of its deletions were pending, so a tenth of the reads at backups got `MOVED`. A deletion that a read waits for now counts as a client's write,
 as it does when the read is at the owner. `story/many-keys-expire-at-once-under-a-backups-reader` fails without that, with seed 1.
+
+A fourth tester showed that an `MGET` of 10,000 keys, of which one expired each millisecond, never ended at a backup: each time that it was woken, more had expired. It now goes on as of the time when it was first held.
+`story/a-read-at-a-backup-does-not-chase-keys-that-expire-in-turn` fails without that.

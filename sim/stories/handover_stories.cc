@@ -302,6 +302,21 @@ void ManyKeysExpireAtOnceUnderABackupsReader(Story& s) {
   Expect(s.world.now() < start + 200ms, "the read took {} ms", (s.world.now() - start) / 1ms);
 }
 
+// A key expires in every round trip to the owner.
+void AReadAtABackupDoesNotChaseKeysThatExpireInTurn(Story& s) {
+  s.traffic.Hush();
+  Command read{"MGET"};
+  for (int i = 0; i < 400; ++i) {
+    read.push_back(KeyIn(Story::kSlot, std::to_string(i)));
+    s.Begin(fmt::format("SET {} alive PX {}", i, 1000 + i));
+  }
+  s.RunFor(1020ms);
+  const auto slow = s.Hold<ExpiryWanted>(5ms);
+  const Instant start = s.world.now();
+  s.See(s.console.Send(Address::Of(s.tablet().members[1]), read, /*read_only=*/true), "*400");
+  Expect(s.world.now() < start + 100ms, "the read took {} ms", (s.world.now() - start) / 1ms);
+}
+
 void ABackupWhoseClockIsAheadGoesByTheOwners(Story& s) {
   // The workload's keys must have expired before a clock is that wrong.
   s.traffic.Hush();
@@ -417,6 +432,8 @@ std::vector<Script> HandoverStories() {
       {"a-backup-answers-for-a-key-that-has-just-expired", ABackupAnswersForAKeyThatHasJustExpired},
       {"an-owner-pulls-a-key-that-a-backup-wants-expired", AnOwnerPullsAKeyThatABackupWantsExpired},
       {"many-keys-expire-at-once-under-a-backups-reader", ManyKeysExpireAtOnceUnderABackupsReader},
+      {"a-read-at-a-backup-does-not-chase-keys-that-expire-in-turn",
+       AReadAtABackupDoesNotChaseKeysThatExpireInTurn},
       {"a-backup-whose-clock-is-ahead-goes-by-the-owners", ABackupWhoseClockIsAheadGoesByTheOwners},
       {"a-backup-that-gets-no-answer-about-a-key-sends-the-read-to-the-owner",
        ABackupThatGetsNoAnswerAboutAKeySendsTheReadToTheOwner},

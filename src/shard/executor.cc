@@ -109,6 +109,7 @@ bool Executor::Execute(const Call& call, Args args, View view, const WorkBudget&
     // counts.
     const std::optional<WallMs> time = expiry_waits_.TimeAt(state.replica->members().front());
     if (time) transaction_.SetNow(std::min(*time, transaction_.Now()));
+    if (call.reads_as_of != 0) transaction_.SetNow(std::min(call.reads_as_of, transaction_.Now()));
   }
   const MeteredRun run = Commands::RunOnSlot(call.route, args, transaction_, reply,
                                              call.small_only ? Small(budget) : budget);
@@ -170,7 +171,7 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
     out.resize(begin);
     if (!attempt.may_wait) return Hold(slot);
     if (const auto wait = expiry_waits_.Await(slot, transaction_.TakeEntry().records)) {
-      return {*wait};
+      return {.wait = *wait, .read_as_of = transaction_.Now()};
     }
     Mark("read.sent_to_owner_to_expire");
     return RedirectTo(replica.members().front(), slot, reply);

@@ -43,6 +43,8 @@ class Executor {
     bool lacks_room = false;
     // It is held until a whole slot has arrived.
     bool awaits_fill = false;
+    // For Call::reads_as_of.
+    WallMs read_as_of = 0;
 
     bool IsAnswered() const { return wait.what == Wait::For::kNothing && !costly; }
   };

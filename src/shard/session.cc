@@ -355,6 +355,7 @@ void Session::NoteAnsweredAtOnce() {
 void Session::Advance(Request& request, const Executor::Result& result) {
   request.ordered = result.ordered;
   request.awaits_fill = result.awaits_fill;
+  if (result.read_as_of != 0) request.call.reads_as_of = result.read_as_of;
   request.costly |= result.costly;
   request.delayed_by_load |= result.costly || result.lacks_room;
   services_.waitlist.Await(request, result.wait);
