@@ -185,6 +185,23 @@ void HalfOfTheServersAreGivenUp(Story& s) {
   s.See("GET k", "kept");
 }
 
+// The coordinator will soon declare that server down by itself.
+void OneServerThatIsSlowToBootIsNotCalledHalfOfThem(Story& s) {
+  const ServerNumber slow = NumberOf(s.tablet().Owner());
+  CutThePower(s);
+  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
+    if (server != slow) s.cluster.StartServer(server);
+  }
+  s.cluster.StartCoordinator(0);
+  for (int look = 0; look < 30; ++look) {
+    const absl::Status status = TryToRecover(s);
+    Expect(!status.ok() && status.message().find("half of the servers") == std::string::npos,
+           "recover said {}", status.ToString());
+    s.RunFor(200ms);
+  }
+  Recover(s);
+}
+
 }  // namespace
 
 // A known issue. As above, but one of the new members comes back, with a disk that had hung.
@@ -268,6 +285,8 @@ std::vector<Script> AbsenceStories() {
       {"one-sound-disk-has-a-middle-epoch", TheDisksLackAMiddleEpochWhoseMembersAreAway<1>, kDisks},
       {"the-disks-lack-an-epoch-whose-start-was-not-recorded",
        TheDisksLackAnEpochWhoseStartWasNotRecorded, kDisks},
+      {"one-server-that-is-slow-to-boot-is-not-called-half-of-them",
+       OneServerThatIsSlowToBootIsNotCalledHalfOfThem, kDisks},
       {"half-of-the-servers-are-given-up", HalfOfTheServersAreGivenUp, kDisks}};
 }
 

@@ -9,6 +9,7 @@
 #include "coordinator/decide/holders.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
+#include "coordinator/decide/roster.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -293,7 +294,8 @@ absl::StatusOr<std::vector<SlotRange>> RecoverFromDisks(const Context& context, 
   for (const auto& [id, server] : context.map().servers()) {
     if (server.state == ServerState::kDown || context.reports.Hears(id)) continue;
     const bool is_missing = server.state != ServerState::kStopping &&
-                            context.detector.VerdictOn(id) == ServerVerdict::kMissing;
+                            context.detector.VerdictOn(id) == ServerVerdict::kMissing &&
+                            context.reports.Unheard(id) >= kMissingAreGivenUpAfter;
     return Refusal("{} is not back, nor known to be down yet{}", server.name,
                    is_missing ? ". If half of the servers or more stay away, go on without them by "
                                 "`gimbal accept-loss`"

@@ -27,9 +27,6 @@ constexpr size_t kTabletsOfAQuickRound = 2048;
 // It is less than a machine that falls silent may be given, so the wait adds nothing to the worst.
 constexpr Duration kCrashesAreJoinedUntil = 2 * kUnheard;
 
-// A coordinator that has just started has been found by every server that runs well before this.
-constexpr Duration kMissingAreGivenUpAfter = 5s;
-
 constexpr Duration kRemovalInterval = 500ms;
 // Forgetting a server ends its drain, which a short pause should not.
 constexpr Duration kForcedKeptFor = 10s;

@@ -11,6 +11,9 @@
 
 namespace gimbal::coordination {
 
+// A coordinator that has just started has been found by every server that runs well before this.
+inline constexpr Duration kMissingAreGivenUpAfter = 5s;
+
 // Decides which servers are in the map, and which of them are up. See journal/who-is-down.md.
 class Roster {
  public:
