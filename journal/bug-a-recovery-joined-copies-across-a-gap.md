@@ -46,7 +46,8 @@ What a recovery chose was not recorded either. If it was interrupted and the dis
 The decider's files now say what it chose, in the note that says what a copy rests on. The next recovery names the slot if it must go on from an earlier point, or if that note is gone with the decider's disk.
 So the backups need not be told, and no request waits for them. The stories are `a-slot-is-named-if-a-recovery-loses-…` and `a-slot-is-not-named-if-a-recovery-…`.
 
-One case stays unnamed, by reading: the decider's disk hangs, or the power fails, before that note is synced; another member's disk has a write that came after it; and the disk that was chosen, a third one, is lost as well.
-To close that, the decider would have to wait for its disk before it served a slot, and no request waits for a disk.
+One case stayed unnamed at first: the decider's disk hangs, or the power fails, before that note is synced; another member's disk has a write that came after it; and the disk that was chosen, a third one, is lost as well.
+The note is ahead of every write that rests on it. So a disk that says "not yet" is now believed only if no other has later writes of that recovery, and otherwise the slot is named, though it may be whole.
+`naming-needs-no-choice-on-the-deciders-disk` fails without that. It was not run on real processes. A choice that is [too new](bug-a-disk-that-was-given-up-tore-a-slot.md) was another way to lose a name.
 
 `gimbal recover` used to drop the names that it had seen when it ended with an error or was interrupted. It now prints them on every way out, which `tests/test_recover_command.py` checks.

@@ -1,26 +1,11 @@
 // What a recovery makes of copies that do not join up, and of epochs that a merge has skipped.
 
-#include "sim/stories/disk_steps.h"
+#include "sim/stories/gap_steps.h"
 
 namespace gimbal::sim {
 namespace {
 
 constexpr Shape kDisks{.disks = true};
-
-void CutPower(Story& s) {
-  CrashEveryServer(s);
-  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
-}
-
-void SetBoth(Story& s, const char* one, const char* other, const char* value) {
-  const Command command{"MSET", KeyIn(Story::kSlot, one), value, KeyIn(Story::kSlot, other), value};
-  s.See(s.console.Send(command), "+OK");
-}
-
-bool IsNamedAsTorn(Story& s, Slot slot) {
-  return std::ranges::any_of(s.cluster.ActiveCoordinator()->admin()->Status().torn_slots,
-                             [&](SlotRange slots) { return slots.Contains(slot); });
-}
 
 void SeeTheFirstState(Story& s) {
   s.See("GET a", "1");
@@ -32,14 +17,6 @@ void SeeTheFirstState(Story& s) {
 void ExpectWholeOrNamed(Story& s) {
   const bool is_whole = s.Do("EXISTS c") == ":0\r\n" || s.Do("INCR b") == ":3\r\n";
   Expect(is_whole || IsNamedAsTorn(s, Story::kSlot), "the slot is neither whole nor named");
-}
-
-Obstacle LoseTheSlotsRecords(Story& s) {
-  return s.Lose<SlotChunk>([](const Envelope& e) {
-    return std::ranges::any_of(e.As<SlotChunk>()->parts, [](const SlotPart& part) {
-      return part.slot == Story::kSlot && !part.records.empty();
-    });
-  });
 }
 
 // The longer time is the most that a disk can be behind without an alarm.

@@ -15,6 +15,7 @@ Case CaseOf(std::string_view group, const Script& script) {
 
 std::vector<Script> AbsenceStories();
 std::vector<Script> GapStories();
+std::vector<Script> NamingStories();
 std::vector<Script> PaceStories();
 
 std::vector<Case> Stories() {
@@ -25,7 +26,7 @@ std::vector<Case> Stories() {
         MemoryStories(),    ProgressStories(), RoomStories(),        ReturnStories(),
         CompoundStories(),  CostStories(),     WayStories(),         LimpStories(),
         DepartureStories(), RepeatStories(),   GapStories(),         PaceStories(),
-        AbsenceStories()}) {
+        AbsenceStories(),   NamingStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
   for (const Script& script : KnownStories()) cases.push_back(CaseOf("known", script));

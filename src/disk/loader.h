@@ -29,7 +29,7 @@ struct Loaded {
   std::optional<std::vector<SlotRange>> expected_slots;
   // It covers every ONCE record that was left out.
   OldThrough old_through = OldThrough(kSlotCount);
-  // SlotTable::torn(), when the stream ended.
+  // SlotTable::torn() and its suspects, when the stream ended.
   std::set<Slot> torn;
   // One for each damaged or foreign file.
   std::vector<std::string> complaints;

@@ -114,8 +114,8 @@ struct PendingEntry {
 // That of kOldThrough begins a block, and has an OldThrough: each slot where that changes, and one
 // more than the version. That of kRestsOn follows the start of a partial copy's image, and has the
 // copy's name, and then Copy::is_young and one more than Copy::rests_on. That of kGrown names
-// copies that are no longer young. That of kTorn has a slot, and 2 if it is in SlotTable::torn() or
-// 1 if it no longer is. It also follows the start of each image of a slot that is.
+// copies that are no longer young. That of kTorn has a slot, and 2 if it is torn or a suspect (see
+// SlotTable) or 1 if it no longer is. It also follows the start of each image of a slot that is.
 struct Closed {
   static constexpr uint64_t kPart = ~uint64_t{0};
   static constexpr uint64_t kTail = kPart - 1;

@@ -21,6 +21,11 @@ constexpr StreamPosition kNever = std::numeric_limits<StreamPosition>::max();
 
 CopyName NameOf(const Copy& copy) { return {copy.slot, copy.id}; }
 
+// Only a later recovery has a use for the image of a copy that a recovery has not finished.
+Version SinceOnDisk(const Copy& copy) {
+  return Planted("disk.image_hides_a_choice") ? copy.since : copy.SinceForALaterRecovery();
+}
+
 }  // namespace
 
 Saver::Saver(Context& context, SlotTable& slots, StreamWriter& stream, const DiskLimits& limits,
@@ -103,7 +108,7 @@ void Saver::AddImage(const Copy& copy, bool swept) {
   const SlotState& state = slots_[copy.slot];
   const item::Image image{.copy = NameOf(copy),
                           .installed = copy.installed,
-                          .since = copy.since,
+                          .since = SinceOnDisk(copy),
                           .through = state.CommitOf(copy),
                           .record_count = static_cast<uint32_t>(copy.records->IndexSize()),
                           .swept = swept};
@@ -112,13 +117,13 @@ void Saver::AddImage(const Copy& copy, bool swept) {
   images_.back().tail_bytes = tail_bytes;
   tail_bytes_ += tail_bytes;
   allowance_ -= static_cast<int64_t>(tail_bytes);
-  if (slots_.torn().contains(copy.slot)) OnTorn(copy.slot);
+  if (slots_.IsTornOrSuspect(copy.slot)) OnTorn(copy.slot);
   OnRestsOn(copy);
 }
 
 void Saver::OnTorn(Slot slot) {
   if (stream_.run() == 0 || Planted("disk.forgets_torn_slots")) return;
-  const CopyName content{slot, slots_.torn().contains(slot) ? 2U : 1U};
+  const CopyName content{slot, slots_.IsTornOrSuspect(slot) ? 2U : 1U};
   stream_.Add(item::Closed{.copies = item::Closed::kTorn, .lacking_tails = {content}});
 }
 
@@ -260,7 +265,10 @@ void Saver::Work() {
   if (!completed_.empty() && completed_.front().copy == NameOf(*copy)) completed_.pop_front();
   if (copy->saved.run != sweep.image.run) caught_up_at_ = stream_.position();
   FinishImage(*copy, sweep.image);
-  if (copy->IsComplete()) slots_.FreeOlderThan(*copy);
+  if (!copy->IsComplete()) return;
+  slots_.FreeOlderThan(*copy);
+  const bool is_members = slots_[copy->slot].copy.get() == copy && !copy->loaded;
+  if (is_members) slots_.ClearSuspect(copy->slot);
 }
 
 void Saver::FinishImage(Copy& copy, Image image) {

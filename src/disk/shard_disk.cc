@@ -59,7 +59,11 @@ std::vector<Copy*> PutInTable(const Context& context, Loaded& loaded, SlotTable&
   std::vector<Copy*> images;
   for (auto& copy : loaded.copies) {
     copy->promises = promises;
-    if (loaded.torn.contains(copy->slot)) slots.NoteTorn(copy->slot);
+    // The others may have served on, and ended the name long ago.
+    if (loaded.torn.contains(copy->slot)) {
+      slots.Suspect(copy->slot, {.if_carried_on = !loaded.heir_of.empty()});
+      if (Planted("disk.revives_names")) slots.NoteTorn(copy->slot);
+    }
     images.push_back(copy.get());
     slots.AddLoaded(std::move(copy));
   }

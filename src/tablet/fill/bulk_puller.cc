@@ -208,8 +208,11 @@ void BulkPuller::GiveUp(Fill& fill, const Tablet& lineage, SlotTask task) {
     Mark("fill.accepted_a_gap");
     const Copy& copy = *slots_[task.slot].copy;
     const Version next = task.refusals.WhereToGoOnFrom(lineage, copy.since);
-    if (copy.records->IndexSize() > 0 && task.refusals.SkipsAWrite(lineage, copy, next)) {
+    const bool may_tear = task.refusals.MayTear(lineage, copy, next);
+    if (may_tear && copy.records->IndexSize() > 0) {
       fills_.NoteTorn(task.slot);
+    } else if (may_tear || task.refusals.IsUnchosen(lineage, copy)) {
+      fills_.NoteUnrecordedChoice(lineage, task.slot);
     }
     fills_.Extend(fill, task.slot, next);
     // A slot serves, by priority pulls, as soon as its gap is skipped; so do that for all first.

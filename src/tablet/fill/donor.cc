@@ -30,6 +30,13 @@ constexpr size_t kCostOfCopyingARecord = 4;
 // When the shard has to gather the records itself.
 constexpr size_t kGatheredChunkBytesMax = 32 * 1024;
 
+// A name from the disk counts in any recovery, and a pull may come before the map that has that.
+bool IsTornForARecovery(const SlotTable& slots, Slot slot) {
+  const auto suspect = slots.suspects().find(slot);
+  return slots.torn().contains(slot) ||
+         (suspect != slots.suspects().end() && suspect->second.after == Epoch{});
+}
+
 }  // namespace
 
 bool Donor::Reaches(SlotState& state, Copy& copy, Version since) {
@@ -179,7 +186,7 @@ void Donor::Work() {
     GatherList& records = listed.records.emplace_back();
     chunk.parts.push_back(NextPart(pull.asks[sweep.next_ask], pull.first_epoch,
                                    bytes - bytes_listed, records, chunk.spans));
-    if (const Slot slot = chunk.parts.back().slot; slots_.torn().contains(slot)) {
+    if (const Slot slot = chunk.parts.back().slot; IsTornForARecovery(slots_, slot)) {
       chunk.torn.push_back(slot);
     }
     bytes_listed += records.Bytes();

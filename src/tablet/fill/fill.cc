@@ -55,6 +55,7 @@ void Fills::OnSealed(SlotRange slots) {
 }
 
 void Fills::OnMapChanged() {
+  ReviewSuspects();
   for (auto& [tablet, fill] : fills_) {
     if (fill.slots_incomplete == 0) continue;
     const Nodes before = std::exchange(fill.live_holders, LiveHolders(fill));
@@ -95,6 +96,11 @@ void Fills::OnInstalled(const TabletRef& tablet) {
   for (const Slot slot : tablet.slots.Each()) {
     Copy& copy = *slots_[slot].copy;
     if (copy.rests_on == kUnknownWrite && BeginsItsRecovery(copy)) copy.RestOn(Version{});
+    const auto suspect = slots_.suspects().find(slot);
+    if (suspect != slots_.suspects().end() && suspect->second.if_carried_on && copy.IsComplete()) {
+      NoteTorn(slot);
+      slots_.ClearSuspect(slot);
+    }
     if (copy.MayLackKeys()) fill.ready.push_back({slot});
     if (!copy.IsComplete()) ++fill.slots_incomplete;
   }
@@ -227,7 +233,8 @@ void Fills::Extend(Fill& fill, Slot slot, Version since) {
   }
   const bool chooses =
       since < copy.since && IsStartOfARecovery(copy.since) && copy.rests_on == Version{};
-  if (chooses && !Planted("loss.choice_is_not_recorded")) copy.RestOn(since);
+  // A choice of nothing must not read as no choice, and no copy ends at the first version.
+  if (chooses && !Planted("loss.choice_is_not_recorded")) copy.RestOn(std::max(since, Version{1}));
   copy.Extend(since);
   SetLost(fill, slot, false);
   context_.events.OnChanged({slot, slot});
@@ -268,7 +275,31 @@ void Fills::NoteTorn(Slot slot) {
   torn_at_ = context_.clock.Now();
 }
 
+void Fills::NoteUnrecordedChoice(const Tablet& lineage, Slot slot) {
+  Copy& copy = *slots_[slot].copy;
+  if (IsStartOfARecovery(copy.began)) {
+    if (!Planted("loss.records_only_the_first_choice")) copy.RestOn(copy.began);
+  } else if (!Planted("loss.forgets_a_gap_under_an_empty_copy")) {
+    slots_.Suspect(slot, {.after = lineage.recovery->epoch});
+  }
+}
+
+void Fills::ReviewSuspects() {
+  for (auto at = slots_.suspects().begin(); at != slots_.suspects().end();) {
+    const auto [slot, suspicion] = *at++;
+    const Tablet* tablet = context_.map.FindTablet(slot);
+    if (tablet == nullptr) continue;
+    const Copy* copy = slots_[slot].copy.get();
+    const bool is_recovered_again = tablet->recovery && tablet->recovery->epoch > suspicion.after;
+    const bool is_served =
+        copy != nullptr && !copy->loaded && !tablet->recovery && tablet->epoch >= copy->installed;
+    if (copy != nullptr && is_recovered_again) NoteTorn(slot);
+    if (copy == nullptr || is_recovered_again || is_served) slots_.ClearSuspect(slot);
+  }
+}
+
 std::vector<SlotRange> Fills::TornSlots(Instant now) {
+  ReviewSuspects();
   const auto awaits_a_recovery = [&](Slot slot) {
     const Tablet* tablet = context_.map.FindTablet(slot);
     const Copy* copy = slots_[slot].copy.get();

@@ -154,6 +154,8 @@ class Fills {
 
   // The decider has kept writes above a gap, so the slot may be in a state that it never had.
   void NoteTorn(Slot slot);
+  // The slot is whole, but its next writes will rest on a choice that no copy's `rests_on` shows.
+  void NoteUnrecordedChoice(const Tablet& lineage, Slot slot);
   // For reports, until some minutes after the recovery. If they are very many, some others are
   // among them.
   std::vector<SlotRange> TornSlots(Instant now);
@@ -162,6 +164,8 @@ class Fills {
   int64_t OverdraftMax() const;
   // The copy began with the recovery that this shard decides, and has nothing from before it yet.
   bool BeginsItsRecovery(const Copy& copy) const;
+  // Names those that a later recovery has taken in, and clears those that none will.
+  void ReviewSuspects();
   bool FitsTwice(const Copy& copy) const;
   bool MayAbsorb(const Fill& fill) const;
   bool CompleteFromOwnCopy(const Fill& fill, Slot slot);

@@ -38,6 +38,10 @@ Version NewestPoint(const Tablet& lineage, const Offer& offer) {
   return std::max(offer.furthest, std::min(offer.crashed_log, offer.log_end));
 }
 
+bool IsAtAnEarlierRecovery(const Tablet& lineage, const Copy& copy) {
+  return IsStartOfARecovery(copy.since) && Next(copy.since) < StartOf(lineage.recovery->epoch);
+}
+
 }  // namespace
 
 Offer OfferOf(std::span<const CopySpan> spans, Version since) {
@@ -119,14 +123,37 @@ bool Refusals::HasAnyBefore(Version point) const {
                              [&](const CopySpan& span) { return span.since < point; });
 }
 
-bool Refusals::SkipsAWrite(const Tablet& lineage, const Copy& copy, Version next) const {
+// Only the copy of that recovery's decider says what it chose.
+Version Refusals::EarlierChoice(const Tablet& lineage, const Copy& copy) const {
+  const Version chosen = std::min(copy.RestsOn(), RestsOn(copy.since));
+  if (chosen != Version{} || copy.rests_on == Version{}) return chosen;
+  // The note of a choice is ahead of the writes that rest on it, so it may be missing only if the
+  // decider's disk lacks writes that another has. This recovery's own copies show nothing of that.
+  Version deciders{};
+  Version furthest{};
+  for (const CopySpan& span : std::views::join(spans_)) {
+    const bool has_pulled_them =
+        copy.began != copy.since && span.reach >= StartOf(lineage.recovery->epoch);
+    if (span.since != copy.since || (has_pulled_them && span.rests_on != Version{})) continue;
+    furthest = std::max(furthest, span.reach);
+    if (span.rests_on == Version{}) deciders = std::max(deciders, span.reach);
+  }
+  return deciders < furthest && !Planted("loss.trusts_a_lagging_decider") ? copy.since : chosen;
+}
+
+bool Refusals::IsUnchosen(const Tablet& lineage, const Copy& copy) const {
+  return IsAtAnEarlierRecovery(lineage, copy) && copy.rests_on != Version{} &&
+         EarlierChoice(lineage, copy) == Version{};
+}
+
+bool Refusals::MayTear(const Tablet& lineage, const Copy& copy, Version next) const {
   if (Planted("loss.hides_a_gap")) return false;
   if (!IsStartOfARecovery(copy.since)) return next < std::min(copy.RestsOn(), RestsOn(copy.since));
-  // Only the copy of an earlier recovery's decider says what that chose. If that copy is gone,
-  // nothing shows that the writes which it served rest on no more than is left.
-  const bool is_earlier = Next(copy.since) < StartOf(lineage.recovery->epoch);
-  return is_earlier && (next < std::min(copy.RestsOn(), RestsOn(copy.since)) ||
-                        (next == Version{} && !HasAnyBefore(copy.since)));
+  if (!IsAtAnEarlierRecovery(lineage, copy) || next >= copy.since) return false;
+  const Version chosen = EarlierChoice(lineage, copy);
+  if (chosen == Version{}) return next == Version{} && !HasAnyBefore(copy.since);
+  // A later point is as wrong as an earlier one. It is on a disk that that recovery did not have.
+  return next < chosen || (next > chosen && !Planted("loss.trusts_a_disk_that_was_given_up"));
 }
 
 }  // namespace gimbal

@@ -35,8 +35,10 @@ class Refusals {
 
   // The point below `since` from which the decider takes the older writes.
   Version WhereToGoOnFrom(const Tablet& lineage, Version since) const;
-  // Whether to go on from `next` may leave out a write that came before those in the copy.
-  bool SkipsAWrite(const Tablet& lineage, const Copy& copy, Version next) const;
+  // Whether to go on from `next` may put other writes under those in the copy than they came after.
+  bool MayTear(const Tablet& lineage, const Copy& copy, Version next) const;
+  // Whether the copy has come down to the start of another's recovery, which had not chosen yet.
+  bool IsUnchosen(const Tablet& lineage, const Copy& copy) const;
 
  private:
   Version NewestWholeState(const Tablet& lineage, Version since, Version newest) const;
@@ -45,6 +47,9 @@ class Refusals {
   // What the copies that begin at that point need of older ones.
   Version RestsOn(Version point) const;
   bool HasAnyBefore(Version point) const;
+  // For a copy that is at the start of an earlier recovery: the point that this chose, 0 if it had
+  // not chosen yet, or that start itself if nobody can tell.
+  Version EarlierChoice(const Tablet& lineage, const Copy& copy) const;
 
   Offer offer_;
   // For each donor.

@@ -16,6 +16,16 @@ namespace {
 // Less than this is not worth telling the other shards of.
 constexpr size_t kReservedBytesStep = 4096;
 
+// What an earlier recovery chose must be chosen again, since this one may have other sources.
+void BeginAgainBelow(Epoch recovery, SlotRange range, SlotTable& slots) {
+  if (Planted("loss.choice_outlives_its_recovery")) return;
+  for (const Slot slot : range.Each()) {
+    for (Copy* copy = slots[slot].copy.get(); copy != nullptr; copy = copy->older.get()) {
+      if (copy->installed < recovery) copy->since = copy->SinceForALaterRecovery();
+    }
+  }
+}
+
 }  // namespace
 
 Replica::Replica(Context& context, SlotTable& slots, const Install& install)
@@ -33,10 +43,16 @@ Replica::Replica(Context& context, SlotTable& slots, const Install& install)
     slots_.absent_keys().Clear();
     slots_.glimpses().Clear();
   }
+  if (install.recovery != Epoch{}) BeginAgainBelow(install.recovery, ref_.slots, slots_);
   for (const LogTail& tail : install.tails) {
     Adopt(tail, decides || Planted("loss.backups_keep_their_copies") ? Epoch{} : install.recovery,
           install.last_writes);
     promises_.Inherit(tail.promises, now);
+  }
+  if (install.recovery == Epoch{}) return;
+  for (const Slot slot : ref_.slots.Each()) {
+    Copy& copy = *slots_[slot].copy;
+    if (copy.began == Version{}) copy.began = copy.since;
   }
 }
 

@@ -21,6 +21,10 @@ Version Copy::LogEnd() const {
       {StartOf(installed), through, pending.empty() ? through : pending.back().version});
 }
 
+Version Copy::SinceForALaterRecovery() const {
+  return MayLackKeys() ? std::max(since, began) : since;
+}
+
 void Copy::RememberDeletions() {
   if (!IsComplete() || horizon != Version{} || through == Version{}) return;
   horizon = through;

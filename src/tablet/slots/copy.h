@@ -39,7 +39,7 @@ class CopyWatcher {
   virtual void OnDropped(const Copy& copy) = 0;
   // `rests_on` has changed.
   virtual void OnRestsOn(const Copy& copy) = 0;
-  // The slot has entered or left SlotTable::torn().
+  // The slot has entered or left SlotTable::torn() or SlotTable::suspects().
   virtual void OnTorn(Slot slot) = 0;
 };
 
@@ -63,11 +63,15 @@ struct Copy {
   // The slot has had no write after this one, as far as the copy goes.
   Version last_write{};
   // The slot's last write before the copy began; see RestsOn(). For the decider of a recovery it is
-  // the point that it has chosen to go on from, and 0 until then.
+  // the point that it has chosen to go on from, and 0 until then. It is `began` if one point cannot
+  // say what it chose.
   Version rests_on = kUnknownWrite;
   // `rests_on` is known, and the copy began so lately that a sound disk may not have that write
   // yet.
   bool is_young = false;
+
+  // Its `since` when it first went into a recovery, and 0 before.
+  Version began{};
 
   // Null without a disk.
   CopyWatcher* watcher = nullptr;
@@ -104,6 +108,9 @@ struct Copy {
   bool IsComplete() const { return since == Version{}; }
   // An older copy that ends here or later has every write that this one lacks.
   Version RestsOn() const { return std::min(rests_on, since); }
+  // `since`, for a later recovery. That may choose other writes below `began`, so what an
+  // unfinished copy has pulled from there does not count.
+  Version SinceForALaterRecovery() const;
   // A key that it does not find may yet be at a donor.
   bool MayLackKeys() const { return !IsComplete() && absorbed == nullptr; }
   std::optional<Record> Find(const Key& key) const {

@@ -216,6 +216,14 @@ void SlotTable::SetWatcher(CopyWatcher* watcher) {
   }
 }
 
+void SlotTable::Suspect(Slot slot, Suspicion suspicion) {
+  if (suspects_.emplace(slot, suspicion).second && watcher_ != nullptr) watcher_->OnTorn(slot);
+}
+
+void SlotTable::ClearSuspect(Slot slot) {
+  if (suspects_.erase(slot) > 0 && watcher_ != nullptr) watcher_->OnTorn(slot);
+}
+
 void SlotTable::NoteTorn(Slot slot) {
   if (torn_.insert(slot).second && watcher_ != nullptr) watcher_->OnTorn(slot);
 }

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -86,6 +87,18 @@ class SlotTable {
   void NoteTorn(Slot slot);
   void ForgetTorn();
 
+  // A suspect is not named yet. The disk keeps it as it keeps a torn slot.
+  struct Suspicion {
+    // It is named if it goes into a recovery after this epoch.
+    Epoch after{};
+    // It is also named if its copy is carried on, as after a shutdown.
+    bool if_carried_on = false;
+  };
+  const std::map<Slot, Suspicion>& suspects() const { return suspects_; }
+  void Suspect(Slot slot, Suspicion suspicion);
+  void ClearSuspect(Slot slot);
+  bool IsTornOrSuspect(Slot slot) const { return torn_.contains(slot) || suspects_.contains(slot); }
+
   // Whether the shard knows of a later epoch in any of the tablet's slots.
   bool IsSuperseded(const TabletRef& tablet) const;
 
@@ -126,6 +139,7 @@ class SlotTable {
   std::set<SlotRange> to_free_;
   std::set<Slot> absorbing_;
   std::set<Slot> torn_;
+  std::map<Slot, Suspicion> suspects_;
 };
 
 }  // namespace gimbal
