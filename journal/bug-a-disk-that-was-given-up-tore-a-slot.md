@@ -12,20 +12,21 @@ The decider's files said which point it had chosen. But the next recovery named 
 
 ## The fix
 
-Any other point now gives the name. The stories `naming-a-disk-that-was-given-up-…` found four more ways to the same end:
+Any other point now gives the name. The stories `naming-a-disk-that-was-given-up-…` found five more ways to the same end:
 
 - The decider kept running, and the command was run again. Its copy still claimed the chosen point, so the returned disk left out every key that it had written since, and those vanished.
   An unfinished copy now gives up that claim when another recovery begins.
 - The image of an unfinished copy made the same claim on the disk. It no longer does.
 - The first recovery had not chosen, and the second chose for it, with no place to record that. Its files now say that nobody can tell.
 - The new members of a move kept running, and had no write yet when the gap was skipped. The slot is now a suspect until its decider has saved it, and another recovery names it.
+- The server that returned had stopped cleanly in the very epoch before the first recovery. Its copy seemed to reach that recovery, so no choice was compared. The decider now looks for such a copy in the first refusals.
 
 A choice of nothing at all also read as no choice, and no longer does. That has no story.
-Each of the other parts has a planted bug, with which a story fails. On real processes the first case gave 3, 2 and 3 without a name, and now gives the name.
+Each of the other parts has a story that failed without it, and all but the last have a planted bug. On real processes the first case gave 3, 2 and 3 without a name, and now gives the name.
 
 ## What is left
 
 The slot is named, and not mended. To go on from the chosen point, the decider would have to keep both kinds of pull away from every copy that goes further, and such a copy may be the only one left.
 
-Two cases stay unnamed. In `sim.known.a-slot-is-named-without-the-disk-that-suspects-it`, the members of a move kept running, and the disk of their decider is then lost, with the suspect.
-In `sim.known.a-slot-is-named-if-a-disk-that-stopped-cleanly-returns`, the server that returns had stopped cleanly in the very epoch before the first recovery. Its copy then seems to reach that recovery, so nothing is refused and no choice is compared.
+One case stays unnamed. In `sim.known.a-slot-is-named-without-the-disk-that-suspects-it`, the members of a move kept running, and the disk of their decider is then lost, with the suspect.
+To close that, the other members would have to be told of the suspect before the slot took a write. That was not tried.

@@ -132,6 +132,35 @@ void ADiskThatWasGivenUpReturnsUnderAMove(Story& s) {
   Expect(!kIsFinished || !IsNamedAsTorn(s, Story::kSlot), "a whole slot is named as torn");
 }
 
+// The other two members cannot save, and the power fails while they try.
+void ADiskThatWasGivenUpReturnsAfterACleanStop(Story& s) {
+  const Nodes members = s.tablet().members;
+  for (size_t i = 0; i < kCopies; ++i) {
+    SetBoth(s, "a", "b", std::to_string(i).c_str());
+    LetTheDisksCatchUp(s);
+    if (i < 2) SetHealth(s.cluster.disk(NumberOf(members[i])), FakeFolder::Health::kHung);
+  }
+  s.losses = Losses::kBeyondPromise;
+  s.Await("a shutdown", [&] {
+    return s.Insist([](Admin& admin, Admin::Done done) { admin.ShutDown(true, done); }).ok();
+  });
+  s.RunFor(2s);
+  s.faults.CrashEveryCoordinator();
+  CutPower(s);
+  s.cluster.StartCoordinator(0);
+  auto records = LoseTheSlotsRecords(s);
+  StartAllBut(s, NumberOf(members[2]));
+  s.RunFor(30s);
+  AcceptTheLossAndWrite(s);
+  s.faults.CrashEveryCoordinator();
+  CutPower(s);
+  records.Lift();
+  s.faults.EndAll();
+  s.RunFor(2 * kRecoveryBound);
+  Recover(s);
+  ExpectTheAcceptedStateOrAName(s);
+}
+
 // The first recovery is cut short before it has chosen, so the second chooses for it.
 void ADiskThatWasGivenUpReturnsAfterTwoRecoveries(Story& s) {
   const Disks disks = LeaveEachDiskWithAnotherState(s);
@@ -235,37 +264,9 @@ void ANameOutlastsARestartOfEachMember(Story& s) {
 
 }  // namespace
 
-// These two are known issues.
+// A known issue.
 void ASlotIsNamedWithoutTheDiskThatSuspectsIt(Story& s) {
   ADiskThatWasGivenUpReturnsUnderAMove<false, true>(s);
-}
-
-void ASlotIsNamedIfADiskThatStoppedCleanlyReturns(Story& s) {
-  const Nodes members = s.tablet().members;
-  for (size_t i = 0; i < kCopies; ++i) {
-    SetBoth(s, "a", "b", std::to_string(i).c_str());
-    LetTheDisksCatchUp(s);
-    if (i < 2) SetHealth(s.cluster.disk(NumberOf(members[i])), FakeFolder::Health::kHung);
-  }
-  s.losses = Losses::kBeyondPromise;
-  s.Await("a shutdown", [&] {
-    return s.Insist([](Admin& admin, Admin::Done done) { admin.ShutDown(true, done); }).ok();
-  });
-  s.RunFor(2s);
-  s.faults.CrashEveryCoordinator();
-  CutPower(s);
-  s.cluster.StartCoordinator(0);
-  auto records = LoseTheSlotsRecords(s);
-  StartAllBut(s, NumberOf(members[2]));
-  s.RunFor(30s);
-  AcceptTheLossAndWrite(s);
-  s.faults.CrashEveryCoordinator();
-  CutPower(s);
-  records.Lift();
-  s.faults.EndAll();
-  s.RunFor(2 * kRecoveryBound);
-  Recover(s);
-  ExpectTheAcceptedStateOrAName(s);
 }
 
 std::vector<Script> NamingStories() {
@@ -285,6 +286,8 @@ std::vector<Script> NamingStories() {
        ADiskThatWasGivenUpReturnsUnderAMove<true>, kDisks},
       {"naming-a-disk-that-was-given-up-returns-after-two-recoveries",
        ADiskThatWasGivenUpReturnsAfterTwoRecoveries, kDisks},
+      {"naming-a-disk-that-was-given-up-returns-after-a-clean-stop",
+       ADiskThatWasGivenUpReturnsAfterACleanStop, kDisks},
       {"naming-needs-no-choice-on-the-deciders-disk", ASlotIsNamedIfItsDecidersDiskLacksTheChoice,
        kDisks},
       {"naming-is-not-revived-by-a-server-that-returns", AServerThatReturnsRevivesNoName, kDisks},

@@ -209,7 +209,7 @@ void BulkPuller::GiveUp(Fill& fill, const Tablet& lineage, SlotTask task) {
     const Copy& copy = *slots_[task.slot].copy;
     const Version next = task.refusals.WhereToGoOnFrom(lineage, copy.since);
     const bool may_tear = task.refusals.MayTear(lineage, copy, next);
-    if (may_tear && copy.records->IndexSize() > 0) {
+    if ((may_tear && copy.records->IndexSize() > 0) || task.refusals.PassesOverAChoice()) {
       fills_.NoteTorn(task.slot);
     } else if (may_tear || task.refusals.IsUnchosen(lineage, copy)) {
       fills_.NoteUnrecordedChoice(lineage, task.slot);

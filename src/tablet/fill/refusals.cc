@@ -146,6 +146,24 @@ bool Refusals::IsUnchosen(const Tablet& lineage, const Copy& copy) const {
          EarlierChoice(lineage, copy) == Version{};
 }
 
+// A copy that was stopped cleanly reaches the end of its epoch, where the next may have begun a
+// recovery. Its donor will then refuse nothing, so this is the last chance to see the choice.
+bool Refusals::PassesOverAChoice() const {
+  auto spans = std::views::join(spans_);
+  return std::ranges::any_of(spans, [&](const CopySpan& deciders) {
+    const Version start = deciders.since;
+    const auto has_a_write = [&](const CopySpan& span) {
+      return span.since == start && span.reach > Next(start);
+    };
+    const auto was_not_chosen = [&](const CopySpan& span) {
+      return span.through < start && span.reach == start && span.since != deciders.rests_on;
+    };
+    return IsStartOfARecovery(start) && deciders.rests_on != Version{} &&
+           deciders.rests_on < start && std::ranges::any_of(spans, has_a_write) &&
+           std::ranges::any_of(spans, was_not_chosen);
+  });
+}
+
 bool Refusals::MayTear(const Tablet& lineage, const Copy& copy, Version next) const {
   if (Planted("loss.hides_a_gap")) return false;
   if (!IsStartOfARecovery(copy.since)) return next < std::min(copy.RestsOn(), RestsOn(copy.since));

@@ -39,6 +39,9 @@ class Refusals {
   bool MayTear(const Tablet& lineage, const Copy& copy, Version next) const;
   // Whether the copy has come down to the start of another's recovery, which had not chosen yet.
   bool IsUnchosen(const Tablet& lineage, const Copy& copy) const;
+  // Whether an earlier recovery chose a point and took writes, and a copy that it did not have will
+  // now pass for all that came before those.
+  bool PassesOverAChoice() const;
 
  private:
   Version NewestWholeState(const Tablet& lineage, Version since, Version newest) const;
