@@ -208,6 +208,16 @@ def test_import_says_that_it_left_other_databases_out(new_redis, rights):
     assert result.returncode == 1 and "2 keys of other databases" in result.stderr
 
 
+def test_import_passes_a_huge_hash_by_in_time(new_redis):
+    address, source = new_redis()
+    for start in range(0, 1_000_000, 200_000):
+        source.call("EVAL", "for i = ARGV[1], ARGV[1] + 199999 do redis.call('HSET', 'huge', i, 'twenty bytes of text') end", 0, start)
+    cpu_seconds = os.times().children_user
+    result = run_gimbal("import", "--redis", address, *NOWHERE)
+    assert result.returncode == 1 and "huge" in result.stderr
+    assert os.times().children_user - cpu_seconds < 4
+
+
 @pytest.mark.parametrize("missing, denied, refusal", [
     ([], [], "a slot is migrating"),
     (["HELLO"], [], "a slot is migrating"),

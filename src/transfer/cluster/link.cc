@@ -19,6 +19,8 @@ namespace {
 constexpr Duration kPatience = 5s;
 // For a reply that is overdue before it is looked for, and so should be in the socket.
 constexpr Duration kLastChance = 20ms;
+// More than Gimbal's largest value. A hash in Redis can be of any size.
+constexpr size_t kHugeReplyBytes = size_t{4} << 20;
 // What a byte may take to arrive on a slow link, of 1 Mbit/s.
 constexpr Duration kTimePerByte = 8us;
 
@@ -92,7 +94,9 @@ absl::StatusOr<const RespValue*> Link::Receive() {
 }
 
 absl::StatusOr<const RespValue*> Link::ReceiveAny() {
+  const SystemClock clock;
   while (true) {
+    const Instant began = clock.Now();
     const RespRead read = ReadResp(std::string_view(stream_.input()).substr(consumed_), reply_);
     if (read.status == RespRead::Status::kMalformed) return Broken();
     if (read.status == RespRead::Status::kComplete) {
@@ -100,8 +104,16 @@ absl::StatusOr<const RespValue*> Link::ReceiveAny() {
       return &reply_;
     }
     stream_.input().erase(0, std::exchange(consumed_, 0));
-    if (!stream_.Receive(std::max(due_, SystemClock().Now() + kLastChance))) return Broken();
-    due_ = SystemClock().Now() + kPatience;
+    const Duration parsing_time = clock.Now() - began;
+    if (!stream_.Receive(std::max(due_, clock.Now() + kLastChance))) return Broken();
+    due_ = clock.Now() + kPatience;
+    // Each attempt parses the reply from its start, so a huge one is read on for as long as that
+    // took. A broken connection shows in the next round.
+    const Instant until = clock.Now() + parsing_time;
+    while (stream_.input().size() > kHugeReplyBytes && clock.Now() < until &&
+           stream_.Receive(until)) {
+      due_ = clock.Now() + kPatience;
+    }
   }
 }
 
