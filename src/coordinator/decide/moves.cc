@@ -253,7 +253,9 @@ void Moves::OvertakeSuperseded(const Tablet& tablet, std::string_view why) {
 }
 
 // A later move to the same target may still have to hand the slots over after they have settled.
+// But it will not bring them back for a move that was cancelled.
 bool Moves::Awaits(const Record& record, const Piece& piece, const Tablet& tablet) const {
+  if (record.course.cancelled && tablet.move > record.status.id) return false;
   if (tablet.move == record.status.id || tablet.settled < piece.epoch) return true;
   const auto later = records_.find(tablet.move);
   return later != records_.end() && later->second.target == record.target;

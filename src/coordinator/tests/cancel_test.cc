@@ -161,6 +161,15 @@ TEST_F(Cancels, ACancelDoesNotWaitForWhatALaterMoveHasTaken) {
   EXPECT_EQ(EndOf(later).state, MoveState::kDone);
 }
 
+TEST_F(Cancels, ACancelEndsWhenALaterMoveTakesItsSlotsToTheTargetAgain) {
+  const MoveId first = Start(kRange, target_);
+  server(before_.owner).fills = false;
+  ASSERT_TRUE(Cancel(first).ok());
+  Run(200ms);
+  Start(kRange, target_);
+  EXPECT_EQ(EndOf(first).state, MoveState::kOvertaken);
+}
+
 TEST_F(Cancels, ARepeatedMoveThatArrivesIsDoneTwice) {
   const MoveId first = Start(kRange, target_);
   const MoveId repeat = Start(kRange, target_);
