@@ -27,3 +27,5 @@ as it does when the read is at the owner. `story/many-keys-expire-at-once-under-
 
 A fourth tester showed that an `MGET` of 10,000 keys, of which one expired each millisecond, never ended at a backup: each time that it was woken, more had expired. It now goes on as of the time when it was first held.
 `story/a-read-at-a-backup-does-not-chase-keys-that-expire-in-turn` fails without that.
+That tester also showed that on links of 100 Mbit/s or less the repeated requests for thousands of keys filled the link to the owner, so that other writes got `UNCERTAIN`. A shard's repeats are now held to about 16 Mbit/s.
+`story/a-backup-repeats-few-requests-to-a-silent-owner` fails without that.

@@ -285,21 +285,38 @@ void AnOwnerPullsAKeyThatABackupWantsExpired(Story& s) {
   Expect(s.world.now() < start + 20ms, "the read took {} ms", (s.world.now() - start) / 1ms);
 }
 
-void ManyKeysExpireAtOnceUnderABackupsReader(Story& s) {
-  s.traffic.Hush();
-  constexpr int kKeys = 4000;
+// Stores 4,000 keys for two seconds, and returns the command that reads them all.
+Command SetManyKeysThatExpire(Story& s) {
   Command read{"MGET"};
   std::vector<Awaited> writes;
-  for (int i = 0; i < kKeys; ++i) {
+  for (int i = 0; i < 4000; ++i) {
     read.push_back(KeyIn(Story::kSlot, std::to_string(i)));
     writes.push_back(s.Begin(fmt::format("SET {} alive PX 2000", i)));
     if (writes.size() % 200 == 0) s.See(writes.back(), "+OK");
   }
+  return read;
+}
+
+void ManyKeysExpireAtOnceUnderABackupsReader(Story& s) {
+  s.traffic.Hush();
+  const Command read = SetManyKeysThatExpire(s);
   s.RunFor(2010ms);
   const Instant start = s.world.now();
   s.See(s.console.Send(Address::Of(s.tablet().members[1]), read, /*read_only=*/true), "*4000");
   // A backup gives up after 500 ms, and its owner has two of them.
   Expect(s.world.now() < start + 200ms, "the read took {} ms", (s.world.now() - start) / 1ms);
+}
+
+void ABackupRepeatsFewRequestsToASilentOwner(Story& s) {
+  s.traffic.Hush();
+  s.RunFor(6s);
+  const NodeId backup = s.tablet().members[1];
+  const Command read = SetManyKeysThatExpire(s);
+  const auto lost = s.Lose<ExpiryWanted>();
+  s.ServerOf(backup).StepWallClock(1min);
+  s.See(s.console.Send(Address::Of(backup), read, /*read_only=*/true), "-MOVED");
+  s.ServerOf(backup).StepWallClock(-1min);
+  Expect(lost.hits() < 30'000, "{} requests would have filled a slow link", lost.hits());
 }
 
 // A key expires in every round trip to the owner.
@@ -434,6 +451,7 @@ std::vector<Script> HandoverStories() {
       {"many-keys-expire-at-once-under-a-backups-reader", ManyKeysExpireAtOnceUnderABackupsReader},
       {"a-read-at-a-backup-does-not-chase-keys-that-expire-in-turn",
        AReadAtABackupDoesNotChaseKeysThatExpireInTurn},
+      {"a-backup-repeats-few-requests-to-a-silent-owner", ABackupRepeatsFewRequestsToASilentOwner},
       {"a-backup-whose-clock-is-ahead-goes-by-the-owners", ABackupWhoseClockIsAheadGoesByTheOwners},
       {"a-backup-that-gets-no-answer-about-a-key-sends-the-read-to-the-owner",
        ABackupThatGetsNoAnswerAboutAKeySendsTheReadToTheOwner},

@@ -11,6 +11,9 @@ namespace {
 // time between two requests doubles from the one bound to the other.
 constexpr Duration kAskIntervalMin = 2ms;
 constexpr Duration kAskIntervalMax = 20ms;
+// The repeats of one round, which keeps them to about 16 Mbit/s.
+constexpr size_t kRepeatBytesMax = 4096;
+constexpr size_t kBytesPerRequest = 48;
 constexpr Duration kWaitMax = 500ms;
 // Until then, reads of a key that the owner did not answer for go to the owner without waiting.
 constexpr Duration kOverdueUntil = 2s;
@@ -94,18 +97,23 @@ void ExpiryWaits::OnAppend(const Append& append) {
 void ExpiryWaits::Advance(Instant now) {
   if (now < NextDeadline()) return;
   next_round_at_ = now + kAskIntervalMin;
+  size_t repeat_bytes = 0;
   for (auto next = keys_.begin(); next != keys_.end();) {
     const auto entry = next++;
     const auto [slot, hash] = entry->first;
     Asked& asked = entry->second;
-    if (now < asked.next_at) continue;
-    asked.next_at = now + std::min(now - asked.since, kAskIntervalMax);
     if (now >= asked.since + kOverdueUntil) {
       Forget(entry);
-    } else if (!asked.is_overdue && (now >= asked.since + kWaitMax || !Ask(slot, asked.key))) {
-      asked.is_overdue = true;
-      waitlist_.OnKeyPulled(slot, hash);
+      continue;
     }
+    if (asked.is_overdue) continue;
+    asked.is_overdue = now >= asked.since + kWaitMax;
+    if (!asked.is_overdue && now >= asked.next_at && repeat_bytes < kRepeatBytesMax) {
+      repeat_bytes += asked.key.size() + kBytesPerRequest;
+      asked.next_at = now + std::min(now - asked.since, kAskIntervalMax);
+      asked.is_overdue = !Ask(slot, asked.key);
+    }
+    if (asked.is_overdue) waitlist_.OnKeyPulled(slot, hash);
   }
 }
 
