@@ -76,3 +76,12 @@ def test_glide_keeps_its_watch_through_a_move(request, new_cluster, node_modules
     time.sleep(0.5)
     library.run([["swap", key, "99"]])
     assert other.call("GET", key) == "30"
+
+
+def test_the_longest_mget_is_answered_when_its_keys_have_just_expired(new_cluster):
+    client = new_cluster(servers=3).client()
+    keys = [f"{{k}}{i}" for i in range(65_000)]
+    expiry = time.time() + 15
+    client.pipeline([("SET", key, 1, "PXAT", int(expiry * 1000)) for key in keys])
+    time.sleep(max(0, expiry + 0.005 - time.time()))
+    assert not isinstance(client.call("MGET", *keys), Error)
