@@ -12,3 +12,4 @@ It [warned once](bug-sweeps-missed-slots-that-moved.md), the client loaded the s
 
 The node now refuses these commands while its map has another live server with its address and with tablets. That uses no warning up, and the warning's ten minutes begin when the refusals end.
 `story/a-node-refuses-sweeps-until-its-predecessor-is-replaced` fails without that, and the tester's script passes for both commands.
+The simulator's scanner accepts the new refusal only from a process that has replaced the one that it meant to scan, as it already did the other two.

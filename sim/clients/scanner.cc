@@ -69,9 +69,11 @@ void Scanner::Begin() {
 
 bool Scanner::IsExcused(const Scan& scan, std::string_view error) {
   const bool has_no_map = error.starts_with("-TRYAGAIN 50 this node has no map");
-  if (!has_no_map && !error.starts_with("-ERR slots have left")) return false;
   // Another process has answered, which started without slots.
-  if (cluster_.server(NumberOf(scan.node)).info().id != scan.node.server) return true;
+  const bool is_replaced = cluster_.server(NumberOf(scan.node)).info().id != scan.node.server;
+  if (error.starts_with("-TRYAGAIN 50 an earlier process")) return is_replaced;
+  if (!has_no_map && !error.starts_with("-ERR slots have left")) return false;
+  if (is_replaced) return true;
   if (has_no_map) return scan.map_version == 0 && !scan.has_begun;
   Losses& losses = losses_[scan.node];
   if (losses.latest > scan.map_version) return true;
