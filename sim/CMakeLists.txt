@@ -68,6 +68,9 @@ else()
   set(story a-proposal-that-never-started-stops-no-recovery)
   add_test(NAME sim.known.${story} COMMAND gimbal-sim --cases known/${story} --script-seeds 8)
   set_tests_properties(sim.known.${story} PROPERTIES PASS_REGULAR_EXPRESSION "whole on the disks is refused")
+  # See journal/bug-a-blank-new-member-makes-recover-refuse.md. Another change may alter this seed's course.
+  add_test(NAME sim.known.a-blank-new-member COMMAND gimbal-sim --cases swarm-of-restarts --seed 7001007)
+  set_tests_properties(sim.known.a-blank-new-member PROPERTIES PASS_REGULAR_EXPRESSION "only old or partial copies")
   add_test(NAME sim.large COMMAND gimbal-sim --cases large)
   add_test(NAME sim.determinism
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/determinism_test.sh $<TARGET_FILE:gimbal-sim>)
