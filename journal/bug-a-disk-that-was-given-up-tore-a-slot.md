@@ -24,9 +24,10 @@ Any other point now gives the name. The stories `naming-a-disk-that-was-given-up
 A choice of nothing at all also read as no choice, and no longer does. That has no story.
 Each of the other parts has a story that failed without it, and all but the last have a planted bug. On real processes the first case gave 3, 2 and 3 without a name, and now gives the name.
 
+The decider's suspect could also be lost with its disk. So where the decider carries on a copy from before the recovery, every other member now suspects the slot from its install, ahead of any write, until it has saved all of it or the recovery has ended.
+`naming-needs-no-suspect-on-the-deciders-disk` failed without that. It shares the planted bug of the decider's suspect, and was not run on real processes.
+The cost is that such a slot is named even if it is whole, when a second recovery begins or a member restarts before the first has ended.
+
 ## What is left
 
 The slot is named, and not mended. To go on from the chosen point, the decider would have to keep both kinds of pull away from every copy that goes further, and such a copy may be the only one left.
-
-One case stays unnamed. In `sim.known.a-slot-is-named-without-the-disk-that-suspects-it`, the members of a move kept running, and the disk of their decider is then lost, with the suspect.
-To close that, the other members would have to be told of the suspect before the slot took a write. That was not tried.

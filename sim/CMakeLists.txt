@@ -56,7 +56,6 @@ else()
                 "a-granted-copy-is-not-stopped-by-much-garbage:waited in vain for the granted copy"
                 "an-accepted-loss-keeps-a-transaction-whole:half of an MSET is left"
                 "a-long-gap-leaves-a-state-that-was:a write is kept without the one before"
-                "a-slot-is-named-without-the-disk-that-suspects-it:neither whole nor named"
                 "a-second-recovery-ends-after-many-writes:waited in vain for the second decider")
     string(REPLACE ":" ";" known ${known})
     list(GET known 0 story)

@@ -153,7 +153,6 @@ void AServerThatIsCutOffNamesNoReplacedOwner(Story& s) {
 
 void AHungDiskDoesNotVouchForAnUnrecordedEpoch(Story& s);
 void AProposalThatNeverStartedStopsNoRecovery(Story& s);
-void ASlotIsNamedWithoutTheDiskThatSuspectsIt(Story& s);
 void ServersThatStopForLongMoveAtAUsefulRate(Story& s);
 void AGrantedCopyIsNotStoppedByMuchGarbage(Story& s);
 
@@ -180,9 +179,6 @@ std::vector<Script> KnownStories() {
       {"an-accepted-loss-keeps-a-transaction-whole", AnAcceptedLossKeepsATransactionWhole},
       {"a-server-that-is-cut-off-names-no-replaced-owner", AServerThatIsCutOffNamesNoReplacedOwner},
       {"a-long-gap-leaves-a-state-that-was", ALongGapLeavesAStateThatWas, {.disks = true}},
-      {"a-slot-is-named-without-the-disk-that-suspects-it",
-       ASlotIsNamedWithoutTheDiskThatSuspectsIt,
-       {.disks = true}},
       {"donors-give-up-the-memory-that-a-move-needs", DonorsGiveUpTheMemoryThatAMoveNeeds, small}};
 }
 

@@ -264,11 +264,6 @@ void ANameOutlastsARestartOfEachMember(Story& s) {
 
 }  // namespace
 
-// A known issue.
-void ASlotIsNamedWithoutTheDiskThatSuspectsIt(Story& s) {
-  ADiskThatWasGivenUpReturnsUnderAMove<false, true>(s);
-}
-
 std::vector<Script> NamingStories() {
   constexpr Shape kDisks{.disks = true};
   return {
@@ -282,6 +277,8 @@ std::vector<Script> NamingStories() {
        ADiskThatWasGivenUpReturnsToARunningDecider, kDisks},
       {"naming-a-disk-that-was-given-up-returns-under-a-move",
        ADiskThatWasGivenUpReturnsUnderAMove<false>, kDisks},
+      {"naming-needs-no-suspect-on-the-deciders-disk",
+       ADiskThatWasGivenUpReturnsUnderAMove<false, true>, kDisks},
       {"naming-a-disk-that-was-given-up-returns-too-late",
        ADiskThatWasGivenUpReturnsUnderAMove<true>, kDisks},
       {"naming-a-disk-that-was-given-up-returns-after-two-recoveries",

@@ -53,6 +53,13 @@ Replica::Replica(Context& context, SlotTable& slots, const Install& install)
   for (const Slot slot : ref_.slots.Each()) {
     Copy& copy = *slots_[slot].copy;
     if (copy.began == Version{}) copy.began = copy.since;
+    // The decider has carried on a copy from before the recovery. It may skip a gap under that,
+    // which no copy here would show, and its own suspect would be lost with its disk.
+    const bool may_hide_a_choice = !copy.IsComplete() && copy.since != EndOf(EpochOf(copy.since)) &&
+                                   copy.since < StartOf(install.recovery);
+    if (!decides && may_hide_a_choice && !Planted("loss.forgets_a_gap_under_an_empty_copy")) {
+      slots_.Suspect(slot, {.after = install.recovery});
+    }
   }
 }
 
