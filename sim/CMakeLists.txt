@@ -70,6 +70,9 @@ else()
   # See journal/bug-a-blank-new-member-makes-recover-refuse.md. Another change may alter this seed's course.
   add_test(NAME sim.known.a-blank-new-member COMMAND gimbal-sim --cases swarm-of-restarts --seed 7001007)
   set_tests_properties(sim.known.a-blank-new-member PROPERTIES PASS_REGULAR_EXPRESSION "only old or partial copies")
+  # So may this one's. See journal/bug-an-interrupted-acceptance-is-noticed-late.md.
+  add_test(NAME sim.known.an-interrupted-acceptance COMMAND gimbal-sim --cases swarm-of-losses --seed 7004058)
+  set_tests_properties(sim.known.an-interrupted-acceptance PROPERTIES PASS_REGULAR_EXPRESSION "waited in vain for every tablet")
   add_test(NAME sim.large COMMAND gimbal-sim --cases large)
   add_test(NAME sim.determinism
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/determinism_test.sh $<TARGET_FILE:gimbal-sim>)
