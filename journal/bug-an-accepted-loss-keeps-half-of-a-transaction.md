@@ -16,7 +16,7 @@ The new members hold the same bytes in both, so they must choose alike. In the f
 an acknowledged write that three running servers hold, for no reason. `three-donors-are-given-up` requires that such writes are kept.
 
 To record which keys were written together would tell these two apart, but in the first the choice would still be between a broken transaction and the loss of an acknowledged write.
-Only a move that copies first never comes to that, and a repair always has a member with a part.
+A repair always has a member with a part. So has a move that copies first, if its old members fail and the repair goes to those that were filling: the check from outside saw a pair torn that way, in a slot that was named.
 
 The same holds for `gimbal recover`, if the donors come back with disks that lack their last writes before the move, while a new member has kept running.
 [Going back to the older whole state](bug-a-recovery-joined-copies-across-a-gap.md) is done only for copies that a crash ended in their first 1.6 s. A member that kept running has served

@@ -36,3 +36,6 @@ To count every proposal with one absent member would call many slots lost after 
 
 **What is left** is that late time and the needless refusal. `known/a-hung-disk-does-not-vouch-for-an-unrecorded-epoch` shows the first, for a start that was not recorded,
 and `known/a-proposal-that-never-started-stops-no-recovery` the second. Both are expected to fail. To end the refusal, the map would have to keep which of its earlier epochs started, and we did not build that.
+
+With all servers at format 3, a tester also saw `gimbal recover` go on without the last 17 to 648 writes of a burst of 120 MB, in 3 runs of 10. Those servers' disks were probably behind, as a later run's alarms showed, but that was not recorded in the runs that failed.
+Four runs with servers of format 4 lost nothing.

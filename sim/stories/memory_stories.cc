@@ -284,6 +284,7 @@ void AnOwnerThatMakesRoomHandsOverToABackup(Story& s) {
              return known.slots.Contains(tablet.slots.first);
            });
   };
+  const Instant start = s.world.now();
   while (!s.HasReached("coordinator.made_room_for_a_repair")) {
     const auto map = s.cluster.SharedMap();
     for (const Tablet& tablet : map->tablets()) {
@@ -298,6 +299,7 @@ void AnOwnerThatMakesRoomHandsOverToABackup(Story& s) {
     });
   }
   s.AwaitSettled();
+  Expect(s.world.now() - start <= 30s, "the repair took over 30 s");
 
   bool an_owner_left = false;
   for (const Tablet& before : owned) {
