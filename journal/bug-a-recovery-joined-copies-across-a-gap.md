@@ -51,3 +51,6 @@ The note is ahead of every write that rests on it. So a disk that says "not yet"
 `naming-needs-no-choice-on-the-deciders-disk` fails without that. It was not run on real processes. A choice that is [too new](bug-a-disk-that-was-given-up-tore-a-slot.md) was another way to lose a name.
 
 `gimbal recover` used to drop the names that it had seen when it ended with an error or was interrupted. It now prints them on every way out, which `tests/test_recover_command.py` checks.
+
+The fresh seed 7007004 of `swarm-of-power-cuts` fails by what is left. A write that was 1.3 s old was lost in a second cut. It was on no disk, since the three servers that had taken it had alarms all that time.
+A fourth had joined the tablet 0.9 s before the cut and had no alarm, which is why the judge does not excuse the loss. Its copy rested on the missing write, and was given up. We left the judge as it is.

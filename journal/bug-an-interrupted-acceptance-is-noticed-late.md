@@ -11,3 +11,4 @@ A tablet is called unavailable once every holder has refused one of its slots. N
 
 `gimbal recover` takes such interrupted tablets in at once. We did not give `gimbal accept-loss` the same rule: it goes on without absent servers, and could then give up writes in slots that the operator was never shown as unavailable.
 The seed is run as `sim.known.an-interrupted-acceptance`, and is expected to fail.
+Seed 7008025 of `swarm-of-recoveries` fails in the same way: the status showed an interrupted recovery's tablet as unavailable 4.5 s after the last fault, and the swarm looks after 4 s.
