@@ -253,6 +253,20 @@ def test_recover_takes_the_newest_of_an_old_an_older_and_an_empty_disk(new_clust
     cluster.assert_copies_identical()
 
 
+def test_a_backup_with_an_empty_disk_has_the_first_turn_in_a_recovery(new_cluster):
+    """In its turn a backup may free the copy that it loaded, and the owner's would then be the only one."""
+    cluster = new_cluster(servers=3)
+    write(cluster, "saved-value")
+    wait_on_disk(cluster, "saved-value")
+    crash(cluster.servers)
+    put_back(cluster, "s3")
+    start(cluster.servers)
+    wait_unavailable(cluster)
+    recover(cluster)
+    accepted = [event["text"] for event in cluster.http("/v1/events")["events"] if event["text"].endswith("an operator accepted a loss")]
+    assert accepted and all(text.split(" to ")[1].split(", ")[1] == "s3" for text in accepted), accepted
+
+
 def test_recover_prefers_a_newer_crashed_disk_to_older_ones_of_any_kind(new_cluster):
     """Each server owns some tablets, so the newest disk is an owner's for some and a backup's for others."""
     cluster = new_cluster(servers=3)

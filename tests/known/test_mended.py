@@ -19,6 +19,7 @@ def case(script, in_ci=False, **settings):
 @pytest.mark.parametrize("script, settings", [
     # An open bug fails this one now and then: see journal/bug-a-second-recovery-needed-a-slot-twice.md.
     case("mended/server_does_not_start_after_cuts_in_a_recovery"),
+    case("mended/backup_frees_its_copy_beside_an_empty_disk"),
     case("mended/frozen_proxy_repeats_at_another_server"),
     case("mended/wrong_address_leads_to_another_server"),
     case("scripts/failed_watch_aborts_a_later_plain_transaction", in_ci=True, LATER_KEY="visits"),

@@ -299,8 +299,14 @@ absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLossOf(const std::vector<Ta
   Placement placement(context_);
   std::vector<SlotRange> accepted;
   for (const Tablet& tablet : lost) {
-    const std::optional<Nodes> members = ChooseMembersAfterLoss(context_, placement, tablet);
+    std::optional<Nodes> members = ChooseMembersAfterLoss(context_, placement, tablet);
     if (!members) continue;
+    // Backups free their loaded copies in this order, so one with an empty disk must fill first.
+    // It has nothing to free in any tablet, so it waits for nobody's turn.
+    if (HolderOn(context_, (*members)[1].server, tablet.slots) &&
+        !HolderOn(context_, (*members)[2].server, kAllSlots)) {
+      std::swap((*members)[1], (*members)[2]);
+    }
     Tablet next = Propose(tablet, tablet.slots, *members);
     AddAsDonors(HoldersOf(context_, tablet.slots), next);
     BeginRecovery(context_.map(), next);
