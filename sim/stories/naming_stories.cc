@@ -102,6 +102,7 @@ void ADiskThatWasGivenUpReturnsToARunningDecider(Story& s) {
   s.AcceptLoss();
   s.AwaitSettled();
   ExpectTheAcceptedStateOrAName(s);
+  Expect(s.Do("GET b") != Story::kNil, "a key that every disk had has vanished");
 }
 
 // The new members of a move keep running, and have no write when the loss is accepted.
