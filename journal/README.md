@@ -47,7 +47,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P25 | [A capped move holds up a rebalance and a drain](bug-a-capped-move-holds-up-a-rebalance-and-a-drain.md) | partly fixed | one more request to the coordinator for each round of a rebalance |
 | P26 | [An overloaded server refuses pipelined requests after more than 2 s](bug-an-overloaded-server-answers-late.md) | partly fixed | while requests are timing out, a turn can take 200 µs longer; a request that has waited in its socket, as in a pause of the server, is held that much less, down to 100 ms; otherwise unmeasured |
 | P27 | [A server that no fault has hit is now and then declared down](bug-a-sound-server-is-declared-down.md) | partly fixed | a server of which only some shards are stuck is replaced after 0.7 s, not 0.3 s |
-|  | [In a recovery a backup frees its copy although the other backup has none](bug-a-backup-freed-its-copy-while-the-other-had-none.md) | partly fixed | none |
+|  | [In a recovery a backup frees its copy although the other backup has none](bug-a-backup-freed-its-copy-while-the-other-had-none.md) | partly fixed | if the blank server is too small for the slot, the other backup never gets its turn, and the slot stays at one complete copy where it had two |
 |  | [A new member with a blank disk makes a recovery refuse](bug-a-blank-new-member-makes-recover-refuse.md) | open | none |
 |  | [A blip of two machines changes the layout](bug-a-blip-of-two-machines-changes-the-layout.md) | open | none |
 |  | [The proxy refused a busy connection's fresh writes as too old](bug-a-busy-connections-fresh-writes-were-too-old.md) | partly fixed | a connection that sends its own `ONCE` writes, and has been ahead of the proxy for a second, may take about 1 MiB more of the clients' memory; the effect on speed is unmeasured |

@@ -3,7 +3,7 @@
 - Row: none
 - State: partly fixed
 - Found by: an independent tester
-- Cost: none
+- Cost: if the blank server is too small for the slot, the other backup never gets its turn, and the slot stays at one complete copy where it had two
 
 Three servers had one slot of 70% of their memory. After a power cut one backup came back with an empty disk. During `gimbal recover` the power failed again and the owner's disk was lost.
 The third disk was sound, but its server had freed its copy to make room. `gimbal recover` refused, and after `gimbal accept-loss` the keys were gone.
@@ -16,3 +16,6 @@ Two attempts at a story passed without the change too, since a story has ten ser
 
 **What is left** is that case: a server with other slots becomes the new backup. To put it first could make two servers wait for each other's memory for good, so we did not. A recovery that rebuilds the map keeps its old order too.
 `tests/known/scripts/backup_frees_its_copy_while_the_other_has_none.py` shows the first, and is expected to fail. It is a race with the new backup's fill, which it lost in one run of three.
+
+Another tester showed the fix's cost. If the blank server has too little memory for the slot, it never finishes, and the other backup keeps its loaded copy and waits. Nothing is lost, so we kept the fix.
+`tests/known/scripts/small_blank_backup_holds_the_other_up.py` shows that, and is expected to fail.
