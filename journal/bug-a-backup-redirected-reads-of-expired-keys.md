@@ -29,3 +29,4 @@ A fourth tester showed that an `MGET` of 10,000 keys, of which one expired each 
 `story/a-read-at-a-backup-does-not-chase-keys-that-expire-in-turn` fails without that.
 That tester also showed that on links of 100 Mbit/s or less the repeated requests for thousands of keys filled the link to the owner, so that other writes got `UNCERTAIN`. A shard's repeats are now held to about 16 Mbit/s.
 `story/a-backup-repeats-few-requests-to-a-silent-owner` fails without that.
+These stories showed that the order of the repeats followed a hash table's, so that `sim.determinism` failed. The waiting keys are now kept in order.

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstddef>
 #include <map>
 #include <optional>
@@ -45,8 +43,8 @@ class ExpiryWaits {
     Instant asked_at;
     WallMs time = 0;
   };
-  // By slot and hash.
-  using Keys = absl::flat_hash_map<std::pair<Slot, uint64_t>, Asked>;
+  // By slot and hash. It is ordered so that a simulation can be repeated.
+  using Keys = std::map<std::pair<Slot, uint64_t>, Asked>;
 
   // For any other key, whose answer will make room.
   std::optional<Wait> AwaitRoom() const;

@@ -73,7 +73,11 @@ class ServingTest : public testing::Test, Clock, Outbox {
   ServingTest() {
     const Nodes members{shard_.id(), {ServerId{2}}, {ServerId{3}}};
     MapUpdate map{.cluster = 1, .to = 1, .tablets = {{kAllSlots, Epoch{1}, members}}};
-    for (const NodeId member : members) map.servers.push_back({.id = member.server});
+    for (const NodeId member : members) {
+      // Another server at this one's address would be its predecessor.
+      map.servers.push_back(
+          {.id = member.server, .host = member == shard_.id() ? "" : "elsewhere"});
+    }
     shard_.OnMessage(NodeId::Coordinator(0), map);
     neighbour_.OnMessage(NodeId::Coordinator(0), map);
     for (Shard* shard : {&shard_, &neighbour_}) shard->inbox().Open([] {});
