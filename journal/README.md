@@ -53,6 +53,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [The proxy refused a busy connection's fresh writes as too old](bug-a-busy-connections-fresh-writes-were-too-old.md) | partly fixed | a connection that sends its own `ONCE` writes, and has been ahead of the proxy for a second, may take about 1 MiB more of the clients' memory; the effect on speed is unmeasured |
 |  | [One busy writer stopped expiry in its tablet](bug-a-busy-writer-stopped-expiry.md) | partly fixed | on a server that is over about 60% full, expiry can take more CPU time, and up to 16 steps of a saturated shard's turn; the effect on p99 is unmeasured |
 |  | [A capped move filled its empty target with tombstones](bug-a-capped-move-filled-its-target-with-tombstones.md) | partly fixed | a move exceeds its `--max-rate` while its tombstones are filling a server that has less than an eighth of its memory left for writes, or, if they are in the slot that is being pulled, less than the move still has to bring. |
+|  | [A capped move keeps a server that was told to stop](bug-a-capped-move-keeps-a-leaver.md) | open | none |
 |  | [A disk that was given up came back, and tore a slot without a name](bug-a-disk-that-was-given-up-tore-a-slot.md) | partly fixed | after a recovery that was cut short, more slots are named that may be whole. A second recovery pulls again what the first had not finished. Each copy takes 8 more bytes. No field or note is added. None of this was measured. |
 |  | [A failed WATCH aborts a later transaction on its connection](bug-a-failed-watch-aborts-a-later-transaction.md) | partly fixed | a transaction that watches one slot and writes another, and so always gets `CROSSSLOT`, runs without a watch if its `WATCH` has got an error |
 |  | [A proxy that was frozen with its clock applied a write twice](bug-a-frozen-proxy-applied-a-write-twice.md) | partly fixed | if another machine, which has been up for longer, takes over a server's address, a write that may have been applied elsewhere and is repeated there just then ends as uncertain. Each client asks each of its servers for its clock once a minute. A repeat at a server that is new or has rebooted waits for one more answer, and ends as uncertain if none of the earlier servers gives it; that delay is unmeasured |
@@ -64,6 +65,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A recovery joined copies across a gap](bug-a-recovery-joined-copies-across-a-gap.md) | partly fixed | where a write is missing, a recovery gives up the later writes of that slot, for up to 1.6 s. With disks, the answer to a seal and the install of a new member carry 8 bytes for each slot. Peers' format 4 has five more fields, and the files have three more notes, which older programs pass over. A decider writes two small notes for each slot. If its disk is lost before its recovery ends, slots are named that may well be whole. None of this was measured. |
 |  | [A server may refuse writes for a repair that cannot end](bug-a-repair-takes-the-room-to-serve.md) | partly fixed | a new message, `RepairOutlook`. While the servers are too small for three copies of everything, some tablets that could have had their third copy do not get it. |
 |  | [After a second power cut, the decider of a recovery needed a slot twice](bug-a-second-recovery-needed-a-slot-twice.md) | partly fixed | a decider that has no room for a slot twice folds up to 64 MiB in one step, and briefly holds a few times that beyond its `--memory`; unmeasured |
+|  | [A second shutdown reports a loss that did not happen](bug-a-second-shutdown-reports-a-false-loss.md) | open | none |
 |  | [A slot can run out of epochs](bug-a-slot-runs-out-of-epochs.md) | partly fixed | a slot can no longer be moved, merged, drained or taken off a limping server in its last 4,096 epochs |
 |  | [An accepted loss keeps half of a transaction](bug-an-accepted-loss-keeps-half-of-a-transaction.md) | open | none |
 |  | [An interrupted acceptance of a loss is noticed late](bug-an-interrupted-acceptance-is-noticed-late.md) | open | none |

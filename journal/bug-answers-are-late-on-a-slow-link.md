@@ -23,3 +23,5 @@ So the link alone can take 2.9 s, and no server can keep the promise on it. The 
 Refusing those sooner would give up holding requests through a failover.
 
 `answers_are_late_on_a_slow_link.py` and `late_answers_on_a_nearly_silent_link.py` in `tests/known/scripts` show what is left. Both are races, and the second now seldom fails.
+
+At `a31c644` the check from outside also saw five reads of one pipeline take 2.4 to 2.5 s at a move's target on a link of 5 Mbit/s.

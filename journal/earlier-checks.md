@@ -180,3 +180,34 @@ Of the 130 scripts of the outside review of `3e19b13`, 122 passed at `f372464`. 
 
 A second run at `f372464`, with seed 420429, had 11,474,837 operations and no wrong answer or lost write. It broke 26 promises, by late answers, sound servers declared down, and commands that gave up.
 The host took 38% of that machine's CPU time away meanwhile, and seven runs could not read all their keys back.
+
+**At `8402508`, [the check from outside](../docs/testing.md#the-check-from-outside) saw no wrong answer and no lost write, but seven of its 75 promises were broken.** It was run once, with seed 721647, by someone who wrote none of the code.
+Its 61 runs had 12,974,519 operations, 165 moves and 324 faults, and ten runs failed. Of the other promises 35 were kept, 22 were kept in part, and 11 were not checked.
+"In part" is because in the two runs with about 6,000 tablets, 20,858 and 4,682 of 25,205 keys were not read back: their first reads got `MOVED`, and the check's 5 s ran out. So a lost write is not ruled out for those runs.
+The host took a tenth of the CPU time away, and up to 22%. That probably had a part in the failures, but nothing shows that they would not have happened without it. The rows and scenarios that were added to the check later were not part of this run.
+
+| rows | run | what was seen |
+|---|---|---|
+| 23 | a slow link | [One answer took 2.12 s](bug-answers-are-late-on-a-slow-link.md). |
+| 25, 30 | five runs with silent or full servers | [The probe saw outages of 2.05 to 3.28 s](bug-saturated-cores-give-outages-of-over-2-s.md), each 7 to 11 s after the fault. |
+| 28, 29 | the largest map | [Two crashes cost 2.16 s, and 2.09 s on slow links](bug-map-reloads-prolonged-a-failover.md), where the proxy also gave four requests up. |
+| 32 | blips, and a cluster that fills up | [The proxy gave one `INCR` up in each](bug-saturated-cores-give-outages-of-over-2-s.md), as uncertain. |
+| 36 | moves without faults | [Seven of the probe's connections took over 0.25 s to open](bug-saturated-cores-give-outages-of-over-2-s.md), and it saw an outage of 2.04 s. |
+
+**At `bc7b38b`, with seed 240039,** the check had 13.1 M operations and saw no wrong answer or lost write. Of its 61 runs 54 passed, and rows 23, 25, 30 and 32 were broken, all on time.
+
+**Two hours before `a31c644`, with seed 464282,** it had 16,186,045 operations, 168 moves and 323 faults, and again saw neither. Builds and two other clusters shared the machine for its first four minutes. The judge of one run hung, and passed that run's saved history afterwards.
+
+| rows | run | what was seen |
+|---|---|---|
+| 21, 37 | an overloaded server | 16 answers were late, the slowest by 0.36 s. |
+| 23 | a slow link | One request had no answer after 2.3 s. |
+| 28, 32 | the largest map | An outage of 3.93 s in the repair, and the proxy gave three requests up. |
+| 29 | the same on slow links | Outages of up to 3.98 s, and the proxy gave 41 requests up. |
+
+The added scenarios ran then with seed 956317, on eight saturated cores: 13 of 24 passed, 10 failed, and one gave no verdict because the judge's search did not end on one key.
+One failure was three torn pairs after an accepted loss, all in slots that were named. The other nine were late answers, outages of up to 15 s, and copies that were not made in 60 s. Those nine passed with a lighter load and another seed, which replaces nothing.
+
+**Fresh seeds.** 22,560 ran over all the swarms, on three programs between those two checks. 32 failed because the scanner did not yet know [a new refusal](bug-sweeps-passed-over-a-server-that-restarted-at-once.md). Four more failed, and are open:
+[one by a needless refusal](bug-a-blank-new-member-makes-recover-refuse.md), [two by a late notice](bug-an-interrupted-acceptance-is-noticed-late.md), and [one by a write that only disks with alarms had](bug-a-recovery-joined-copies-across-a-gap.md).
+The test of the largest map passed 20 times of 20 just before `a31c644`, beside other tests.

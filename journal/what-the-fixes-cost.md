@@ -37,3 +37,21 @@ This was the same comparison on another quiet machine, with six generator thread
 | thousands of `SET`s of 100 KB a second, on the four servers left | 17.2, 14.8, 19.4 | 18.6, 17.7, 19.5 | +8% |
 
 The ranges of the rows in bold do not overlap. A stock client's p99 is about a fifth higher, which the first comparison did not show. We did not look for the fix that costs it. No request failed, and no answer was wrong.
+
+## At the end, at a31c644
+
+This was the same comparison once more, with measurements of 4 s.
+
+| | 3e19b13 | a31c644 | change of the median |
+|---|---|---|---|
+| thousands of `GET`s a second, stock client | 774, 848, 900 | 831, 784, 778 | -8% |
+| the same, Gimbal's client | 1,357, 1,379, 1,462 | 1,388, 1,399, 1,349 | +1% |
+| thousands of `SET`s a second, stock client | 445, 439, 446 | 448, 469, 421 | +1% |
+| the same, Gimbal's client | 349, 370, 364 | 374, 349, 365 | none |
+| p99 of `GET` in µs, stock client | 377, 359, 356 | 369, 377, 412 | +5% |
+| the same, Gimbal's client | 383, 422, 391 | 384, 415, 416 | +6% |
+| p99 of `SET` in µs, stock client | 688, 650, 630 | 683, 719, 777 | +11% |
+| the same, Gimbal's client | 799, 864, 795 | 790, 867, 846 | +6% |
+| the outage in ms | 461, 396, 462 | 459, 453, 460 | none |
+
+All the ranges overlap. No request failed, and no answer was wrong.
