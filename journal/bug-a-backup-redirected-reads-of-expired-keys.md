@@ -30,3 +30,6 @@ A fourth tester showed that an `MGET` of 10,000 keys, of which one expired each 
 That tester also showed that on links of 100 Mbit/s or less the repeated requests for thousands of keys filled the link to the owner, so that other writes got `UNCERTAIN`. A shard's repeats are now held to about 16 Mbit/s.
 `story/a-backup-repeats-few-requests-to-a-silent-owner` fails without that.
 These stories showed that the order of the repeats followed a hash table's, so that `sim.determinism` failed. The waiting keys are now kept in order.
+
+A fifth tester broke that: a held `PTTL` went by the earlier time too, and gave a key that had been written since more life than it had. Only `MGET` and `EXISTS` now keep their time.
+`story/a-held-read-gives-no-key-more-life-than-it-has` fails without that. By reading, a transaction of very many reads can still chase keys that expire in turn, until it gets `TRYAGAIN`.

@@ -10,6 +10,9 @@ A server was killed and started again at once. A client that swept every primary
 Until the failover every map names the dead process, so clients look for its slots at the new one's address. The new one had a map and owned nothing.
 It [warned once](bug-sweeps-missed-slots-that-moved.md), the client loaded the same map again, and its second sweep passed.
 
-The node now refuses these commands while its map has another live server with its address and with tablets. That uses no warning up, and the warning's ten minutes begin when the refusals end.
+The node now refuses these commands while its map has another live server with its address as the primary of some slots. That uses no warning up, and the warning's ten minutes begin when the refusals end.
 `story/a-node-refuses-sweeps-until-its-predecessor-is-replaced` fails without that, and the tester's script passes for both commands.
 The simulator's scanner accepts the new refusal only from a process that has replaced the one that it meant to scan, as it already did the other two.
+
+At first any tablet of that other server counted. Another tester showed that a server which announces a sound one's address by mistake then stopped that one's sweeps for good, even as a mere backup.
+`SweepGuardTest.AServerWithThisAddressStopsSweepsOnlyAsAPrimary` fails with the first rule. If such a server [has been given slots to own](bug-an-unreachable-server-was-given-slots.md), the refusals still last, since a sweep would miss them.

@@ -319,6 +319,21 @@ void ABackupRepeatsFewRequestsToASilentOwner(Story& s) {
   Expect(lost.hits() < 30'000, "{} requests would have filled a slow link", lost.hits());
 }
 
+void AHeldReadGivesNoKeyMoreLifeThanItHas(Story& s) {
+  s.traffic.Hush();
+  s.RunFor(6s);
+  const NodeId backup = s.tablet().members[1];
+  s.See("SET k old PX 500", "+OK");
+  s.ServerOf(backup).StepWallClock(1s);
+  auto lost = s.Lose<ExpiryWanted>();
+  const Awaited life = s.BeginAt(backup, "PTTL k");
+  s.RunFor(200ms);
+  s.See("SET k new PX 5000", "+OK");
+  const int64_t left = IntegerIn(s.Await(life));
+  s.ServerOf(backup).StepWallClock(-1s);
+  Expect(left < 4100, "the key has {} ms left by a clock that is a second ahead", left);
+}
+
 // A key expires in every round trip to the owner.
 void AReadAtABackupDoesNotChaseKeysThatExpireInTurn(Story& s) {
   s.traffic.Hush();
@@ -452,6 +467,7 @@ std::vector<Script> HandoverStories() {
       {"a-read-at-a-backup-does-not-chase-keys-that-expire-in-turn",
        AReadAtABackupDoesNotChaseKeysThatExpireInTurn},
       {"a-backup-repeats-few-requests-to-a-silent-owner", ABackupRepeatsFewRequestsToASilentOwner},
+      {"a-held-read-gives-no-key-more-life-than-it-has", AHeldReadGivesNoKeyMoreLifeThanItHas},
       {"a-backup-whose-clock-is-ahead-goes-by-the-owners", ABackupWhoseClockIsAheadGoesByTheOwners},
       {"a-backup-that-gets-no-answer-about-a-key-sends-the-read-to-the-owner",
        ABackupThatGetsNoAnswerAboutAKeySendsTheReadToTheOwner},

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/marks.h"
+#include "command/arguments.h"
 
 namespace gimbal {
 namespace {
@@ -109,7 +110,11 @@ bool Executor::Execute(const Call& call, Args args, View view, const WorkBudget&
     // counts.
     const std::optional<WallMs> time = expiry_waits_.TimeAt(state.replica->members().front());
     if (time) transaction_.SetNow(std::min(*time, transaction_.Now()));
-    if (call.reads_as_of != 0) transaction_.SetNow(std::min(call.reads_as_of, transaction_.Now()));
+    // These two read many keys, and show no time. A later write would seem to live too long.
+    if (call.reads_as_of != 0 && !args.empty() &&
+        (IsWord(args[0], "mget") || IsWord(args[0], "exists"))) {
+      transaction_.SetNow(std::min(call.reads_as_of, transaction_.Now()));
+    }
   }
   const MeteredRun run = Commands::RunOnSlot(call.route, args, transaction_, reply,
                                              call.small_only ? Small(budget) : budget);

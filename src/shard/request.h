@@ -44,8 +44,8 @@ struct Call {
   bool skips_filling = false;
   // It is refused if it turns out to be costly or to have a long reply.
   bool small_only = false;
-  // Set once it has waited at a backup for keys to be deleted. It goes on as of that time, or it
-  // could for ever meet keys that have expired since.
+  // Set once it has waited at a backup for keys to be deleted. An MGET goes on as of that time, or
+  // it could for ever meet keys that have expired since.
   WallMs reads_as_of = 0;
 };
 

@@ -64,10 +64,13 @@ void SweepGuard::LookForPredecessor(const ServerInfo& self, const ClusterMap& ma
   const auto is_shown_here = [&](const auto& entry) {
     const ServerInfo& other = entry.second;
     if (other.port != self.port || other.id == self.id || other.host != self.host) return false;
-    // One with no tablets may be a server that announces this address by mistake.
-    return map.IsLive(other.id) && std::ranges::any_of(map.tablets(), [&](const Tablet& tablet) {
-             return std::ranges::count(tablet.members, other.id, &NodeId::server) > 0;
-           });
+    if (!map.IsLive(other.id)) return false;
+    // It may be a server that announces this address by mistake, so it counts only as a primary.
+    return std::ranges::any_of(map.tablets(), [&](const Tablet& tablet) {
+      const auto* const first_live =
+          std::ranges::find_if(tablet.members, [&](NodeId any) { return map.IsLive(any.server); });
+      return first_live != tablet.members.end() && first_live->server == other.id;
+    });
   };
   const bool awaited =
       std::exchange(awaits_failover_, std::ranges::any_of(map.servers(), is_shown_here));

@@ -48,6 +48,20 @@ TEST_F(SweepGuardTest, AProcessThatStartsWithoutSlotsMayHaveReplacedAPrimary) {
   EXPECT_TRUE(guard_.HasLostSince(/*tag=*/5, /*slot=*/0));
 }
 
+TEST_F(SweepGuardTest, AServerWithThisAddressStopsSweepsOnlyAsAPrimary) {
+  const ServerInfo self{.id = kSelf.server};
+  const ServerInfo other{.id = kOther.server};
+  for (const Nodes& members : {Nodes{kSelf, kOther}, Nodes{kOther, kSelf}}) {
+    const MapVersion version = map_.version() + 1;
+    CHECK(map_.Apply({.cluster = 9,
+                      .to = version,
+                      .servers = {self, other},
+                      .tablets = {{kAllSlots, static_cast<Epoch>(version), members}}}));
+    guard_.LookForPredecessor(self, map_, now_);
+    EXPECT_EQ(guard_.AwaitsFailover(), members.front() == kOther);
+  }
+}
+
 TEST_F(SweepGuardTest, AnHeirOfAShutdownThatJoinsWithItsSlotsHasLostNone) {
   guard_.Inherit({kAllSlots});
   Give(kOther, ServerState::kStopping);
