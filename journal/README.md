@@ -29,6 +29,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | L1 | [Copies came to share a machine while the cluster said that it was healthy](bug-copies-shared-a-machine-in-a-healthy-cluster.md) | partly fixed | While copies share a machine no server is ready, so a rolling restart waits; parting copies data with the balancer off too, and may take a server's room to serve; a tablet with an unheard member or a full target may stay unsettled rather than share a machine; a new note in etcd, `forced-drains`. |
 | L10 | [An old complete copy and a new partial one passed for a complete new one](bug-an-old-copy-passed-for-a-whole-new-one.md) | partly fixed | `gimbal recover` waits for the donors in more cases, and `gimbal accept-loss` calls a slot lost in two more. A report, and the status, may list a range of a disk twice. A report has one more field. With servers of format 3, `gimbal recover` waits for the donors of every tablet that had not settled, even the lost member of a repair |
 | W18 | [FLUSHALL and SCAN missed a slot that moved between two primaries' turns](bug-sweeps-missed-slots-that-moved.md) | partly fixed | for ten minutes after some moves and faults, each node that lost slots fails one sweep from each client address, and one on each older connection; `Seal` has two more flags. While the cluster is scanned those ten minutes do not end, and the coordinator answers each report with a new message |
+| W18 | [Sweeps passed over the keys of a server that restarted before its failover](bug-sweeps-passed-over-a-server-that-restarted-at-once.md) | partly fixed | a restarted server refuses `SCAN`, `DBSIZE` and `FLUSHALL` with `TRYAGAIN` until the process before it has been declared down; each change of the map compares its address with every server's |
 | H2 | [Clients that fetched the map prolonged a failover](bug-map-reloads-prolonged-a-failover.md) | partly fixed | `GIMBAL MAP <known>` may be answered with `TRYAGAIN`. A client with a large map learns of a change later, and meanwhile some of its requests take one more round trip. While thousands of tablets are unsettled, the coordinator learns of their progress up to 0.7 s later, and repeats a lost update up to 0.6 s later. Reports have one more field, in format 4. In a large map, the first of two crashes can be acted on 0.3 s later. None of these costs was measured |
 | H3, P2 | [Lost machines and zones passed for congestion](bug-lost-machines-passed-for-congestion.md) | partly fixed | a machine or a zone that is silent for over 0.7 s is now replaced, where ten servers used to get 3.1 s or more, so a long blip causes a repair, and [a blip of two machines changes the layout](bug-a-blip-of-two-machines-changes-the-layout.md); unmeasured on a congested network and with 1,000 servers |
 | H8 | [Donors hold the memory that their own fills wait for](bug-donors-hold-what-their-fills-need.md) | partly fixed | a server that is 97% full may give up its last room for writes to a copy that releases a donor. A copy may take a server to 511/512 of its budget, not 255/256. |
@@ -48,6 +49,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P26 | [An overloaded server refuses pipelined requests after more than 2 s](bug-an-overloaded-server-answers-late.md) | partly fixed | while requests are timing out, a turn can take 200 µs longer; a request that has waited in its socket, as in a pause of the server, is held that much less, down to 100 ms; otherwise unmeasured |
 | P27 | [A server that no fault has hit is now and then declared down](bug-a-sound-server-is-declared-down.md) | partly fixed | a server of which only some shards are stuck is replaced after 0.7 s, not 0.3 s |
 |  | [In a recovery a backup frees its copy although the other backup has none](bug-a-backup-freed-its-copy-while-the-other-had-none.md) | partly fixed | if the blank server is too small for the slot, the other backup never gets its turn, and the slot stays at one complete copy where it had two |
+|  | [A backup redirected reads of keys that had just expired](bug-a-backup-redirected-reads-of-expired-keys.md) | partly fixed | format 4 has two more messages, `ExpiryWanted` and `ExpiryRefused`; such a read is held for a round trip or two, and for 500 ms if the owner does not answer |
 |  | [A new member with a blank disk makes a recovery refuse](bug-a-blank-new-member-makes-recover-refuse.md) | open | none |
 |  | [A blip of two machines changes the layout](bug-a-blip-of-two-machines-changes-the-layout.md) | open | none |
 |  | [The proxy refused a busy connection's fresh writes as too old](bug-a-busy-connections-fresh-writes-were-too-old.md) | partly fixed | a connection that sends its own `ONCE` writes, and has been ahead of the proxy for a second, may take about 1 MiB more of the clients' memory; the effect on speed is unmeasured |
@@ -119,7 +121,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | W15 | [The documented restore after a loss revived deleted keys in undamaged slots](bug-restore-after-a-loss-revived-deleted-keys.md) | fixed | none |
 | W16 | [After a power cut, `gimbal status` showed stale disks as fresh](bug-status-showed-stale-disks-as-fresh.md) | fixed | a shard shows one time, its oldest slot's, so its other slots may be newer than it says |
 | W17 | [Through the proxy, the repeat of an answered `SETV … ONCE` got `OOM`](bug-a-users-name-was-wrapped-in-another.md) | fixed | such a write has no `SINCE` unless its caller gives one, so an owner that is filling pulls its outcome first |
-| W18 | [Sweeps passed over the keys of a server that restarted before its failover](bug-sweeps-passed-over-a-server-that-restarted-at-once.md) | fixed | a restarted server refuses `SCAN`, `DBSIZE` and `FLUSHALL` with `TRYAGAIN` until the process before it has been declared down; each change of the map compares its address with every server's |
 | W19 | [`CLUSTER INFO` said ok while no slot could serve](bug-cluster-info-said-ok-with-no-slot-serving.md) | fixed | A client that insists on `cluster_state:ok` does not connect while no slot serves. |
 | W20 | [`gimbal check` skipped keys and said "durable"](bug-check-skipped-keys.md) | fixed | none |
 | W21 | [`gimbal check` passed a recording that had lost its end](bug-check-passed-a-short-recording.md) | fixed | recordings have a new format, and older ones are refused |
@@ -176,7 +177,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P23 | [Servers without the command `ONCE` refused the library's writes](bug-older-servers-refused-the-librarys-writes.md) | fixed | at such a server these writes take two round trips, and one whose reply is lost is `kUncertain` |
 | P24 | [A name that did not resolve stalled failovers and commands](bug-a-silent-name-stalled-http-calls.md) | fixed | a name that has moved costs one more failed call |
 | P25 | [Capped moves starved a drain](bug-capped-moves-starved-a-drain.md) | fixed | a shard may take part in two of the balancer's copies beside any number of capped moves; the effect on latency is unmeasured |
-|  | [A backup redirected reads of keys that had just expired](bug-a-backup-redirected-reads-of-expired-keys.md) | fixed | format 4 has two more messages, `ExpiryWanted` and `ExpiryRefused`; such a read is held for a round trip or two, and for 500 ms if the owner does not answer |
 |  | [After several power cuts, a backup's loaded copies blocked its own fill](bug-a-backups-loaded-copies-blocked-its-fill.md) | fixed | a backup that lacks memory in a recovery frees its loaded copies of a whole tablet at once, and not slot by slot |
 |  | [One broken link left copies on two machines](bug-a-broken-link-left-copies-on-two-machines.md) | fixed | none |
 |  | [A burst of TLS handshakes held connected users up](bug-a-burst-of-handshakes-held-users-up.md) | fixed | one more descriptor for each event loop, and a few more system calls for each TLS connection; not measured |

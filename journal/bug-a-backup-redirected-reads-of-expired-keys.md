@@ -1,7 +1,7 @@
 # A backup redirected reads of keys that had just expired
 
 - Row: none
-- State: fixed
+- State: partly fixed
 - Found by: an independent tester
 - Cost: format 4 has two more messages, `ExpiryWanted` and `ExpiryRefused`; such a read is held for a round trip or two, and for 500 ms if the owner does not answer
 
@@ -32,4 +32,6 @@ That tester also showed that on links of 100 Mbit/s or less the repeated request
 These stories showed that the order of the repeats followed a hash table's, so that `sim.determinism` failed. The waiting keys are now kept in order.
 
 A fifth tester broke that: a held `PTTL` went by the earlier time too, and gave a key that had been written since more life than it had. Only `MGET` and `EXISTS` now keep their time.
-`story/a-held-read-gives-no-key-more-life-than-it-has` fails without that. By reading, a transaction of very many reads can still chase keys that expire in turn, until it gets `TRYAGAIN`.
+`story/a-held-read-gives-no-key-more-life-than-it-has` fails without that. 
+**What is left:** `TOUCH`, which a reviewer saw had been left out, and a transaction of very many reads can still chase keys that expire in turn, until they get `TRYAGAIN`.
+`tests/known/scripts/touch_chases_keys_that_expire_in_turn.py` tries the first, and is expected to fail. It is a race.

@@ -1,7 +1,7 @@
 # Sweeps passed over the keys of a server that restarted before its failover
 
 - Row: W18
-- State: fixed
+- State: partly fixed
 - Found by: an independent tester
 - Cost: a restarted server refuses `SCAN`, `DBSIZE` and `FLUSHALL` with `TRYAGAIN` until the process before it has been declared down; each change of the map compares its address with every server's
 
@@ -16,3 +16,4 @@ The simulator's scanner accepts the new refusal only from a process that has rep
 
 At first any tablet of that other server counted. Another tester showed that a server which announces a sound one's address by mistake then stopped that one's sweeps for good, even as a mere backup.
 `SweepGuardTest.AServerWithThisAddressStopsSweepsOnlyAsAPrimary` fails with the first rule. If such a server [has been given slots to own](bug-an-unreachable-server-was-given-slots.md), the refusals still last, since a sweep would miss them.
+By reading, the narrower rule leaves one race: the dead process is only a backup, its owner is declared down first, and a client has that map before this node does. That is one more way to [W18](bug-sweeps-missed-slots-that-moved.md), and has no test.
